@@ -1,0 +1,224 @@
+//! Names and indexes. Each has a type of its own, so that one cannot be passed for another.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident, $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&format!($format, self.0))
+            }
+        }
+    };
+}
+
+macro_rules! index {
+    ($(#[$doc:meta])* $name:ident) => {
+        number!($(#[$doc])* $name, "{}");
+
+        impl $name {
+            /// The one after this.
+            pub fn next(self) -> Self {
+                Self(self.0.saturating_add(1))
+            }
+
+            /// The one before this, or zero.
+            pub fn previous(self) -> Self {
+                Self(self.0.saturating_sub(1))
+            }
+
+            /// How far this lies beyond `earlier`; zero if it does not.
+            pub fn since(self, earlier: Self) -> u64 {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+    };
+}
+
+index! {
+    /// An entry's index in the log. Elections, cuts and acknowledgements count in slots.
+    Slot
+}
+
+index! {
+    /// A transaction's dense index, from 1. Reads report it and wait on it; 0 means "none yet".
+    Position
+}
+
+number! {
+    /// A Paxos ballot, and the tenure of at most one primary.
+    ///
+    /// The last decimal digit is the member that proposed it, so no two members share one:
+    /// epoch 32 is member 2's, in round 3.
+    Epoch, "{}"
+}
+
+number! {
+    /// A digest of every transaction up to some position, in order.
+    Checksum, "{:016x}"
+}
+
+number! {
+    /// Tells one cluster from all others. Drawn at random when the cluster is created.
+    ClusterId, "{:016x}"
+}
+
+number! {
+    /// One life of a log node's disk. A disk that is empty, old or damaged starts a new one.
+    Incarnation, "{:x}"
+}
+
+impl Incarnation {
+    /// The incarnation of every disk that a cluster is created with.
+    pub const FOUNDING: Self = Self(1);
+}
+
+impl Epoch {
+    /// An epoch of `proposer`'s that is higher than this one.
+    pub fn next_for(self, proposer: MemberId) -> Self {
+        Self((self.0 / 10 + 1).saturating_mul(10).saturating_add(proposer.0.into()))
+    }
+
+    /// The member that proposed this epoch. Epoch 0, in which a cluster is created, has none.
+    pub fn proposer(self) -> Option<MemberId> {
+        MemberId::try_from((self.0 % 10) as u8).ok()
+    }
+}
+
+/// A text or number that is not the ID it was offered as.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{given}` is not {wanted}")]
+pub struct BadId {
+    given: String,
+    wanted: &'static str,
+}
+
+/// A member's number, from 1 to 9. A member is one log node and one store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct MemberId(u8);
+
+impl MemberId {
+    /// The highest number: it has to fit in an epoch's last digit.
+    pub const MAX: u8 = 9;
+    const WANTED: &str = "a member number from 1 to 9";
+
+    /// For numbers known to be in range; input goes through `try_from` or `parse`.
+    pub const fn new(number: u8) -> Self {
+        assert!(number >= 1 && number <= Self::MAX, "member number out of range");
+        Self(number)
+    }
+
+    /// The number.
+    pub const fn get(self) -> u8 {
+        self.0
+    }
+}
+
+impl TryFrom<u8> for MemberId {
+    type Error = BadId;
+
+    fn try_from(number: u8) -> Result<Self, BadId> {
+        match number {
+            1..=Self::MAX => Ok(Self(number)),
+            _ => Err(BadId { given: number.to_string(), wanted: Self::WANTED }),
+        }
+    }
+}
+
+impl From<MemberId> for u8 {
+    fn from(id: MemberId) -> u8 {
+        id.0
+    }
+}
+
+impl FromStr for MemberId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        text.parse::<u8>().map_err(|_| BadId { given: text.into(), wanted: Self::WANTED })?.try_into()
+    }
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A log node's identity. Votes belong to identities, not to members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    /// The member it serves.
+    pub member: MemberId,
+    /// Which of that member's disks it is.
+    pub incarnation: Incarnation,
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.member, self.incarnation)
+    }
+}
+
+/// A transaction's name, written `epoch-number`. The primary hands it out and never reuses it.
+///
+/// IDs need not be in log order. `0-0` stands before the first transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    /// The only epoch in which the transaction can enter the log.
+    pub epoch: Epoch,
+    /// Unique within the epoch.
+    pub number: u64,
+}
+
+impl fmt::Display for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.epoch, self.number)
+    }
+}
+
+impl FromStr for TxnId {
+    type Err = BadId;
+
+    fn from_str(text: &str) -> Result<Self, BadId> {
+        let parse = |(epoch, number): (&str, &str)| {
+            Some(Self { epoch: Epoch(epoch.parse().ok()?), number: number.parse().ok()? })
+        };
+        text.split_once('-')
+            .and_then(parse)
+            .ok_or_else(|| BadId { given: text.into(), wanted: "a transaction ID such as 21-4711" })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn epochs_rise_and_name_their_proposer() {
+        let epoch = Epoch(39).next_for(MemberId::new(2));
+        assert_eq!((epoch, epoch.proposer()), (Epoch(42), Some(MemberId::new(2))));
+        assert_eq!(Epoch(0).proposer(), None);
+    }
+
+    #[test]
+    fn ids_parse_what_they_print_and_nothing_else() {
+        let id = TxnId { epoch: Epoch(21), number: 4711 };
+        assert_eq!(id.to_string().parse(), Ok(id));
+        for bad in ["", "21", "21-", "-1", "a-b", "1-2-3"] {
+            assert!(bad.parse::<TxnId>().is_err(), "{bad}");
+        }
+        for bad in ["0", "10", "x"] {
+            assert!(bad.parse::<MemberId>().is_err(), "{bad}");
+        }
+    }
+}

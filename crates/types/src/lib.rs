@@ -1,0 +1,28 @@
+//! The vocabulary that every part of Synod shares.
+//!
+//! A transaction is *sequenced* when the primary gives it a [`Position`], *accepted* when one log
+//! node has fsynced it, *chosen* when a majority has, and *applied* when a store shows it.
+//!
+//! The log is a gap-free run of [`Entry`] values, one to a [`Slot`]. Most hold a [`Batch`] of
+//! transactions; the others open an [`Epoch`] or change the [`Membership`]. A [`Base`] sums up a
+//! chosen prefix, so that the entries themselves can be trimmed.
+//!
+//! These types are stored and sent as they are laid out here. Changing one means raising the
+//! version of each file and frame format that carries it.
+
+mod base;
+mod batch;
+mod entry;
+mod ids;
+mod membership;
+mod outcome;
+pub mod planted;
+mod state;
+
+pub use base::{Base, EpochStart};
+pub use batch::{Batch, BatchBuilder, MAX_BATCH_BYTES, MAX_TXN_BYTES, MalformedBatch, Tip, Txn};
+pub use entry::{Entry, Record};
+pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, Position, Slot, TxnId};
+pub use membership::{Addresses, Member, Membership};
+pub use outcome::{Outcome, TurnedAway};
+pub use state::{Durable, Mark, Recovered, Witness, Write};

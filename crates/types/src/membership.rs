@@ -1,0 +1,75 @@
+//! Who belongs to a cluster, and who votes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, MemberId, NodeId};
+
+/// Where a member listens, each as `host:port`. A member's own configuration may override them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Addresses {
+    /// The log node: for peers, its store and administration.
+    pub log: String,
+    /// The store: for checkpoints and administration.
+    pub store: String,
+    /// The store's MySQL port.
+    pub sql: String,
+}
+
+/// One member of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// Its number.
+    pub id: MemberId,
+    /// The disk that holds its vote. Without one it is a *learner*, until it has caught up.
+    pub vote: Option<Incarnation>,
+    /// Where to find it.
+    pub addresses: Addresses,
+}
+
+/// The members of a cluster, in order of number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    members: Vec<Member>,
+}
+
+impl Membership {
+    /// The membership that a cluster is created with: everyone votes.
+    pub fn founding(members: impl IntoIterator<Item = (MemberId, Addresses)>) -> Self {
+        members.into_iter().fold(Self::default(), |membership, (id, addresses)| {
+            membership.with(Member { id, vote: Some(Incarnation::FOUNDING), addresses })
+        })
+    }
+
+    /// Voters and learners alike.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// The member with that number.
+    pub fn get(&self, id: MemberId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    /// The identities that vote.
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter_map(|member| Some(NodeId { member: member.id, incarnation: member.vote? }))
+    }
+
+    /// Whether that very identity votes.
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.voters().any(|voter| voter == node)
+    }
+
+    /// This membership with `member` added, or put in the place of its namesake.
+    pub fn with(&self, member: Member) -> Self {
+        let mut changed = self.without(member.id);
+        let at = changed.members.partition_point(|other| other.id < member.id);
+        changed.members.insert(at, member);
+        changed
+    }
+
+    /// This membership without that member.
+    pub fn without(&self, id: MemberId) -> Self {
+        Self { members: self.members.iter().filter(|member| member.id != id).cloned().collect() }
+    }
+}

@@ -1,0 +1,45 @@
+//! Deliberate bugs, which show that the simulator and the model checker can fail.
+//!
+//! They exist only with the `planted` feature, which does not compile without debug assertions.
+//! In any other build [`is_on`] is the constant `false` and there is no way to turn one on.
+
+#[cfg(all(feature = "planted", not(debug_assertions)))]
+compile_error!("planted bugs cannot be part of a release build; use `--profile planted`");
+
+/// A way to break the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Acknowledge entries as soon as they are handed to the disk.
+    AckBeforeFsync,
+    /// Take one voter less than a majority for a quorum.
+    ShortQuorum,
+    /// Append a batch without looking at the transaction it claims to follow.
+    NoPreviousIdCheck,
+    /// Accept entries from a leader of an epoch below the promise.
+    NoEpochCheck,
+    /// Choose inherited entries by counting their copies, before the epoch record is chosen.
+    CountInherited,
+    /// Restart without the last promise.
+    ForgetPromise,
+}
+
+#[cfg(feature = "planted")]
+static PLANTED: std::sync::OnceLock<Bug> = std::sync::OnceLock::new();
+
+/// Turns `bug` on for the rest of this process's life.
+#[cfg(feature = "planted")]
+pub fn plant(bug: Bug) {
+    PLANTED.set(bug).expect("one bug is planted already");
+}
+
+/// Whether `bug` has been planted.
+#[cfg(feature = "planted")]
+pub fn is_on(bug: Bug) -> bool {
+    PLANTED.get() == Some(&bug)
+}
+
+/// Whether `bug` has been planted: never, in this build.
+#[cfg(not(feature = "planted"))]
+pub const fn is_on(_bug: Bug) -> bool {
+    false
+}

@@ -1,0 +1,95 @@
+//! The contract between the Paxos core and a log node's disk.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Base, Entry, Epoch, Incarnation, MemberId, NodeId, Slot};
+
+/// How far a node has got: its promise, and then a slot it holds under that promise.
+/// An honest disk never goes below a mark that it has announced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    /// The highest epoch promised.
+    pub promised: Epoch,
+    /// Durable under that promise.
+    pub slot: Slot,
+}
+
+/// What has been seen of one node. Peers keep it and pass it on, to catch a disk that goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    /// Whom it is about.
+    pub node: NodeId,
+    /// The highest boot count seen.
+    pub boot: u64,
+    /// Drawn at random for that boot: two boots with one count mean that the disk went back.
+    pub nonce: u64,
+    /// What the disk held at that boot.
+    pub began: Mark,
+    /// The furthest it has announced since.
+    pub reached: Mark,
+    /// The disk is known to have gone back.
+    pub old: bool,
+}
+
+/// All that a log node keeps on disk beside its entries. Saved atomically.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Durable {
+    /// The disk's identity.
+    pub node: NodeId,
+    /// How often a log node has started on this disk.
+    pub boots: u64,
+    /// Nothing of a lower epoch is accepted any more.
+    pub promised: Epoch,
+    /// Entries up to here are chosen. They are history: they may be trimmed, or have holes.
+    pub base: Base,
+    /// What has been seen of the other nodes.
+    pub witnesses: Vec<Witness>,
+}
+
+impl Durable {
+    /// The state of a disk that holds `base` and has promised nothing.
+    pub fn new(member: MemberId, incarnation: Incarnation, base: Base) -> Self {
+        Self {
+            node: NodeId { member, incarnation },
+            boots: 0,
+            promised: Epoch(0),
+            base,
+            witnesses: Vec::new(),
+        }
+    }
+}
+
+/// What a log node found on its disk, all of it durable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovered {
+    /// The last state saved. A disk that was empty, copied, or may have lost an accepted entry or
+    /// a promise has already been given a new incarnation, so it holds no vote.
+    pub durable: Durable,
+    /// The entries after the base, without gaps.
+    pub entries: Vec<Entry>,
+}
+
+/// One change to a log node's disk.
+///
+/// Changes take effect in order: after a crash the disk holds some prefix of them, which includes
+/// every one reported as synced. Only `Append` may be torn, and only between entries.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Write {
+    /// Adds entries at the end of the log.
+    Append(Vec<Entry>),
+    /// Removes the entries after a slot, none of them chosen. They must never come back.
+    Cut {
+        /// The last slot to keep.
+        after: Slot,
+    },
+    /// Replaces the state. Its base lies within the log.
+    Save(Box<Durable>),
+    /// Replaces the state and skips ahead: the log goes on from the slot after the new base,
+    /// and what lies between is a hole to be filled from peers.
+    Skip {
+        /// The last of the entries on disk that is known to be chosen. Later ones are dropped.
+        keep: Slot,
+        /// The new state.
+        durable: Box<Durable>,
+    },
+}
