@@ -1,0 +1,23 @@
+//! The configuration files: `synod.toml` for a member's two processes, `router.toml` for a router.
+//!
+//! What [`ConfigFile::load`] returns has been checked: its version is ours, it has no unknown key,
+//! every value is in range, its paths are absolute, and it listens beyond loopback only with
+//! credentials. Every refusal names the file and the key, and says how to mend it.
+//!
+//! `docs/configuration.md` describes each key.
+
+mod file;
+mod member;
+mod ports;
+mod router;
+mod security;
+pub mod units;
+
+pub use file::{ConfigError, ConfigFile, Setting, VERSION};
+pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig};
+pub use ports::Ports;
+pub use router::RouterConfig;
+pub use security::{PasswordHash, TlsFiles, User};
+
+#[cfg(test)]
+mod tests;

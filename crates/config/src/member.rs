@@ -1,0 +1,357 @@
+//! `synod.toml`: one file for a member's log node and its store.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use synod_types::{Addresses, ClusterId, MemberId, Membership};
+
+use crate::security::check_exposure;
+use crate::units::{self, GIB, KIB, MIB, format_size};
+use crate::{ConfigFile, Ports, TlsFiles, User, VERSION};
+
+/// A member's configuration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The version of the file's format.
+    pub version: u32,
+    /// The cluster that this member belongs to.
+    #[serde(with = "units::cluster")]
+    pub cluster: ClusterId,
+    /// This member's number.
+    pub member: MemberId,
+    /// The lease period: the longest that a failover may keep writes waiting.
+    #[serde(default = "default::lease", with = "units::duration")]
+    pub lease: Duration,
+    /// The database of a session that names none.
+    pub database: Option<String>,
+    /// The log node.
+    pub log: LogConfig,
+    /// The store.
+    pub store: StoreConfig,
+    /// Without it nothing is encrypted, and everything must listen on loopback.
+    pub tls: Option<TlsFiles>,
+    /// Who may log in over SQL. With none, anyone may, and SQL must listen on loopback.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<User>,
+    /// The addresses that this member dials, in place of those in the log's membership record.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<Peer>,
+    /// The first membership record, the same in every founder's file. Empty for a later member.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub founders: Vec<Peer>,
+}
+
+/// Where a member can be reached, each as `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    /// The member's number.
+    pub id: MemberId,
+    /// Its log node.
+    pub log: String,
+    /// Its store's port for checkpoints and administration.
+    pub store: String,
+    /// Its store's MySQL port.
+    pub sql: String,
+}
+
+/// What a restarted log node does before it votes again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rejoin {
+    /// It trusts its disk, unless the disk or a peer shows it to be old.
+    #[default]
+    Normal,
+    /// It first adopts the highest promise and log among a majority of the other members.
+    Strict,
+}
+
+/// The `[log]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogConfig {
+    /// The log node's folder.
+    pub dir: PathBuf,
+    /// For peers, this member's store and administration.
+    pub listen: SocketAddr,
+    /// For metrics and health, over HTTP.
+    pub metrics: Option<SocketAddr>,
+    /// How far a restarted node trusts its own disk.
+    #[serde(default)]
+    pub rejoin: Rejoin,
+    /// The most bytes of log kept for the sake of members that lag.
+    #[serde(default = "default::retention_budget", with = "units::size")]
+    pub retention_budget: u64,
+    /// Bytes of log kept even when nobody needs them.
+    #[serde(default = "default::retention_minimum", with = "units::size")]
+    pub retention_minimum: u64,
+    /// Bytes in one file of the log, which is the unit of trimming.
+    #[serde(default = "default::segment_size", with = "units::size")]
+    pub segment_size: u64,
+    /// How long the outcome of a transaction can be looked up.
+    #[serde(default = "default::day", with = "units::duration")]
+    pub outcome_retention: Duration,
+    /// How often the files at rest are read and checked.
+    #[serde(default = "default::day", with = "units::duration")]
+    pub scrub_interval: Duration,
+}
+
+/// The `[store]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    /// The store's folder.
+    pub dir: PathBuf,
+    /// The address that the store dials for its own log node.
+    pub log: String,
+    /// For checkpoints and administration.
+    pub listen: SocketAddr,
+    /// For MySQL clients.
+    pub sql: SocketAddr,
+    /// For metrics and health, over HTTP.
+    pub metrics: Option<SocketAddr>,
+    /// Bytes of memory for rows: caches and write buffers together.
+    #[serde(default = "default::memory", with = "units::size")]
+    pub memory: u64,
+    /// Threads that serve SQL; 0 leaves it to [`StoreConfig::thread_count`].
+    #[serde(default)]
+    pub threads: usize,
+    /// SQL connections beyond this are refused.
+    #[serde(default = "default::max_connections")]
+    pub max_connections: usize,
+    /// How often applied rows are flushed to the engine's files, so that logs can be trimmed.
+    #[serde(default = "default::flush_interval", with = "units::duration")]
+    pub flush_interval: Duration,
+    /// How often the files at rest are read and checked.
+    #[serde(default = "default::day", with = "units::duration")]
+    pub scrub_interval: Duration,
+}
+
+pub(crate) mod default {
+    use super::{Duration, GIB, MIB};
+
+    pub fn lease() -> Duration {
+        Duration::from_secs(1)
+    }
+    pub fn retention_budget() -> u64 {
+        64 * GIB
+    }
+    pub fn retention_minimum() -> u64 {
+        256 * MIB
+    }
+    pub fn segment_size() -> u64 {
+        64 * MIB
+    }
+    pub fn memory() -> u64 {
+        GIB
+    }
+    pub fn max_connections() -> usize {
+        10_000
+    }
+    pub fn flush_interval() -> Duration {
+        Duration::from_secs(10)
+    }
+    pub fn day() -> Duration {
+        Duration::from_secs(24 * 60 * 60)
+    }
+}
+
+impl Config {
+    /// A member of a cluster on loopback that members 1 to `founders` create, with default settings,
+    /// no TLS, no users, and its data in the relative folders `log` and `store`.
+    pub fn local(cluster: ClusterId, member: MemberId, founders: u8, ports: Ports) -> Self {
+        let founders: Vec<Peer> = (1..=founders).map(|id| Peer::local(MemberId::new(id), ports)).collect();
+        Self {
+            version: VERSION,
+            cluster,
+            member,
+            lease: default::lease(),
+            database: None,
+            log: LogConfig {
+                dir: "log".into(),
+                listen: ports.log(member),
+                metrics: Some(ports.log_metrics(member)),
+                rejoin: Rejoin::Normal,
+                retention_budget: default::retention_budget(),
+                retention_minimum: default::retention_minimum(),
+                segment_size: default::segment_size(),
+                outcome_retention: default::day(),
+                scrub_interval: default::day(),
+            },
+            store: StoreConfig {
+                dir: "store".into(),
+                log: ports.log(member).to_string(),
+                listen: ports.store(member),
+                sql: ports.sql(member),
+                metrics: Some(ports.store_metrics(member)),
+                memory: default::memory(),
+                threads: 0,
+                max_connections: default::max_connections(),
+                flush_interval: default::flush_interval(),
+                scrub_interval: default::day(),
+            },
+            tls: None,
+            users: Vec::new(),
+            peers: founders.clone(),
+            founders,
+        }
+    }
+
+    /// The membership that the cluster is created with, if this member is one of its founders.
+    pub fn founding_membership(&self) -> Option<Membership> {
+        let founders = self.founders.iter().map(|peer| (peer.id, peer.addresses()));
+        Some(Membership::founding(founders)).filter(|membership| membership.get(self.member).is_some())
+    }
+
+    /// This file's entry for a member.
+    pub fn peer(&self, id: MemberId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.id == id)
+    }
+
+    /// Where this member finds another: as its own file says, or else as the membership does.
+    pub fn addresses_of(&self, id: MemberId, membership: &Membership) -> Option<Addresses> {
+        self.peer(id).map(Peer::addresses).or_else(|| Some(membership.get(id)?.addresses.clone()))
+    }
+
+    fn check_users(&self) -> Result<(), String> {
+        let mut names = BTreeSet::new();
+        for user in &self.users {
+            if user.name.is_empty() || !names.insert(&user.name) {
+                return Err(format!("[[users]] `{}`: give each user a name of its own", user.name));
+            }
+            if *user == User::new(&user.name, "") {
+                return Err(format!("[[users]] `{}` has an empty password: choose one", user.name));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ConfigFile for Config {
+    fn check(&self) -> Result<(), String> {
+        check_lease(self.lease)?;
+        check_peers("peers", &self.peers)?;
+        check_peers("founders", &self.founders)?;
+        self.check_users()?;
+        self.log.check()?;
+        self.store.check()?;
+        if self.log.dir.starts_with(&self.store.dir) || self.store.dir.starts_with(&self.log.dir) {
+            return Err("`log.dir` and `store.dir` overlap: give each a folder of its own".into());
+        }
+        check_exposure("log.listen", self.log.listen, self.tls.is_some(), "[tls] section")?;
+        check_exposure("store.listen", self.store.listen, self.tls.is_some(), "[tls] section")?;
+        check_exposure("store.sql", self.store.sql, self.tls.is_some(), "[tls] section")?;
+        check_exposure("store.sql", self.store.sql, !self.users.is_empty(), "[[users]] entry")
+    }
+
+    fn rooted_at(mut self, folder: &Path) -> Self {
+        self.log.dir = folder.join(self.log.dir);
+        self.store.dir = folder.join(self.store.dir);
+        self.tls = self.tls.map(|files| files.rooted_at(folder));
+        self
+    }
+}
+
+impl Peer {
+    /// A member at the given addresses.
+    pub fn new(id: MemberId, Addresses { log, store, sql }: Addresses) -> Self {
+        Self { id, log, store, sql }
+    }
+
+    /// A member on loopback.
+    pub fn local(id: MemberId, ports: Ports) -> Self {
+        let [log, store, sql] = [ports.log(id), ports.store(id), ports.sql(id)].map(|at| at.to_string());
+        Self { id, log, store, sql }
+    }
+
+    /// Its addresses, as a membership record holds them.
+    pub fn addresses(&self) -> Addresses {
+        Addresses { log: self.log.clone(), store: self.store.clone(), sql: self.sql.clone() }
+    }
+}
+
+impl LogConfig {
+    fn check(&self) -> Result<(), String> {
+        check_size("log.segment_size", self.segment_size, 64 * KIB, GIB)?;
+        if self.retention_minimum > self.retention_budget {
+            return Err(format!(
+                "`log.retention_minimum` ({}) is above `log.retention_budget` ({}): lower the minimum",
+                format_size(self.retention_minimum),
+                format_size(self.retention_budget)
+            ));
+        }
+        check_interval("log.outcome_retention", self.outcome_retention)?;
+        check_interval("log.scrub_interval", self.scrub_interval)
+    }
+}
+
+impl StoreConfig {
+    /// `threads`, or if that is 0, one for each core up to 8.
+    pub fn thread_count(&self) -> usize {
+        match self.threads {
+            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)),
+            threads => threads,
+        }
+    }
+
+    fn check(&self) -> Result<(), String> {
+        check_address("store.log", &self.log)?;
+        check_size("store.memory", self.memory, 8 * MIB, 16 << 40)?;
+        if self.threads > 1024 {
+            return Err("`store.threads` is above 1024: set it to 0 to match the machine's cores".into());
+        }
+        if self.max_connections == 0 {
+            return Err("`store.max_connections` is 0: allow at least 1".into());
+        }
+        check_interval("store.flush_interval", self.flush_interval)?;
+        check_interval("store.scrub_interval", self.scrub_interval)
+    }
+}
+
+/// Below 100 ms, renewals (twenty a period) would be due about as often as timers tick.
+pub(crate) fn check_lease(lease: Duration) -> Result<(), String> {
+    if (Duration::from_millis(100)..=Duration::from_secs(60)).contains(&lease) {
+        return Ok(());
+    }
+    Err(format!("`lease` is {lease:?}: choose from 100ms to 60s (1s suits most networks)"))
+}
+
+pub(crate) fn check_peers(section: &str, peers: &[Peer]) -> Result<(), String> {
+    let mut seen = BTreeSet::new();
+    for peer in peers {
+        if !seen.insert(peer.id) {
+            return Err(format!("[[{section}]] lists member {} twice: remove one entry", peer.id));
+        }
+        for (key, address) in [("log", &peer.log), ("store", &peer.store), ("sql", &peer.sql)] {
+            check_address(&format!("{section}.{key}"), address)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_address(key: &str, address: &str) -> Result<(), String> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(format!("`{key}` is \"{address}\": write it as host:port")),
+    }
+}
+
+fn check_size(key: &str, bytes: u64, least: u64, most: u64) -> Result<(), String> {
+    if (least..=most).contains(&bytes) {
+        return Ok(());
+    }
+    let [given, least, most] = [bytes, least, most].map(format_size);
+    Err(format!("`{key}` is {given}: choose from {least} to {most}"))
+}
+
+/// The upper bound keeps `Instant + interval` from overflowing.
+fn check_interval(key: &str, interval: Duration) -> Result<(), String> {
+    if (Duration::from_millis(10)..=default::day() * 3650).contains(&interval) {
+        return Ok(());
+    }
+    Err(format!("`{key}` is {interval:?}: choose from 10ms to 3650days"))
+}

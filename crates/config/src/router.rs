@@ -1,0 +1,72 @@
+//! `router.toml`: a router's own file.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use synod_types::ClusterId;
+
+use crate::member::{check_lease, check_peers, default};
+use crate::security::check_exposure;
+use crate::{Config, ConfigFile, Peer, Ports, TlsFiles, VERSION, units};
+
+/// A router's configuration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouterConfig {
+    /// The version of the file's format.
+    pub version: u32,
+    /// The cluster whose primary it leads to.
+    #[serde(with = "units::cluster")]
+    pub cluster: ClusterId,
+    /// The cluster's lease period, which paces the search for the primary.
+    #[serde(default = "default::lease", with = "units::duration")]
+    pub lease: Duration,
+    /// For MySQL clients.
+    pub listen: SocketAddr,
+    /// For metrics and health, over HTTP.
+    pub metrics: Option<SocketAddr>,
+    /// Connections beyond this are refused.
+    #[serde(default = "default::max_connections")]
+    pub max_connections: usize,
+    /// For asking the members who is primary. A client's own TLS passes through untouched.
+    pub tls: Option<TlsFiles>,
+    /// The members to ask, and the addresses that this router dials for them.
+    pub peers: Vec<Peer>,
+}
+
+impl RouterConfig {
+    /// A router on loopback for the cluster of `member`, with its peers and TLS files.
+    pub fn local(member: &Config, ports: Ports) -> Self {
+        Self {
+            version: VERSION,
+            cluster: member.cluster,
+            lease: member.lease,
+            listen: ports.router(),
+            metrics: Some(ports.router_metrics()),
+            max_connections: member.store.max_connections,
+            tls: member.tls.clone(),
+            peers: member.peers.clone(),
+        }
+    }
+}
+
+impl ConfigFile for RouterConfig {
+    fn check(&self) -> Result<(), String> {
+        check_lease(self.lease)?;
+        check_peers("peers", &self.peers)?;
+        if self.peers.is_empty() {
+            return Err("there are no [[peers]]: copy them from a member's synod.toml".into());
+        }
+        if self.max_connections == 0 {
+            return Err("`max_connections` is 0: allow at least 1".into());
+        }
+        check_exposure("listen", self.listen, self.tls.is_some(), "[tls] section")
+    }
+
+    fn rooted_at(mut self, folder: &Path) -> Self {
+        self.tls = self.tls.map(|files| files.rooted_at(folder));
+        self
+    }
+}
