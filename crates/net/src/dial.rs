@@ -1,0 +1,73 @@
+//! Calling another process.
+//!
+//! TCP backs off exponentially, so after a long partition it would leave a link dead for about as
+//! long again. Two things prevent that: a connection can be given a *patience*, after which it
+//! fails and is dialled anew, and a dial sends fresh connection attempts at a steady pace instead
+//! of waiting for the kernel to repeat the first.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use synod_types::MemberId;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
+
+use crate::{Connection, Credentials, Error, Identity, Purpose, connection, handshake};
+
+/// A tenth of the default lease. Earlier attempts stay alive, so a slower link still connects.
+const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
+
+/// Calls `address` (`host:port`), where `member`, or else any member, must be listening.
+///
+/// With `patience`, the connection fails once sent bytes have waited that long to be taken; leave
+/// it out where the other end may rightly stop reading. Gives up after five seconds.
+pub async fn dial<P: Purpose>(
+    credentials: &Credentials,
+    address: &str,
+    member: Option<MemberId>,
+    purpose: &P,
+    patience: Option<Duration>,
+) -> Result<Connection, Error> {
+    let call = async {
+        let socket = connect(&resolve(credentials, address).await?).await?;
+        connection::tune(&socket)?;
+        if let Some(patience) = patience {
+            connection::set_patience(&socket, patience)?;
+        }
+        handshake::call(socket, credentials, purpose).await
+    };
+    let connection =
+        tokio::time::timeout(handshake::TIME_LIMIT, call).await.map_err(|_| Error::TimedOut)??;
+    match member {
+        Some(member) if connection.peer != Identity::Member(member) => Err(Error::Refused(format!(
+            "{address} is {}, not member {member}; check the addresses",
+            connection.peer
+        ))),
+        _ => Ok(connection),
+    }
+}
+
+/// What `address` stands for, provided that these credentials are good enough to go there.
+pub(crate) async fn resolve(credentials: &Credentials, address: &str) -> Result<Vec<SocketAddr>, Error> {
+    let found: Vec<_> = lookup_host(address)
+        .await
+        .map_err(|error| Error::Setup(format!("`{address}` is not a usable host:port ({error})")))?
+        .collect();
+    if credentials.tls.is_none() && !found.iter().all(|address| address.ip().is_loopback()) {
+        return Err(Error::Setup(format!(
+            "{address} is beyond loopback, which needs TLS; `synod init` makes the certificates"
+        )));
+    }
+    Ok(found)
+}
+
+async fn connect(addresses: &[SocketAddr]) -> Result<TcpStream, Error> {
+    let mut attempts = JoinSet::new();
+    loop {
+        let addresses = addresses.to_vec();
+        attempts.spawn(async move { TcpStream::connect(&addresses[..]).await });
+        if let Ok(Some(first)) = tokio::time::timeout(ATTEMPT_EVERY, attempts.join_next()).await {
+            return Ok(first.map_err(|_| Error::Closed)??);
+        }
+    }
+}

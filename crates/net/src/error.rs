@@ -1,0 +1,35 @@
+//! What can go wrong with a connection.
+
+use std::io;
+
+use crate::frame::BadFrame;
+
+/// Why a connection could not be made, or has ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The other end closed it between two frames.
+    #[error("the connection was closed")]
+    Closed,
+    /// The operating system or TLS reported a failure.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// What arrived is not a frame of the expected message.
+    #[error(transparent)]
+    Frame(#[from] BadFrame),
+    /// The two ends do not belong together; the text says why.
+    #[error("{0}")]
+    Refused(String),
+    /// Nothing answered in time.
+    #[error("no answer in time")]
+    TimedOut,
+    /// The local set-up is wrong; the text says how to mend it.
+    #[error("{0}")]
+    Setup(String),
+}
+
+impl Error {
+    /// Whether the machine answered that nothing listens there: the process is surely not running.
+    pub fn is_nobody_listening(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+}

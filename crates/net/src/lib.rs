@@ -1,0 +1,30 @@
+//! Connections between Synod's processes.
+//!
+//! [`dial`] and [`Listener`] yield a [`Connection`] only once both ends have shown that they speak
+//! the same version, belong to the same cluster and are who they claim to be, and the caller's
+//! [`Purpose`] is one that its [`Identity`] may have. Without TLS nothing is proved, so such
+//! connections are confined to loopback.
+//!
+//! After that each side sends checksummed [frames](frame) of postcard-encoded messages. A damaged
+//! frame ends the connection. Nothing is resent here: that is up to the protocol above.
+
+mod authority;
+mod connection;
+mod credentials;
+mod dial;
+mod error;
+pub mod frame;
+mod handshake;
+mod listener;
+mod receiver;
+mod sender;
+
+pub use authority::{Authority, Certificate};
+pub use connection::Connection;
+pub use credentials::{Credentials, Identity};
+pub use dial::dial;
+pub use error::Error;
+pub use handshake::Purpose;
+pub use listener::Listener;
+pub use receiver::Receiver;
+pub use sender::Sender;
