@@ -1,0 +1,37 @@
+# Everything is built with the release profile, tests included, so that RocksDB compiles only once.
+
+DIR  ?= run/cluster
+PORT ?= 4400
+# An end-to-end test runs up to eleven servers against real timers, so each gets four cores.
+TEST_THREADS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+SYNOD := target/release/synod
+
+.PHONY: help
+help:
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 10
+
+.PHONY: build
+build: ## Build target/release/synod
+	@scripts/packages build
+	cargo build --release --package synod
+
+.PHONY: up
+up: build ## Start a three-member cluster and print how to connect (DIR=run/cluster PORT=4400)
+	@scripts/packages up
+	$(SYNOD) up --dir $(DIR) --port $(PORT)
+
+.PHONY: down
+down: ## Stop that cluster and keep its data
+	$(SYNOD) down --dir $(DIR)
+
+.PHONY: test
+test: ## Run every test
+	@scripts/packages build test
+	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast
+
+.PHONY: lint
+lint: ## Check the format, and run clippy with warnings denied
+	@scripts/packages build
+	cargo fmt --all --check
+	cargo clippy --release --workspace --all-targets -- -D warnings
