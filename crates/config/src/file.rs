@@ -21,7 +21,7 @@ pub struct ConfigError {
     problem: String,
 }
 
-/// What both kinds of configuration file can do.
+/// What every kind of configuration file can do.
 pub trait ConfigFile: Serialize + DeserializeOwned {
     /// Refuses values that are out of range or do not fit together, saying how to mend them.
     fn check(&self) -> Result<(), String>;

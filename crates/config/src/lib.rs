@@ -1,4 +1,5 @@
-//! The configuration files: `synod.toml` for a member's two processes, `router.toml` for a router.
+//! The configuration files: `synod.toml` for a member's two processes, `router.toml` for a router,
+//! and `admin.toml` for an operator's commands.
 //!
 //! What [`ConfigFile::load`] returns has been checked: its version is ours, it has no unknown key,
 //! every value is in range, its paths are absolute, and it listens beyond loopback only with
@@ -6,6 +7,7 @@
 //!
 //! `docs/configuration.md` describes each key.
 
+mod admin;
 mod file;
 mod member;
 mod ports;
@@ -13,6 +15,7 @@ mod router;
 mod security;
 pub mod units;
 
+pub use admin::{AdminConfig, Login};
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
 pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig};
 pub use ports::Ports;

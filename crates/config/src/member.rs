@@ -76,6 +76,8 @@ pub enum Rejoin {
 pub struct LogConfig {
     /// The log node's folder.
     pub dir: PathBuf,
+    /// A file that holds the process ID, and is locked while the process runs.
+    pub pid_file: Option<PathBuf>,
     /// For peers, this member's store and administration.
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
@@ -106,6 +108,8 @@ pub struct LogConfig {
 pub struct StoreConfig {
     /// The store's folder.
     pub dir: PathBuf,
+    /// A file that holds the process ID, and is locked while the process runs.
+    pub pid_file: Option<PathBuf>,
     /// The address that the store dials for its own log node.
     pub log: String,
     /// For checkpoints and administration.
@@ -173,6 +177,7 @@ impl Config {
             database: None,
             log: LogConfig {
                 dir: "log".into(),
+                pid_file: None,
                 listen: ports.log(member),
                 metrics: Some(ports.log_metrics(member)),
                 rejoin: Rejoin::Normal,
@@ -184,6 +189,7 @@ impl Config {
             },
             store: StoreConfig {
                 dir: "store".into(),
+                pid_file: None,
                 log: ports.log(member).to_string(),
                 listen: ports.store(member),
                 sql: ports.sql(member),
@@ -251,6 +257,8 @@ impl ConfigFile for Config {
     fn rooted_at(mut self, folder: &Path) -> Self {
         self.log.dir = folder.join(self.log.dir);
         self.store.dir = folder.join(self.store.dir);
+        self.log.pid_file = self.log.pid_file.map(|file| folder.join(file));
+        self.store.pid_file = self.store.pid_file.map(|file| folder.join(file));
         self.tls = self.tls.map(|files| files.rooted_at(folder));
         self
     }

@@ -1,7 +1,7 @@
 //! `router.toml`: a router's own file.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub struct RouterConfig {
     /// The cluster's lease period, which paces the search for the primary.
     #[serde(default = "default::lease", with = "units::duration")]
     pub lease: Duration,
+    /// A file that holds the process ID, and is locked while the process runs.
+    pub pid_file: Option<PathBuf>,
     /// For MySQL clients.
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
@@ -43,6 +45,7 @@ impl RouterConfig {
             version: VERSION,
             cluster: member.cluster,
             lease: member.lease,
+            pid_file: None,
             listen: ports.router(),
             metrics: Some(ports.router_metrics()),
             max_connections: member.store.max_connections,
@@ -66,6 +69,7 @@ impl ConfigFile for RouterConfig {
     }
 
     fn rooted_at(mut self, folder: &Path) -> Self {
+        self.pid_file = self.pid_file.map(|file| folder.join(file));
         self.tls = self.tls.map(|files| files.rooted_at(folder));
         self
     }

@@ -34,6 +34,7 @@ fn the_documented_examples_are_valid_and_show_the_defaults() {
     let config = Config::parse(next()).unwrap();
     assert_eq!((config.log, config.store), (member().log, member().store));
     RouterConfig::parse(next()).unwrap();
+    AdminConfig::parse(next()).unwrap();
 }
 
 #[test]

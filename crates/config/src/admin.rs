@@ -1,0 +1,52 @@
+//! `admin.toml`: what an operator's commands need in order to reach a cluster.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use synod_types::ClusterId;
+
+use crate::member::check_peers;
+use crate::{ConfigFile, Peer, TlsFiles, units};
+
+/// An operator's configuration.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminConfig {
+    /// The version of the file's format.
+    pub version: u32,
+    /// The cluster to address.
+    #[serde(with = "units::cluster")]
+    pub cluster: ClusterId,
+    /// The operator's certificate.
+    pub tls: Option<TlsFiles>,
+    /// For the commands that speak SQL.
+    pub login: Option<Login>,
+    /// The members to ask first, and the addresses to dial for them.
+    pub peers: Vec<Peer>,
+}
+
+/// The `[login]` section.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Login {
+    /// One of the members' `[[users]]`.
+    pub user: String,
+    /// That user's password.
+    pub password: String,
+    /// The database to work in.
+    pub database: String,
+}
+
+impl ConfigFile for AdminConfig {
+    fn check(&self) -> Result<(), String> {
+        if self.peers.is_empty() {
+            return Err("there are no [[peers]]: copy them from a member's synod.toml".into());
+        }
+        check_peers("peers", &self.peers)
+    }
+
+    fn rooted_at(mut self, folder: &Path) -> Self {
+        self.tls = self.tls.map(|files| files.rooted_at(folder));
+        self
+    }
+}
