@@ -1,0 +1,46 @@
+//! What an operator asks of a cluster. Any log node will do: it passes orders on to the leader.
+
+use synod_types::{Addresses, MemberId};
+
+use crate::protocol::{Answer, Order, Question};
+use crate::{Client, Error, Status, View};
+
+impl Client {
+    /// This log node's account of itself. It asks no other, so it answers without a majority.
+    pub async fn status(&self) -> Result<Status, Error> {
+        match self.ask(&Question::Status).await? {
+            Answer::Status(status) => Ok(*status),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// Has the primary finish its commits and hand the lease to `to`, or else to the member that
+    /// is best placed. Returns once there is a new primary.
+    pub async fn switchover(&self, to: Option<MemberId>) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Switchover(to))).await
+    }
+
+    /// Adds a learner, which gets its vote by itself once it has caught up. Returns once the
+    /// change is chosen. Harmless to repeat.
+    pub async fn add_member(&self, id: MemberId, addresses: Addresses) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Add(id, addresses))).await
+    }
+
+    /// Removes a member other than the primary. Returns once the change is chosen. Harmless to repeat.
+    pub async fn remove_member(&self, id: MemberId) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Remove(id))).await
+    }
+
+    /// The way out when no majority can form: this log node goes on with the log that it has, and
+    /// only the members in `keep` stay. **Commits that this node does not hold are lost.**
+    pub async fn force(&self, keep: Vec<MemberId>) -> Result<View, Error> {
+        self.carry_out(Question::Force { keep }).await
+    }
+
+    async fn carry_out(&self, question: Question) -> Result<View, Error> {
+        match self.ask(&question).await? {
+            Answer::Done(view) => Ok(view),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}

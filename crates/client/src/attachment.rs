@@ -1,0 +1,210 @@
+//! A database's tie to its own log node: how it reports, stands for primary and hears of its lease.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use synod_net::{Receiver, Sender};
+use synod_types::{Epoch, Position, TurnedAway, TxnId};
+
+use crate::protocol::{Call, FromStore, ToStore};
+use crate::{Client, Error, Lease, Report};
+
+/// Reports and renewals are dropped beyond this backlog: the log node has stopped reading, and
+/// later ones say more than these would.
+const MAX_CONTROL_BACKLOG: usize = 64 << 10;
+
+/// The log node always reads the control connection, and is near. Leaves room for lost packets.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What the log node tells its database.
+///
+/// For each epoch the order is: `Granted`, then perhaps `HandOver`, then `LeaseEnded`, then
+/// `Closed`. `Chosen` may come at any time between the first and the last.
+#[derive(Debug)]
+pub enum Event {
+    /// This database is the primary, and no longer [stands](Reporter::stand).
+    Granted(Lease),
+    /// Everything up to a position is committed. Also sent when only `successor` has changed.
+    Chosen {
+        /// The lease's epoch.
+        epoch: Epoch,
+        /// The last position chosen.
+        through: Position,
+        /// What the best successor has applied. Stay within a fraction of a lease period of it.
+        successor: Option<Position>,
+    },
+    /// One send added nothing. This is no verdict on its transactions: wait for `Closed`.
+    TurnedAway {
+        /// The batch's epoch.
+        epoch: Epoch,
+        /// The position before its first transaction.
+        after: Position,
+        /// The position of its last.
+        through: Position,
+        /// Why.
+        reason: TurnedAway,
+    },
+    /// Somebody wants to know the outcome of a transaction of the open epoch.
+    Fence(Fence),
+    /// A switchover: sequence nothing more, wait until all is chosen, then [`Lease::release`].
+    HandOver {
+        /// The lease's epoch.
+        epoch: Epoch,
+    },
+    /// The lease lapsed or was released, for good. What is not yet chosen is unknown for now.
+    LeaseEnded {
+        /// The lease's epoch.
+        epoch: Epoch,
+    },
+    /// The final word: the epoch's transactions up to `at` are committed, and all others refused.
+    Closed {
+        /// The lease's epoch.
+        epoch: Epoch,
+        /// Its last position.
+        at: Position,
+    },
+}
+
+/// A demand to make sure that one transaction ID is not sequenced from now on.
+///
+/// Left unanswered, the asker hears "pending" until the transaction is chosen or the epoch closes.
+#[derive(Debug)]
+pub struct Fence {
+    question: u64,
+    id: TxnId,
+    reporter: Reporter,
+}
+
+impl Fence {
+    /// The ID in question. It may be one that has not been handed out yet.
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// Promises that the ID either has a position of at most `sequenced_by`, or never will have
+    /// one. The last position sequenced so far is always right.
+    pub fn answer(self, sequenced_by: Position) {
+        self.reporter.tell(FromStore::Fenced { question: self.question, sequenced_by });
+    }
+}
+
+/// One run of a database, attached to its log node, which takes one at a time.
+///
+/// When it is dropped, or its process dies, any lease is released at once. It never reconnects:
+/// after an error the lease is gone, so rejoin and attach again.
+pub struct Attachment {
+    events: Receiver,
+    links: Arc<Links>,
+    period: Duration,
+}
+
+pub(crate) struct Links {
+    control: Sender,
+    pub appends: Sender,
+}
+
+/// Speaks for an [`Attachment`] from any thread, without waiting. Does nothing once that is gone.
+#[derive(Clone, Debug)]
+pub struct Reporter(pub(crate) Weak<Links>);
+
+impl Client {
+    /// Attaches as this log node's database. That takes the credentials of the node's own member.
+    pub async fn attach(&self) -> Result<Attachment, Error> {
+        let mut control = self.0.endpoint.dial(Call::Attach, Some(PATIENCE)).await?;
+        let (attachment, period) = match control.receiver.recv().await? {
+            ToStore::Attached { attachment, lease } => (attachment, lease),
+            ToStore::Refused(reason) => return Err(Error::Refused(reason)),
+            _ => return Err(Error::unexpected_answer()),
+        };
+        let appends = self.0.endpoint.dial(Call::Append { attachment }, None).await?;
+        let links = Arc::new(Links { control: control.sender, appends: appends.sender });
+        Ok(Attachment { events: control.receiver, links, period })
+    }
+}
+
+impl Attachment {
+    /// The lease period.
+    pub fn period(&self) -> Duration {
+        self.period
+    }
+
+    /// A handle for reporting and standing.
+    pub fn reporter(&self) -> Reporter {
+        Reporter(Arc::downgrade(&self.links))
+    }
+
+    /// Stands for primary and waits to become it, repeating `report` meanwhile. Other events are
+    /// passed over, so have an earlier lease [closed](Event::Closed) first. If cancelled, the
+    /// database still stands.
+    pub async fn acquire(&mut self, mut report: impl FnMut() -> Report) -> Result<Lease, Error> {
+        let reporter = self.reporter();
+        let mut due = tokio::time::interval(self.period / Reporter::REPORTS_PER_PERIOD);
+        reporter.report(report());
+        reporter.stand(true);
+        loop {
+            tokio::select! {
+                _ = due.tick() => reporter.report(report()),
+                event = self.next() => if let Event::Granted(lease) = event? {
+                    return Ok(lease);
+                },
+            }
+        }
+    }
+
+    /// The next event, read straight from the socket. Keep calling it. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Event, Error> {
+        let message = self.events.recv().await?;
+        self.event_of(message)
+    }
+
+    /// The next event, if it has arrived already.
+    pub fn try_next(&mut self) -> Result<Option<Event>, Error> {
+        self.events.try_recv()?.map(|message| self.event_of(message)).transpose()
+    }
+
+    fn event_of(&self, message: ToStore) -> Result<Event, Error> {
+        Ok(match message {
+            ToStore::Granted { epoch, tip } => Event::Granted(Lease::new(self.reporter(), epoch, tip)),
+            ToStore::Chosen { epoch, through, successor } => Event::Chosen { epoch, through, successor },
+            ToStore::TurnedAway { epoch, after, through, reason } => {
+                Event::TurnedAway { epoch, after, through, reason }
+            }
+            ToStore::Fence { question, id } => {
+                Event::Fence(Fence { question, id, reporter: self.reporter() })
+            }
+            ToStore::HandOver { epoch } => Event::HandOver { epoch },
+            ToStore::LeaseEnded { epoch } => Event::LeaseEnded { epoch },
+            ToStore::Closed { epoch, at } => Event::Closed { epoch, at },
+            ToStore::Refused(reason) => return Err(Error::Refused(reason)),
+            ToStore::Attached { .. } => return Err(Error::unexpected_answer()),
+        })
+    }
+}
+
+impl Reporter {
+    /// How often a lease period to [`report`](Self::report), at least, even when nothing changes.
+    pub const REPORTS_PER_PERIOD: u32 = 10;
+
+    /// Tells the log node how far this database has got. One that falls silent is not elected.
+    pub fn report(&self, report: Report) {
+        self.tell_if_heard(FromStore::Report(report));
+    }
+
+    /// Offers this database as the next primary, or withdraws the offer. A grant uses the offer
+    /// up: stand again after rejoining. One may cross a withdrawal; release it then.
+    pub fn stand(&self, stands: bool) {
+        self.tell(FromStore::Stand(stands));
+    }
+
+    pub(crate) fn tell(&self, message: FromStore) {
+        if let Some(links) = self.0.upgrade() {
+            links.control.post(&message);
+        }
+    }
+
+    pub(crate) fn tell_if_heard(&self, message: FromStore) {
+        if let Some(links) = self.0.upgrade().filter(|links| links.control.backlog() < MAX_CONTROL_BACKLOG) {
+            links.control.post(&message);
+        }
+    }
+}

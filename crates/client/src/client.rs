@@ -1,0 +1,95 @@
+//! The way to one log node, and the questions that a database asks it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_net::{Connection, Credentials};
+use synod_types::{Epoch, MemberId, Outcome, Position, TxnId};
+
+use crate::Error;
+use crate::confirm::Rounds;
+use crate::protocol::{Answer, Call, Question};
+use crate::queries::Queries;
+
+/// How long the log node holds a question that is simply asked again afterwards. This bounds what
+/// callers that have given up can leave behind there.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// Talks to one log node. Cheap to clone; clones share a connection. Needs a Tokio runtime.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub endpoint: Endpoint,
+    pub rounds: Rounds,
+    queries: Queries,
+}
+
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    credentials: Credentials,
+    address: String,
+    member: Option<MemberId>,
+}
+
+impl Endpoint {
+    pub async fn dial(&self, call: Call, patience: Option<Duration>) -> Result<Connection, Error> {
+        Ok(synod_net::dial(&self.credentials, &self.address, self.member, &call, patience).await?)
+    }
+}
+
+impl Client {
+    /// A client of the log node at `address` (`host:port`). It connects when first used.
+    pub fn new(credentials: Credentials, address: impl Into<String>) -> Self {
+        Self::at(Endpoint { credentials, address: address.into(), member: None })
+    }
+
+    /// As [`new`](Self::new), but refuses to talk to any other log node than `member`'s.
+    pub fn of_member(credentials: Credentials, address: impl Into<String>, member: MemberId) -> Self {
+        Self::at(Endpoint { credentials, address: address.into(), member: Some(member) })
+    }
+
+    fn at(endpoint: Endpoint) -> Self {
+        Self(Arc::new(Shared { endpoint, rounds: Rounds::default(), queries: Queries::default() }))
+    }
+
+    /// The address that it dials.
+    pub fn address(&self) -> &str {
+        &self.0.endpoint.address
+    }
+
+    /// The last position that got into the log before `epoch` was closed. Waits until it is.
+    pub async fn closed_at(&self, epoch: Epoch) -> Result<Position, Error> {
+        loop {
+            match self.ask(&Question::ClosedAt { epoch, wait: ASK_AGAIN_AFTER }).await? {
+                Answer::Position(position) => return Ok(position),
+                Answer::NotYet => {}
+                _ => return Err(Error::unexpected_answer()),
+            }
+        }
+    }
+
+    /// Which of my local transactions were never agreed?
+    ///
+    /// For a database that was primary in `epoch` and sequenced up to `last` in it, these are the
+    /// positions to delete; the range is empty if all got in. The answer is final, so it comes
+    /// only once the epoch is closed. The cluster sees to that by itself when the lease has ended.
+    pub async fn unagreed(&self, epoch: Epoch, last: Position) -> Result<RangeInclusive<Position>, Error> {
+        Ok(self.closed_at(epoch).await?.next()..=last)
+    }
+
+    /// Whether the transaction committed, or [`Outcome::Pending`] if that is not settled within
+    /// `wait`. Asking about one that is not yet sequenced aborts it: see [`Fence`](crate::Fence).
+    pub async fn outcome(&self, id: TxnId, wait: Duration) -> Result<Outcome, Error> {
+        match self.ask(&Question::Outcome { id, wait }).await? {
+            Answer::Outcome(outcome) => Ok(outcome),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// Asks any question of the [protocol](crate::protocol).
+    pub async fn ask(&self, question: &Question) -> Result<Answer, Error> {
+        self.0.queries.ask(&self.0.endpoint, question).await
+    }
+}

@@ -1,0 +1,72 @@
+//! Confirmed positions, with one round at a time shared by all who want one.
+//!
+//! A round that was already under way when a caller arrived may miss a commit acknowledged just
+//! before the call, so each caller waits for the round *after* the last one begun.
+
+use parking_lot::Mutex;
+use synod_types::Position;
+use tokio::sync::watch;
+
+use crate::protocol::{Answer, Question};
+use crate::{Client, Error};
+
+pub(crate) struct Rounds {
+    counts: Mutex<Counts>,
+    /// The last round that finished, and how.
+    finished: watch::Sender<(u64, Result<Position, Error>)>,
+}
+
+#[derive(Default)]
+struct Counts {
+    begun: u64,
+    wanted: u64,
+    running: bool,
+}
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self { counts: Mutex::default(), finished: watch::Sender::new((0, Ok(Position(0)))) }
+    }
+}
+
+impl Rounds {
+    /// Begins the next round, if somebody still waits for it.
+    fn begin(&self) -> Option<u64> {
+        let mut counts = self.counts.lock();
+        counts.running = counts.wanted > counts.begun;
+        counts.begun = counts.wanted;
+        counts.running.then_some(counts.begun)
+    }
+}
+
+impl Client {
+    /// A chosen position that covers every commit acknowledged, anywhere, before this call.
+    ///
+    /// Whoever has applied up to it can serve a strong read. It is confirmed by a majority, not by
+    /// a clock, and so waits while there is no leader.
+    pub async fn confirm(&self) -> Result<Position, Error> {
+        let rounds = &self.0.rounds;
+        let mut finished = rounds.finished.subscribe();
+        let (mine, running) = {
+            let mut counts = rounds.counts.lock();
+            counts.wanted = counts.begun + 1;
+            (counts.wanted, std::mem::replace(&mut counts.running, true))
+        };
+        if !running {
+            tokio::spawn(self.clone().run_rounds());
+        }
+        let last = finished.wait_for(|(round, _)| *round >= mine).await;
+        last.expect("this client holds the sender").1.clone()
+    }
+
+    async fn run_rounds(self) {
+        while let Some(round) = self.0.rounds.begin() {
+            let result = match self.ask(&Question::Confirm).await {
+                Ok(Answer::Position(position)) => Ok(position),
+                Ok(_) => Err(Error::unexpected_answer()),
+                Err(error) => Err(error),
+            };
+            self.0.rounds.finished.send_modify(|last| *last = (round, result));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The right to append.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use synod_types::{Batch, Epoch, Position, Tip};
+
+use crate::Reporter;
+use crate::protocol::FromStore;
+
+/// [`Lease::room`] waits while more than this has not left the process: a few milliseconds' worth.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
+
+/// One epoch's lease. Cheap to clone; its methods write to the socket from the calling thread,
+/// whichever that is, and never wait. What comes of them is told by [`Event`](crate::Event)s.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    reporter: Reporter,
+    epoch: Epoch,
+    tip: Tip,
+    order: Arc<Mutex<Order>>,
+}
+
+#[derive(Debug)]
+struct Order {
+    sent: Position,
+    /// Batches that overtook another on their way here, by the position that they follow.
+    early: BTreeMap<Position, Batch>,
+}
+
+impl Lease {
+    /// How often a lease period to [`renew`](Self::renew).
+    pub const RENEWALS_PER_PERIOD: u32 = 20;
+
+    pub(crate) fn new(reporter: Reporter, epoch: Epoch, tip: Tip) -> Self {
+        let order = Order { sent: tip.position, early: BTreeMap::new() };
+        Self { reporter, epoch, tip, order: Arc::new(Mutex::new(order)) }
+    }
+
+    /// The epoch of all its transaction IDs.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// What the log ended with at the grant, all of it chosen. Apply up to it before taking
+    /// writes; the first batch follows it.
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    /// Keeps the lease. Call it from the commit path, not from a timer thread of its own, so that
+    /// a database that is stuck loses the lease.
+    pub fn renew(&self) {
+        self.reporter.tell_if_heard(FromStore::Renew(self.epoch));
+    }
+
+    /// Gives the lease up, so that another member can take over at once.
+    pub fn release(&self) {
+        self.reporter.tell(FromStore::Release(self.epoch));
+    }
+
+    /// Appends a batch, without waiting for earlier ones to be chosen.
+    ///
+    /// It never needs sending again: a batch that comes too early is held until its turn, and an
+    /// overloaded log reads more slowly instead of turning it away. Bound what you have in flight,
+    /// or wait for [`room`](Self::room).
+    pub fn append(&self, batch: Batch) {
+        let Some(links) = self.reporter.0.upgrade() else { return };
+        let mut order = self.order.lock();
+        if batch.after().position > order.sent {
+            order.hold(batch);
+            return;
+        }
+        let mut next = Some(batch);
+        while let Some(batch) = next {
+            links.appends.queue(&batch);
+            order.sent = order.sent.max(batch.through().position);
+            next = order.take_due();
+        }
+        links.appends.flush();
+    }
+
+    /// Sends a batch as it is, whatever it follows, and leaves all judgement to the log.
+    pub fn send(&self, batch: &Batch) {
+        if let Some(links) = self.reporter.0.upgrade() {
+            links.appends.post(batch);
+        }
+    }
+
+    /// Waits until the log has taken most of what was appended, or the connection has ended.
+    pub async fn room(&self) {
+        if let Some(links) = self.reporter.0.upgrade() {
+            // `Attachment::next` reports a failure.
+            let _ = links.appends.drain_to(MAX_UNSENT_BYTES).await;
+        }
+    }
+}
+
+impl Order {
+    fn hold(&mut self, batch: Batch) {
+        let after = batch.after().position;
+        if self.early.get(&after).is_none_or(|held| held.count() < batch.count()) {
+            self.early.insert(after, batch);
+        }
+    }
+
+    fn take_due(&mut self) -> Option<Batch> {
+        self.early.first_entry().filter(|first| *first.key() <= self.sent).map(|first| first.remove())
+    }
+}

@@ -1,0 +1,157 @@
+//! The messages between a log node and its clients. A database has no need of this module.
+//!
+//! Each kind of traffic has a connection of its own, so that none queues behind another.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use synod_net::{Identity, Purpose, frame};
+use synod_types::{Addresses, Batch, Epoch, MemberId, Outcome, Position, Tip, TurnedAway, TxnId};
+
+use crate::{Report, Status, View};
+
+/// The largest message of a connection that carries no transactions.
+const SMALL_MESSAGE_BYTES: usize = 64 << 10;
+
+/// Why somebody calls a log node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// A peer sends Paxos messages.
+    Peer {
+        /// Whether they are those that carry entries.
+        bulk: bool,
+    },
+    /// A peer fetches old entries and outcomes.
+    History,
+    /// The node's own store attaches: [`FromStore`] in, [`ToStore`] out.
+    Attach,
+    /// That store sends each [`Batch`].
+    Append {
+        /// From [`ToStore::Attached`].
+        attachment: u64,
+    },
+    /// The node sends each [`Delivery`].
+    Subscribe {
+        /// The last position that the caller has.
+        after: Position,
+    },
+    /// The node sends its [`View`] at each change, and once a lease period.
+    Watch,
+    /// Numbered questions: `(u64, `[`Question`]`)` in, `(u64, Result<`[`Answer`]`, String>)` out.
+    Ask,
+}
+
+impl Purpose for Call {
+    const PROTOCOL: &'static str = "log/1";
+
+    fn permits(&self, caller: Identity, listener: Identity) -> bool {
+        match self {
+            Self::Peer { .. } | Self::History => matches!(caller, Identity::Member(_)) && caller != listener,
+            Self::Attach | Self::Append { .. } => caller == listener,
+            Self::Subscribe { .. } | Self::Ask => caller != Identity::Router,
+            Self::Watch => true,
+        }
+    }
+
+    fn request_limit(&self) -> usize {
+        match self {
+            Self::Peer { .. } | Self::Append { .. } => frame::MAX_BODY_BYTES,
+            _ => SMALL_MESSAGE_BYTES,
+        }
+    }
+}
+
+/// From a store to its log node. Each stands for the method of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum FromStore {
+    Report(Report),
+    Stand(bool),
+    Renew(Epoch),
+    Release(Epoch),
+    Fenced { question: u64, sequenced_by: Position },
+}
+
+/// From a log node to its store. After the first, each stands for the [`Event`](crate::Event) of
+/// the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ToStore {
+    Attached { attachment: u64, lease: Duration },
+    Refused(String),
+    Granted { epoch: Epoch, tip: Tip },
+    Chosen { epoch: Epoch, through: Position, successor: Option<Position> },
+    TurnedAway { epoch: Epoch, after: Position, through: Position, reason: TurnedAway },
+    Fence { question: u64, id: TxnId },
+    HandOver { epoch: Epoch },
+    LeaseEnded { epoch: Epoch },
+    Closed { epoch: Epoch, at: Position },
+}
+
+/// What a subscription brings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delivery {
+    /// The next chosen transactions.
+    Batch {
+        /// They follow those of the last delivery exactly.
+        batch: Batch,
+        /// How far the node knows the log to be chosen.
+        chosen: Position,
+    },
+    /// See [`Error::Trimmed`](crate::Error::Trimmed). Nothing follows.
+    Trimmed {
+        /// The lowest position that a subscription can start after.
+        oldest: Position,
+    },
+}
+
+/// Each stands for the method of [`Client`](crate::Client) with the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Question {
+    Confirm,
+    ClosedAt {
+        epoch: Epoch,
+        wait: Duration,
+    },
+    Outcome {
+        id: TxnId,
+        wait: Duration,
+    },
+    Status,
+    Force {
+        keep: Vec<MemberId>,
+    },
+    /// Any node takes it, and passes it on to the leader.
+    Order(Order),
+    /// An order that a peer passed on. It goes no further.
+    PassedOn(Order),
+}
+
+/// What only the leader can do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Have the primary promise never to sequence this ID from now on.
+    Fence(TxnId),
+    /// Hand the lease to that member, or to the best one.
+    Switchover(Option<MemberId>),
+    /// Add a learner.
+    Add(MemberId, Addresses),
+    /// Remove a member.
+    Remove(MemberId),
+}
+
+/// The answer to a [`Question`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// A confirmed position, where an epoch was closed, or by where a fenced ID was sequenced.
+    Position(Position),
+    /// The wait ran out.
+    NotYet,
+    /// A transaction's outcome.
+    Outcome(Outcome),
+    /// The node's status.
+    Status(Box<Status>),
+    /// The cluster after an order was carried out.
+    Done(View),
+}

@@ -1,0 +1,95 @@
+//! Many questions at once over one connection, which is dialled when first needed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use synod_net::{Connection, Receiver, Sender};
+use tokio::sync::oneshot;
+
+use crate::Error;
+use crate::client::Endpoint;
+use crate::protocol::{Answer, Call, Question};
+
+/// A log node always reads questions, so one left unacknowledged this long means a dead link.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+type Reply = Result<Answer, String>;
+
+#[derive(Default)]
+pub(crate) struct Queries(tokio::sync::Mutex<Option<Arc<Line>>>);
+
+struct Line {
+    sender: Sender,
+    open: Arc<Mutex<Open>>,
+}
+
+/// The questions asked and not yet answered. Each has a caller waiting, which bounds them.
+#[derive(Default)]
+struct Open {
+    asked: u64,
+    waiting: HashMap<u64, oneshot::Sender<Reply>>,
+    ended: Option<Error>,
+}
+
+impl Queries {
+    pub async fn ask(&self, endpoint: &Endpoint, question: &Question) -> Result<Answer, Error> {
+        let line = self.line(endpoint).await?;
+        line.sender.drain_to(0).await?;
+        let (reply, replied) = oneshot::channel();
+        let number = line.open.lock().register(reply)?;
+        let _waiting = Waiting { open: &line.open, number };
+        line.sender.post(&(number, question));
+        match replied.await {
+            Ok(reply) => reply.map_err(Error::Refused),
+            Err(_) => Err(line.open.lock().ended.clone().unwrap_or_else(Error::unexpected_answer)),
+        }
+    }
+
+    async fn line(&self, endpoint: &Endpoint) -> Result<Arc<Line>, Error> {
+        let mut current = self.0.lock().await;
+        if let Some(line) = current.as_ref().filter(|line| line.open.lock().ended.is_none()) {
+            return Ok(line.clone());
+        }
+        let Connection { receiver, sender, .. } = endpoint.dial(Call::Ask, Some(PATIENCE)).await?;
+        let open = Arc::<Mutex<Open>>::default();
+        tokio::spawn(hand_out_replies(receiver, open.clone()));
+        Ok(current.insert(Arc::new(Line { sender, open })).clone())
+    }
+}
+
+impl Open {
+    fn register(&mut self, reply: oneshot::Sender<Reply>) -> Result<u64, Error> {
+        if let Some(error) = &self.ended {
+            return Err(error.clone());
+        }
+        self.asked += 1;
+        self.waiting.insert(self.asked, reply);
+        Ok(self.asked)
+    }
+}
+
+/// Forgets a question whose caller has given up.
+struct Waiting<'a> {
+    open: &'a Mutex<Open>,
+    number: u64,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.open.lock().waiting.remove(&self.number);
+    }
+}
+
+async fn hand_out_replies(mut receiver: Receiver, open: Arc<Mutex<Open>>) {
+    let error = loop {
+        match receiver.recv::<(u64, Reply)>().await {
+            Ok((number, reply)) => drop(open.lock().waiting.remove(&number).map(|caller| caller.send(reply))),
+            Err(error) => break error,
+        }
+    };
+    let mut open = open.lock();
+    open.ended = Some(error.into());
+    open.waiting.clear();
+}

@@ -1,0 +1,70 @@
+//! What a log node and a store tell about themselves.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use synod_types::{Addresses, Epoch, MemberId, Membership, NodeId, Position};
+
+/// How far a store has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Everything up to here is applied. Elections and pacing go by it.
+    pub applied: Position,
+    /// Everything up to here survives a power cut without the log. Trimming goes by it.
+    pub flushed: Position,
+    /// The log after here should be kept: `flushed`, or less while a checkpoint is in transit.
+    pub needed: Position,
+}
+
+/// Who is primary and where, as one log node knows. It may be out of date: among several, the one
+/// with the highest epoch is the best guess. Use it to find the primary, never to prove anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// The newest epoch whose record is known to be chosen.
+    pub epoch: Epoch,
+    /// Its primary, unless it is vacant or the lease is known to have ended.
+    pub primary: Option<MemberId>,
+    /// The newest membership known to be chosen. Empty on a node that has not caught up yet.
+    pub membership: Membership,
+    /// The lease period.
+    pub lease: Duration,
+}
+
+impl View {
+    /// Where the primary is, according to the membership.
+    pub fn primary_addresses(&self) -> Option<&Addresses> {
+        Some(&self.membership.get(self.primary?)?.addresses)
+    }
+}
+
+/// The chosen entries in a log node's files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// Everything up to here has been trimmed.
+    pub trimmed: Position,
+    /// Transactions still to be fetched from peers.
+    pub missing: u64,
+    /// The size of the files.
+    pub bytes: u64,
+}
+
+/// One log node's account of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its member and disk.
+    pub node: NodeId,
+    /// What it knows of the cluster.
+    pub view: View,
+    /// Whether that disk holds a vote.
+    pub voter: bool,
+    /// The log node that it follows; itself if it leads.
+    pub leader: Option<MemberId>,
+    /// The highest epoch that it has promised.
+    pub promised: Epoch,
+    /// The last position that it knows to be chosen.
+    pub chosen: Position,
+    /// The last report of its store, if one is attached.
+    pub store: Option<Report>,
+    /// Its files.
+    pub history: HistoryStatus,
+}

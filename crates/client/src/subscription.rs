@@ -1,0 +1,63 @@
+//! Reading the chosen log.
+
+use synod_net::Connection;
+use synod_types::{Batch, Position, Tip};
+
+use crate::protocol::{Call, Delivery};
+use crate::{Client, Error};
+
+/// Every chosen transaction after some position, in order, with no gaps and no duplicates.
+///
+/// It has a connection of its own and no queue: a reader that pauses just slows the sender, and
+/// holds nobody else up. After an error, subscribe again from [`position`](Self::position).
+pub struct Subscription {
+    connection: Connection,
+    position: Position,
+    /// Known from the first batch on.
+    tip: Option<Tip>,
+    chosen: Position,
+}
+
+impl Client {
+    /// Subscribes to the transactions that follow `after`; 0 for all.
+    pub async fn subscribe(&self, after: Position) -> Result<Subscription, Error> {
+        let connection = self.0.endpoint.dial(Call::Subscribe { after }, None).await?;
+        Ok(Subscription { connection, position: after, tip: None, chosen: Position(0) })
+    }
+}
+
+impl Subscription {
+    /// The next batch, as soon as it is chosen. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Batch, Error> {
+        let delivery = self.connection.receiver.recv().await?;
+        self.check(delivery)
+    }
+
+    /// The next batch, if it has arrived already.
+    pub fn try_next(&mut self) -> Result<Option<Batch>, Error> {
+        self.connection.receiver.try_recv()?.map(|delivery| self.check(delivery)).transpose()
+    }
+
+    /// The last position delivered.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// How far the log node knew the log to be chosen when it sent the last batch.
+    pub fn chosen(&self) -> Position {
+        self.chosen
+    }
+
+    fn check(&mut self, delivery: Delivery) -> Result<Batch, Error> {
+        let (batch, chosen) = match delivery {
+            Delivery::Batch { batch, chosen } => (batch, chosen),
+            Delivery::Trimmed { oldest } => return Err(Error::Trimmed { oldest }),
+        };
+        if batch.after().position != self.position || self.tip.is_some_and(|tip| tip != batch.after()) {
+            let reason = format!("it sent a batch that does not follow position {}", self.position);
+            return Err(Error::Disconnected(reason));
+        }
+        (self.position, self.tip, self.chosen) = (batch.through().position, Some(batch.through()), chosen);
+        Ok(batch)
+    }
+}
