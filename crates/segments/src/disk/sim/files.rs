@@ -1,0 +1,142 @@
+//! The simulated disk as the code under test sees it.
+
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use super::{Inode, SimDisk, State};
+use crate::{File, Folder, Identity, Lock, Space};
+
+/// What a disk without a capacity reports.
+const ROOMY: u64 = 1 << 40;
+
+impl fmt::Display for SimDisk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the simulated disk")
+    }
+}
+
+impl Folder for SimDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.0.lock();
+        state.operate()?;
+        Ok(Arc::new(SimFile { disk: self.clone(), number: state.create(name), life: state.life }))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let state = self.0.lock();
+        let open = |&number| Arc::new(SimFile { disk: self.clone(), number, life: state.life }) as _;
+        Ok(state.names.get(name).map(open))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.operate()?;
+        let number = *state.names.get(from).ok_or(ErrorKind::NotFound)?;
+        state.relink(vec![(from.into(), None), (to.into(), Some(number))]);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.operate()?;
+        state.relink(vec![(name.into(), None)]);
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.files())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.operate()?;
+        state.sync_names();
+        Ok(())
+    }
+
+    fn lock(&self) -> io::Result<Lock> {
+        let mut state = self.0.lock();
+        if state.lock.strong_count() > 0 {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let lock = Arc::new(());
+        state.lock = Arc::downgrade(&lock);
+        Ok(Box::new(lock))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let state = self.0.lock();
+        let total = state.capacity.unwrap_or(ROOMY);
+        Ok(Space { total, free: total.saturating_sub(state.used()) })
+    }
+}
+
+struct SimFile {
+    disk: SimDisk,
+    number: u64,
+    life: u64,
+}
+
+impl SimFile {
+    fn inode<'a>(&self, state: &'a mut State) -> io::Result<&'a mut Inode> {
+        let inode = state.inodes.get_mut(&self.number).filter(|_| state.life == self.life);
+        inode.ok_or_else(|| io::Error::other("the file was opened before the crash"))
+    }
+
+    fn change(&self, reach: u64, change: impl FnOnce(&mut Inode)) -> io::Result<()> {
+        let state = &mut *self.disk.0.lock();
+        state.operate()?;
+        let size = self.inode(state)?.cached.len() as u64;
+        state.make_room(reach.saturating_sub(size))?;
+        let now = state.tick();
+        let inode = self.inode(state)?;
+        inode.identity.changed = now;
+        change(inode);
+        Ok(())
+    }
+}
+
+impl File for SimFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let state = &mut *self.disk.0.lock();
+        let rest = self.inode(state)?.cached.get(offset as usize..).unwrap_or_default();
+        let length = rest.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&rest[..length]);
+        Ok(length)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.change(offset + bytes.len() as u64, |inode| inode.write(offset as usize, bytes))
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.inode(&mut self.disk.0.lock())?.cached.len() as u64)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.change(size, |inode| inode.resize(size as usize))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.disk.0.lock();
+        let outcome = state.operate();
+        // A sync that the process did not live to make is as likely as one that the disk refused.
+        let refused = state.operations.is_multiple_of(2);
+        let inode = self.inode(state)?;
+        match outcome {
+            Ok(()) => inode.sync(),
+            Err(_) if refused => inode.fail_sync(),
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    fn sync_all(&self) -> io::Result<()> {
+        self.sync()
+    }
+
+    fn identity(&self) -> io::Result<Identity> {
+        Ok(self.inode(&mut self.disk.0.lock())?.identity)
+    }
+}

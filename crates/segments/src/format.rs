@@ -1,0 +1,258 @@
+//! The bytes and names of a log's files. docs/formats.md draws them.
+//!
+//! A record's checksum covers the log's owner, the segment and the offset, so bytes that are
+//! zeroed, moved or left over from another file never validate.
+
+use std::io::{self, ErrorKind};
+
+use bytes::{Buf, BufMut};
+
+use crate::{File, Point, Seek, Span};
+
+/// The version of segments and of the watermark.
+pub const VERSION: u32 = 1;
+
+const SEGMENT_MAGIC: &[u8; 8] = b"SynodSeg";
+
+/// Where a segment's first record starts.
+pub const PREAMBLE_BYTES: u64 = 16;
+
+pub const HEADER_BYTES: usize = 40;
+
+/// A seek reads at most this much before its record. A 64 MiB segment's index takes 6 KiB.
+const INDEX_STRIDE: u64 = 256 << 10;
+
+const PLACE_BYTES: usize = 24;
+
+/// `body` between a magic with the version, and a checksum.
+pub fn enclose(magic: &[u8; 8], body: &[u8]) -> Vec<u8> {
+    let mut bytes = [magic, &VERSION.to_le_bytes()[..], body].concat();
+    bytes.put_u32_le(crc32fast::hash(&bytes));
+    bytes
+}
+
+/// Undoes [`enclose`]. Damage gives `None`; an intact file of another version is an error.
+pub fn disclose<'a>(magic: &[u8; 8], bytes: &'a [u8]) -> io::Result<Option<&'a [u8]>> {
+    let intact = bytes.split_last_chunk().filter(|(rest, sum)| crc32fast::hash(rest).to_le_bytes() == **sum);
+    let Some((version, body)) = intact.and_then(|(rest, _)| rest.strip_prefix(magic)?.split_first_chunk())
+    else {
+        return Ok(None);
+    };
+    match u32::from_le_bytes(*version) {
+        VERSION => Ok(Some(body)),
+        other => Err(io::Error::new(
+            ErrorKind::Unsupported,
+            format!(
+                "the log's files have format {other} and this build reads {VERSION}; \
+                 run the release that wrote them"
+            ),
+        )),
+    }
+}
+
+pub fn preamble() -> Vec<u8> {
+    enclose(SEGMENT_MAGIC, &[])
+}
+
+/// Refuses a segment of another version. A damaged preamble passes: records vouch for themselves.
+pub fn check_preamble(file: &dyn File) -> io::Result<()> {
+    let mut bytes = [0; PREAMBLE_BYTES as usize];
+    file.read_at(&mut bytes, 0)?;
+    disclose(SEGMENT_MAGIC, &bytes).map(drop)
+}
+
+/// Ties checksums to one segment of one log.
+#[derive(Clone, Copy, Debug)]
+pub struct Salt {
+    pub owner: u64,
+    pub after: Point,
+}
+
+impl Salt {
+    fn checksum(self, offset: u64, bytes: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update([self.owner, self.after.index, offset].map(u64::to_le_bytes).as_flattened());
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+
+    /// Where the segment's first record lies.
+    pub fn start(self) -> Place {
+        Place { offset: PREAMBLE_BYTES, point: self.after }
+    }
+}
+
+/// What stands before each payload.
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub span: Span,
+    pub length: u32,
+    /// The watermark's generation when this was written.
+    pub generation: u32,
+    /// How much of the file was durable when this was written.
+    pub synced: u32,
+    pub payload_checksum: u32,
+}
+
+impl Header {
+    pub fn encode(&self, salt: Salt, offset: u64) -> [u8; HEADER_BYTES] {
+        let Span { after, through } = self.span;
+        let mut bytes = [0; HEADER_BYTES];
+        let mut out = &mut bytes[..];
+        out.put_u64_le(through.index);
+        out.put_u64_le(through.key);
+        out.put_u32_le(u32::try_from(through.key - after.key).expect("a record holds under 2^32 keys"));
+        for field in [self.length, self.generation, self.synced, self.payload_checksum] {
+            out.put_u32_le(field);
+        }
+        let checksum = salt.checksum(offset, &bytes[..HEADER_BYTES - 4]);
+        bytes[HEADER_BYTES - 4..].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8], salt: Salt, offset: u64) -> Option<Self> {
+        let (mut fields, checksum) = bytes.get(..HEADER_BYTES)?.split_last_chunk()?;
+        if salt.checksum(offset, fields) != u32::from_le_bytes(*checksum) {
+            return None;
+        }
+        let through = take_point(&mut fields);
+        let keys = fields.get_u32_le().into();
+        let after = Point { index: through.index.checked_sub(1)?, key: through.key.checked_sub(keys)? };
+        Some(Self {
+            span: Span { after, through },
+            length: fields.get_u32_le(),
+            generation: fields.get_u32_le(),
+            synced: fields.get_u32_le(),
+            payload_checksum: fields.get_u32_le(),
+        })
+    }
+
+    /// The index that these bytes would name if they were a header: a cheap test before `decode`.
+    pub fn peek_index(mut bytes: &[u8]) -> u64 {
+        bytes.get_u64_le()
+    }
+}
+
+pub fn put_point(out: &mut Vec<u8>, point: Point) {
+    out.put_u64_le(point.index);
+    out.put_u64_le(point.key);
+}
+
+pub fn take_point(bytes: &mut &[u8]) -> Point {
+    Point { index: bytes.get_u64_le(), key: bytes.get_u64_le() }
+}
+
+/// A point, and where in its segment the next record starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub offset: u64,
+    pub point: Point,
+}
+
+/// A few places of one segment, in order. It only saves time: any part of it may be missing.
+#[derive(Clone, Debug, Default)]
+pub struct SparseIndex(Vec<Place>);
+
+impl SparseIndex {
+    pub fn note(&mut self, place: Place) {
+        if place.offset >= self.0.last().map_or(0, |last| last.offset) + INDEX_STRIDE {
+            self.0.push(place);
+        }
+    }
+
+    pub fn truncate(&mut self, through: Point) {
+        self.0.retain(|place| place.point <= through);
+    }
+
+    /// Becomes equal to `other`, which has grown or been truncated since the last call.
+    pub fn catch_up(&mut self, other: &Self) {
+        self.0.truncate(other.0.len());
+        self.0.extend_from_slice(&other.0[self.0.len()..]);
+    }
+
+    /// The last place before the record that `seek` names.
+    pub fn before(&self, seek: Seek) -> Option<Place> {
+        self.0[..self.0.partition_point(|place| seek.is_after(place.point))].last().copied()
+    }
+
+    /// Ends a segment whose records stop at `offset`. Returns the file's size.
+    pub fn write_footer(&self, file: &dyn File, salt: Salt, offset: u64) -> io::Result<u64> {
+        let mut bytes = Vec::new();
+        for place in &self.0 {
+            bytes.put_u64_le(place.offset);
+            put_point(&mut bytes, place.point);
+        }
+        let checksum = salt.checksum(offset, &bytes);
+        bytes.put_u32_le(self.0.len() as u32);
+        bytes.put_u32_le(checksum);
+        file.write_at(&bytes, offset)?;
+        let size = offset + bytes.len() as u64;
+        file.set_size(size)?;
+        Ok(size)
+    }
+
+    /// The index at the end of a sealed segment; an empty one if that is damaged.
+    pub fn read_footer(file: &dyn File, salt: Salt) -> io::Result<Self> {
+        let (size, mut trailer) = (file.size()?, [0; 8]);
+        file.read_at(&mut trailer, size.saturating_sub(8))?;
+        let mut trailer = &trailer[..];
+        let length = u64::from(trailer.get_u32_le()).min(size / INDEX_STRIDE) * PLACE_BYTES as u64;
+        let offset = size.saturating_sub(8 + length);
+        let mut bytes = vec![0; length as usize];
+        file.read_at(&mut bytes, offset)?;
+        if salt.checksum(offset, &bytes) != trailer.get_u32_le() {
+            return Ok(Self::default());
+        }
+        let place = |mut bytes: &[u8]| Place { offset: bytes.get_u64_le(), point: take_point(&mut bytes) };
+        Ok(Self(bytes.chunks_exact(PLACE_BYTES).map(place).collect()))
+    }
+}
+
+/// The part that a segment plays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Being appended to. Its name says only where it starts.
+    Tail,
+    /// A former tail.
+    Sealed,
+    /// Fills a hole.
+    Patch,
+    /// A patch that is not finished.
+    Draft,
+}
+
+impl Kind {
+    const ALL: [Self; 4] = [Self::Tail, Self::Sealed, Self::Patch, Self::Draft];
+
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Tail => "tail",
+            Self::Sealed => "seg",
+            Self::Patch => "patch",
+            Self::Draft => "draft",
+        }
+    }
+
+    /// Names say what files hold, so that opening a log needs no more than a listing.
+    pub fn name(self, Span { after, through }: Span) -> String {
+        let (start, extension) = (format!("{:012}_{}", after.index, after.key), self.extension());
+        match self {
+            Self::Tail | Self::Draft => format!("{start}.{extension}"),
+            Self::Sealed | Self::Patch => {
+                format!("{start}-{:012}_{}.{extension}", through.index, through.key)
+            }
+        }
+    }
+
+    pub fn parse(name: &str) -> Option<(Self, Span)> {
+        let point = |text: &str| {
+            let (index, key) = text.split_once('_')?;
+            Some(Point { index: index.parse().ok()?, key: key.parse().ok()? })
+        };
+        let (stem, extension) = name.split_once('.')?;
+        let kind = Self::ALL.into_iter().find(|kind| kind.extension() == extension)?;
+        let (after, through) = stem.split_once('-').unwrap_or((stem, stem));
+        let span = Span { after: point(after)?, through: point(through)? };
+        (kind.name(span) == name).then_some((kind, span))
+    }
+}

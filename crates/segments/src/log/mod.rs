@@ -1,0 +1,183 @@
+//! The writer: appends to the tail, and moves the end of the log in atomic steps.
+
+mod appender;
+mod catalog;
+mod patch;
+mod reader;
+mod recover;
+mod tidy;
+mod watermark;
+
+use std::io;
+use std::sync::Arc;
+
+use crate::format::{Kind, Place};
+use crate::{File, Folder, Point, Span};
+use appender::Appender;
+use watermark::Watermark;
+
+pub use catalog::{SegmentInfo, Segments};
+pub use patch::Patch;
+pub use reader::{Found, Reader, Record};
+
+/// Record headers hold offsets in 32 bits, and a segment overshoots its size by one record.
+const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+
+/// How a log is kept.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Goes into every checksum, so that files of another owner read as damaged.
+    pub owner: u64,
+    /// A segment is sealed once it is this large. It is the unit of trimming, and the most that
+    /// opening has to read.
+    pub segment_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { owner: 0, segment_bytes: 64 << 20 }
+    }
+}
+
+/// The writing end of a log. The caller keeps other processes out, with [`Folder::lock`].
+pub struct Log {
+    segments: Segments,
+    tail: Appender,
+    tail_id: u64,
+    watermark: Watermark,
+    watermark_file: Arc<dyn File>,
+}
+
+impl Log {
+    /// Opens the log in `folder`, or starts an empty one. A torn tail is cut off and the rest made
+    /// durable. Synced records that were lost still count toward the [`end`](Self::end), as holes.
+    pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Self> {
+        recover::open(
+            folder,
+            Options { segment_bytes: options.segment_bytes.min(MAX_SEGMENT_BYTES), ..options },
+        )
+    }
+
+    /// The handle for reading, trimming and patching.
+    pub fn segments(&self) -> &Segments {
+        &self.segments
+    }
+
+    /// Just after the last record appended.
+    pub fn end(&self) -> Point {
+        self.tail.end.point
+    }
+
+    /// False if the watermark was missing or damaged, as in a new folder, so that synced records
+    /// may have been lost beyond the end. It stays false, across restarts, until a cut or a skip.
+    pub fn is_end_certain(&self) -> bool {
+        self.watermark.certain
+    }
+
+    /// Adds a record with the next index. `key` must not be below the last one.
+    pub fn append(&mut self, key: u64, payload: &[u8]) -> io::Result<()> {
+        self.append_with(key, |buffer| buffer.extend_from_slice(payload))
+    }
+
+    /// Adds a record whose payload is what `encode` pushes onto the buffer, which is not empty.
+    pub fn append_with(&mut self, key: u64, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        if self.tail.end.offset >= self.segments.options.segment_bytes && !self.tail.span().is_empty() {
+            self.roll()?;
+        }
+        self.tail.append(key, self.watermark.generation, self.watermark.synced.offset, encode)
+    }
+
+    /// Hands all records to the operating system: they can be read, and outlive this process.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.tail.flush()?;
+        self.publish();
+        Ok(())
+    }
+
+    /// Makes all records durable, with one write and one fsync.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.watermark.synced == self.tail.end {
+            return Ok(());
+        }
+        self.flush()?;
+        self.tail.file.sync()?;
+        self.watermark.synced = self.tail.end;
+        self.watermark.write(&*self.watermark_file, self.segments.options.owner)
+    }
+
+    /// Removes the records after `keep`, atomically and durably.
+    pub fn cut(&mut self, keep: Point) -> io::Result<()> {
+        self.skip(keep, keep)
+    }
+
+    /// Removes the records after `keep` and goes on from `resume`, leaving a hole in between;
+    /// atomically and durably. `skip(Point::default(), resume)` starts afresh.
+    pub fn skip(&mut self, keep: Point, resume: Point) -> io::Result<()> {
+        assert!(keep.index <= resume.index, "a log skips forward");
+        self.sync()?;
+        self.watermark.certain = true;
+        if keep == resume
+            && let Some(place) = tidy::locate(&*self.tail.file, self.tail.salt, &self.tail.index, keep)?
+        {
+            return self.rewind(place);
+        }
+        self.move_tail(keep.min(self.end()), resume)
+    }
+
+    /// Ends the tail at `place`. The new generation is what kills the records beyond it.
+    fn rewind(&mut self, place: Place) -> io::Result<()> {
+        self.commit(Watermark { synced: place, ..self.watermark })?;
+        self.tail.end = place;
+        self.tail.index.truncate(place.point);
+        self.publish();
+        if let Some(tail) = self.segments.catalog().get(self.tail_id) {
+            tail.damage.retain(|span| span.after < place.point);
+        }
+        self.tail.file.set_size(place.offset)
+    }
+
+    fn roll(&mut self) -> io::Result<()> {
+        let bytes = self.tail.seal()?;
+        self.publish();
+        let (id, span) = (self.tail_id, self.tail.span());
+        self.commit_tail(span.through, span.through)?;
+        tidy::rename_sealed(&self.segments, id, span, bytes)?;
+        self.start_tail()
+    }
+
+    fn move_tail(&mut self, sealed: Point, tail: Point) -> io::Result<()> {
+        self.commit_tail(sealed, tail)?;
+        tidy::enforce(&self.segments, sealed, None)?;
+        self.start_tail()
+    }
+
+    fn commit_tail(&mut self, sealed: Point, tail: Point) -> io::Result<()> {
+        self.commit(Watermark { sealed, tail, synced: self.segments.salt(tail).start(), ..self.watermark })
+    }
+
+    fn commit(&mut self, watermark: Watermark) -> io::Result<()> {
+        self.watermark = Watermark { generation: watermark.generation + 1, ..watermark };
+        self.watermark.write(&*self.watermark_file, self.segments.options.owner)?;
+        self.watermark_file.sync()
+    }
+
+    fn start_tail(&mut self) -> io::Result<()> {
+        let (after, folder) = (self.watermark.tail, &self.segments.folder);
+        let span = Span { after, through: after };
+        self.tail = Appender::start(folder.create(&Kind::Tail.name(span))?, self.segments.salt(after))?;
+        folder.sync()?;
+        self.tail_id = self.segments.catalog().add(Kind::Tail, span, 0).id;
+        self.publish();
+        Ok(())
+    }
+
+    /// Shows readers the tail as it is now. Nothing may be buffered.
+    fn publish(&self) {
+        let mut catalog = self.segments.catalog();
+        catalog.end = self.end();
+        let tail = catalog.get(self.tail_id).expect("the tail is never trimmed");
+        (tail.span, tail.bytes) = (self.tail.span(), self.tail.end.offset);
+        let (_, index) = tail.open.get_or_insert_with(|| (self.tail.file.clone(), Default::default()));
+        index.catch_up(&self.tail.index);
+    }
+}

@@ -1,0 +1,64 @@
+//! Fills a hole with a file of its own, which appears whole or not at all.
+
+use std::io;
+
+use super::Segments;
+use super::appender::Appender;
+use crate::format::Kind;
+use crate::{Point, Span};
+
+/// Records on their way into a hole. Dropped unfinished, it leaves nothing behind.
+pub struct Patch {
+    segments: Segments,
+    appender: Appender,
+}
+
+impl Patch {
+    pub(super) fn start(segments: Segments, after: Point) -> io::Result<Self> {
+        let file = segments.folder.create(&Kind::Draft.name(Span { after, through: after }))?;
+        Ok(Self { appender: Appender::start(file, segments.salt(after))?, segments })
+    }
+
+    /// The records so far.
+    pub fn span(&self) -> Span {
+        self.appender.span()
+    }
+
+    /// Whether it has reached the size of a segment, and should be finished.
+    pub fn is_full(&self) -> bool {
+        self.appender.end.offset >= self.segments.options.segment_bytes
+    }
+
+    /// Adds the next record, as [`Log::append_with`](crate::Log::append_with) does.
+    pub fn append_with(&mut self, key: u64, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        self.appender.append(key, 0, 0, encode)
+    }
+
+    /// Writes out what it has so far, so that finishing does not flood the disk all at once.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.appender.flush()?;
+        self.appender.file.sync()
+    }
+
+    /// Makes the records durable and readable.
+    pub fn finish(mut self) -> io::Result<()> {
+        let (span, folder) = (self.span(), &self.segments.folder);
+        if span.is_empty() {
+            return Ok(());
+        }
+        let bytes = self.appender.seal()?;
+        folder.rename(&Kind::Draft.name(span), &Kind::Patch.name(span))?;
+        folder.sync()?;
+        let mut catalog = self.segments.catalog();
+        catalog.segments.retain(|replaced| (replaced.kind, replaced.span) != (Kind::Patch, span));
+        catalog.add(Kind::Patch, span, bytes);
+        Ok(())
+    }
+}
+
+impl Drop for Patch {
+    fn drop(&mut self) {
+        // A draft that cannot be removed now is removed when the log is next opened.
+        let _ = self.segments.folder.remove(&Kind::Draft.name(self.span()));
+    }
+}

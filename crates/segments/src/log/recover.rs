@@ -1,0 +1,164 @@
+//! Opens a log after any kind of stop, and tells a torn tail from damage.
+//!
+//! Bad bytes are damage if the watermark or any later record says that they had been synced, and
+//! otherwise the end of the log. No step destroys that evidence, so a crash here is harmless.
+
+use std::io;
+use std::sync::Arc;
+
+use super::appender::Appender;
+use super::catalog::{Catalog, Segment};
+use super::watermark::{self, Watermark};
+use super::{Log, Options, Segments, tidy};
+use crate::format::{self, Kind, Place, Salt, SparseIndex};
+use crate::scan::{Scanner, Step};
+use crate::{File, Folder, Span};
+
+const CHUNK_BYTES: usize = 1 << 20;
+
+pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
+    let mut catalog = Catalog::default();
+    for (name, bytes) in folder.list()? {
+        if let Some((kind, span)) = Kind::parse(&name) {
+            catalog.add(kind, span, bytes);
+        }
+    }
+    let segments = Segments::new(folder, options, catalog);
+    let (watermark_file, watermark) = recover_watermark(&segments)?;
+    let (tail_id, file) = open_tail(&segments, &watermark)?;
+    tidy::enforce(&segments, watermark.sealed, Some(tail_id))?;
+    segments.folder.sync()?;
+
+    let salt = segments.salt(watermark.tail);
+    let survey = Survey::of(&*file, salt, &watermark)?;
+    rewrite(&*file, watermark.synced.offset, survey.end.offset)?;
+    let watermark = Watermark {
+        generation: watermark.generation.max(survey.generation),
+        certain: watermark.certain && survey.generation <= watermark.generation,
+        ..watermark
+    };
+    for &span in &survey.damage {
+        segments.catalog().mark_damaged(tail_id, span);
+    }
+    let tail = Appender::resume(file, salt, survey.index, survey.end);
+    let mut log = Log { segments, tail, tail_id, watermark, watermark_file };
+    if survey.damage.is_empty() {
+        log.rewind(survey.end)?;
+    } else {
+        log.publish();
+        log.move_tail(survey.end.point, survey.end.point)?;
+    }
+    Ok(log)
+}
+
+/// The watermark, or the best guess at it; durable either way before anything is built on it.
+fn recover_watermark(segments: &Segments) -> io::Result<(Arc<dyn File>, Watermark)> {
+    let (folder, owner) = (&segments.folder, segments.options.owner);
+    let mut files = segments.catalog().segments.clone();
+    files.retain(|segment| matches!(segment.kind, Kind::Tail | Kind::Sealed));
+    let mut found = None;
+    if let Some(file) = folder.open(watermark::NAME)?
+        && let Some(watermark) = Watermark::read(&*file, owner)?
+    {
+        // It is an old copy if a file that it would have us remove is newer than itself.
+        let doomed = files.iter().filter(|segment| segment.span.after >= watermark.sealed);
+        found = (newest_generation(segments, doomed)? <= watermark.generation).then_some((file, watermark));
+    }
+    let (file, watermark) = match found {
+        Some(found) => found,
+        None => {
+            let generation = newest_generation(segments, files.iter())?;
+            let tail = files.iter().map(|segment| segment.span.through).max().unwrap_or_default();
+            let synced = segments.salt(tail).start();
+            let guess = Watermark { generation, sealed: tail, tail, synced, certain: false };
+            (folder.create(watermark::NAME)?, guess)
+        }
+    };
+    watermark.write(&*file, owner)?;
+    file.sync()?;
+    Ok((file, watermark))
+}
+
+/// The highest generation among the first records of `files`.
+fn newest_generation<'a>(segments: &Segments, files: impl Iterator<Item = &'a Segment>) -> io::Result<u32> {
+    let mut newest = 0;
+    for segment in files {
+        let Some(file) = segments.folder.open(&segment.name())? else { continue };
+        let salt = segments.salt(segment.span.after);
+        if let Step::Record(header, _) = Scanner::new(&*file, salt, salt.start(), 0)?.step()? {
+            newest = newest.max(header.generation);
+        }
+    }
+    Ok(newest)
+}
+
+fn open_tail(segments: &Segments, watermark: &Watermark) -> io::Result<(u64, Arc<dyn File>)> {
+    let span = Span { after: watermark.tail, through: watermark.tail };
+    let name = Kind::Tail.name(span);
+    let file = match segments.folder.open(&name)? {
+        Some(file) => file,
+        None => segments.folder.create(&name)?,
+    };
+    format::check_preamble(&*file)?;
+    file.write_at(&format::preamble(), 0)?;
+    let mut catalog = segments.catalog();
+    catalog.segments.retain(|segment| (segment.kind, segment.span) != (Kind::Tail, span));
+    Ok((catalog.add(Kind::Tail, span, 0).id, file))
+}
+
+/// Makes a range durable. A sync alone would not: after one has failed, Linux keeps the pages
+/// readable but counts them as written.
+fn rewrite(file: &dyn File, from: u64, to: u64) -> io::Result<()> {
+    for offset in (from..to).step_by(CHUNK_BYTES) {
+        let mut bytes = vec![0; CHUNK_BYTES.min((to - offset) as usize)];
+        let read = file.read_at(&mut bytes, offset)?;
+        file.write_at(&bytes[..read], offset)?;
+    }
+    file.sync()
+}
+
+/// What the tail holds.
+struct Survey {
+    end: Place,
+    index: SparseIndex,
+    damage: Vec<Span>,
+    /// The highest among its records.
+    generation: u32,
+}
+
+impl Survey {
+    fn of(file: &dyn File, salt: Salt, watermark: &Watermark) -> io::Result<Self> {
+        let mut scanner = Scanner::new(file, salt, salt.start(), CHUNK_BYTES)?;
+        let (mut end, mut index, mut gaps) = (salt.start(), SparseIndex::default(), Vec::new());
+        let (mut generation, mut synced) = (0, watermark.synced.offset);
+        loop {
+            let start = scanner.place();
+            let header = match scanner.step()? {
+                Step::Record(header, _) => header,
+                Step::Gap(_) => continue,
+                Step::End => break,
+            };
+            let is_cut = start.offset >= watermark.synced.offset && header.generation < watermark.generation;
+            if is_cut || header.generation < generation {
+                break;
+            }
+            if start != end {
+                gaps.push((end, start.point));
+            }
+            (end, generation, synced) =
+                (scanner.place(), header.generation, synced.max(header.synced.into()));
+            index.note(end);
+        }
+        if let Some(torn) = gaps.iter().position(|(start, _)| start.offset >= synced) {
+            end = gaps[torn].0;
+            gaps.truncate(torn);
+            index.truncate(end.point);
+        }
+        if end.point.index < watermark.synced.point.index {
+            gaps.push((end, watermark.synced.point));
+            end = watermark.synced;
+        }
+        let damage = gaps.into_iter().map(|(start, through)| Span { after: start.point, through }).collect();
+        Ok(Self { end, index, damage, generation })
+    }
+}

@@ -1,0 +1,58 @@
+//! The watermark: one sector, in a file of its own, that says how far the log is known to reach.
+//!
+//! It is rewritten after every sync of the tail and before anyone is told of that sync, but is not
+//! itself synced then. So it costs no disk write on the commit path and never claims too much; it
+//! is exact unless the power failed. That is what tells a truncated or missing tail from a torn one.
+//!
+//! Synced, it is also the single step that commits a cut, a skip or the move to a new tail.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+
+use crate::format::{self, Place, put_point, take_point};
+use crate::{File, Point};
+
+pub const NAME: &str = "watermark";
+const MAGIC: &[u8; 8] = b"SynodEnd";
+const BODY_BYTES: usize = 69;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Watermark {
+    /// Rises at every opening, cut and new tail. Beyond `synced`, older records are dead.
+    pub generation: u32,
+    /// Where the sealed segments end. Whatever they hold beyond this has been cut.
+    pub sealed: Point,
+    /// Where the tail starts.
+    pub tail: Point,
+    /// How far the tail is durable.
+    pub synced: Place,
+    /// False from the loss of a watermark until the next cut or skip.
+    pub certain: bool,
+}
+
+impl Watermark {
+    pub fn read(file: &dyn File, owner: u64) -> io::Result<Option<Self>> {
+        let bytes = file.read_all()?;
+        let body = format::disclose(MAGIC, &bytes)?.filter(|body| body.len() == BODY_BYTES);
+        Ok(body.and_then(|body| body.strip_prefix(&owner.to_le_bytes())).map(|mut body| Self {
+            generation: body.get_u32_le(),
+            sealed: take_point(&mut body),
+            tail: take_point(&mut body),
+            synced: Place { offset: body.get_u64_le(), point: take_point(&mut body) },
+            certain: body.get_u8() == 1,
+        }))
+    }
+
+    pub fn write(&self, file: &dyn File, owner: u64) -> io::Result<()> {
+        let mut body = Vec::with_capacity(BODY_BYTES);
+        body.put_u64_le(owner);
+        body.put_u32_le(self.generation);
+        put_point(&mut body, self.sealed);
+        put_point(&mut body, self.tail);
+        body.put_u64_le(self.synced.offset);
+        put_point(&mut body, self.synced.point);
+        body.put_u8(self.certain.into());
+        file.write_at(&format::enclose(MAGIC, &body), 0)
+    }
+}

@@ -1,0 +1,91 @@
+//! Walks one segment, checking every record and finding its way past those that are damaged.
+
+use std::io;
+
+use bytes::Bytes;
+
+use crate::format::{HEADER_BYTES, Header, Place, Salt};
+use crate::{File, Span};
+
+pub enum Step {
+    Record(Header, Bytes),
+    /// These records cannot be read, but the header of the next one can.
+    Gap(Span),
+    /// Nothing further is valid.
+    End,
+}
+
+pub struct Scanner<'a> {
+    file: &'a dyn File,
+    salt: Salt,
+    size: u64,
+    read_ahead: usize,
+    window: Bytes,
+    window_offset: u64,
+    place: Place,
+}
+
+impl<'a> Scanner<'a> {
+    pub fn new(file: &'a dyn File, salt: Salt, place: Place, read_ahead: usize) -> io::Result<Self> {
+        Ok(Self { file, salt, size: file.size()?, read_ahead, window: Bytes::new(), window_offset: 0, place })
+    }
+
+    /// Just after the last record or gap returned.
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn step(&mut self) -> io::Result<Step> {
+        let Place { offset, point } = self.place;
+        let header = Header::decode(&self.fetch(offset, HEADER_BYTES)?, self.salt, offset);
+        if let Some(header) = header.filter(|header| header.span.after == point) {
+            let (start, length) = (offset + HEADER_BYTES as u64, header.length as usize);
+            let mut payload = self.fetch(start, length)?;
+            payload.truncate(length);
+            if payload.len() == length && crc32fast::hash(&payload) == header.payload_checksum {
+                self.place = Place { offset: start + length as u64, point: header.span.through };
+                return Ok(Step::Record(header, payload));
+            }
+        }
+        Ok(match self.find_later_header()? {
+            Some(place) => {
+                self.place = place;
+                Step::Gap(Span { after: point, through: place.point })
+            }
+            None => Step::End,
+        })
+    }
+
+    fn find_later_header(&mut self) -> io::Result<Option<Place>> {
+        let lost = self.place.point.index.saturating_add(1);
+        let plausible = lost.saturating_add(1)..=lost.saturating_add(self.size / HEADER_BYTES as u64);
+        let mut start = self.place.offset + HEADER_BYTES as u64;
+        loop {
+            let bytes = self.fetch(start, HEADER_BYTES)?;
+            if bytes.len() < HEADER_BYTES {
+                return Ok(None);
+            }
+            for (offset, candidate) in (start..).zip(bytes.windows(HEADER_BYTES)) {
+                if plausible.contains(&Header::peek_index(candidate))
+                    && let Some(header) = Header::decode(candidate, self.salt, offset)
+                {
+                    return Ok(Some(Place { offset, point: header.span.after }));
+                }
+            }
+            start += (bytes.len() - HEADER_BYTES + 1) as u64;
+        }
+    }
+
+    /// The bytes from `offset`: at least `length` of them, unless the file ends first.
+    fn fetch(&mut self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let window_end = self.window_offset + self.window.len() as u64;
+        if offset < self.window_offset || offset + length as u64 > window_end {
+            let wanted = length.max(self.read_ahead) as u64;
+            let mut bytes = vec![0; wanted.min(self.size.saturating_sub(offset)) as usize];
+            let read = self.file.read_at(&mut bytes, offset)?;
+            bytes.truncate(read);
+            (self.window, self.window_offset) = (bytes.into(), offset);
+        }
+        Ok(self.window.slice((offset - self.window_offset) as usize..))
+    }
+}
