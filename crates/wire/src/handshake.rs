@@ -25,6 +25,9 @@ pub struct Greeting {
 }
 
 impl Greeting {
+    /// Ends the version if the session will be one on the primary. The router relays no other.
+    pub const PRIMARY: &str = "-primary";
+
     /// Appends the payload.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_u8(PROTOCOL_VERSION);

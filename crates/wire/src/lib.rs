@@ -1,4 +1,5 @@
-//! The MySQL protocol: a codec for both ends that does no I/O, and a small [`client`].
+//! The MySQL protocol: a codec for both ends that does no I/O, a small [`client`], and the
+//! [`Door`] through which the server and the router let clients in.
 //!
 //! Bytes from a socket go into an [`Inbox`], which yields whole packets; packets are written into
 //! an [`Outbox`], whose bytes go to the socket. Every decoder returns [`Malformed`] on bad input:
@@ -8,6 +9,7 @@
 
 pub mod client;
 mod codes;
+mod door;
 mod execute;
 mod field;
 mod handshake;
@@ -18,6 +20,7 @@ mod stream;
 mod value;
 
 pub use codes::{capability, column_flag, column_type, command, status};
+pub use door::{Door, Visit, hang_up};
 pub use execute::{Execute, ParameterType, Prepared};
 pub use field::{Malformed, PutField, Reader};
 pub use handshake::{AuthSwitch, Greeting, Login, NATIVE_PASSWORD};

@@ -51,6 +51,11 @@ impl Inbox {
         Self { received: BytesMut::new(), joined: BytesMut::new(), grown: false, limit }
     }
 
+    /// Changes the limit, from the next packet on.
+    pub fn set_limit(&mut self, limit: usize) {
+        self.limit = limit;
+    }
+
     /// The buffer to append received bytes to. It always has room for some.
     pub fn space(&mut self) -> &mut BytesMut {
         self.grown |= self.received.capacity() > KEPT_BYTES;
@@ -64,6 +69,12 @@ impl Inbox {
     /// How many received bytes are not yet part of a packet that was taken.
     pub fn pending(&self) -> usize {
         self.received.len() + self.joined.len()
+    }
+
+    /// How many more bytes are sure to belong to the packet that is arriving.
+    pub fn missing(&self) -> usize {
+        let length = self.received.first_chunk().map_or(0, |&[a, b, c, _]| u32::from_le_bytes([a, b, c, 0]));
+        (HEADER_BYTES + length as usize).saturating_sub(self.received.len())
     }
 
     /// The next packet, if all of it has arrived.

@@ -24,6 +24,8 @@ pub struct Done<'a> {
     pub affected_rows: u64,
     /// The session's [`status`] flags.
     pub status: u16,
+    /// A line for people, such as how many rows matched. Often empty.
+    pub info: &'a [u8],
     /// The position that the statement read or committed at.
     pub position: Option<u64>,
     /// The database that the statement moved the session to.
@@ -64,8 +66,10 @@ impl<'a> Done<'a> {
         out.put_u8(0); // The last insert ID: there are no generated keys.
         out.put_u16_le(self.status | if tracked { status::SESSION_STATE_CHANGED } else { 0 });
         out.put_u16_le(0); // Warnings: whatever MySQL would warn of is an error here.
+        if tracked || !self.info.is_empty() {
+            out.put_counted(self.info);
+        }
         if tracked {
-            out.put_counted(b"");
             nested(out, |out| self.encode_changes(out));
         }
     }
@@ -90,8 +94,10 @@ impl<'a> Done<'a> {
         let (_marker, affected_rows, _insert_id) = (reader.u8()?, reader.varint()?, reader.varint()?);
         let (status, _warnings) = (reader.u16()?, reader.u16()?);
         let mut done = Self { affected_rows, status, ..Self::default() };
+        if !reader.is_empty() {
+            done.info = reader.counted()?;
+        }
         if status & status::SESSION_STATE_CHANGED != 0 && !reader.is_empty() {
-            let _info = reader.counted()?;
             done.decode_changes(Reader(reader.counted()?))?;
         }
         Ok(done)
@@ -174,6 +180,8 @@ pub struct Column<S = String> {
     pub table: S,
     /// Its name in the result.
     pub name: S,
+    /// Its name in its table; empty for a computed column.
+    pub stored_name: S,
     /// [`UTF8MB4`] or [`BINARY`].
     pub collation: u16,
     /// The most bytes that a value takes as text.
@@ -190,7 +198,7 @@ impl<S: AsRef<str>> Column<S> {
     /// Appends the payload.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_counted(b"def");
-        for name in [&self.database, &self.table, &self.table, &self.name, &self.name] {
+        for name in [&self.database, &self.table, &self.table, &self.name, &self.stored_name] {
             out.put_counted(name.as_ref().as_bytes());
         }
         out.put_u8(12); // The length of the rest.
@@ -208,10 +216,20 @@ impl Column {
         let mut reader = Reader(payload);
         let (_catalog, database) = (reader.counted()?, lossy(reader.counted()?));
         let (table, _stored_table) = (lossy(reader.counted()?), reader.counted()?);
-        let (name, _stored_name) = (lossy(reader.counted()?), reader.counted()?);
+        let (name, stored_name) = (lossy(reader.counted()?), lossy(reader.counted()?));
         let mut rest = Reader(reader.counted()?);
         let (collation, length, kind) = (rest.u16()?, rest.u32()?, rest.u8()?);
-        Ok(Self { database, table, name, collation, length, kind, flags: rest.u16()?, decimals: rest.u8()? })
+        Ok(Self {
+            database,
+            table,
+            name,
+            stored_name,
+            collation,
+            length,
+            kind,
+            flags: rest.u16()?,
+            decimals: rest.u8()?,
+        })
     }
 }
 
@@ -222,7 +240,8 @@ mod tests {
     #[test]
     fn only_a_client_that_tracks_state_is_told_the_position() {
         let name = [b'd'; 256];
-        let done = Done { affected_rows: 300, status: 2, position: Some(4711), database: Some(&name) };
+        let done =
+            Done { affected_rows: 300, status: 2, info: b"", position: Some(4711), database: Some(&name) };
         let (mut tracked, mut plain) = (Vec::new(), Vec::new());
         done.encode(capability::USUAL, &mut tracked);
         done.encode(capability::PROTOCOL_41, &mut plain);

@@ -1,12 +1,14 @@
 //! A connection's socket. MySQL starts in the clear and may switch to TLS after the greeting.
 
 use std::io;
+use std::mem::MaybeUninit;
 
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::{Inbox, Outbox};
+use crate::{Inbox, Outbox, hang_up};
 
 /// A socket, with or without TLS.
 #[derive(Debug)]
@@ -44,19 +46,20 @@ impl Stream {
         Ok(())
     }
 
-    /// Tells the other end that nothing more will be sent.
-    pub async fn finish(&mut self) -> io::Result<()> {
-        match self {
-            Self::Plain(socket) => socket.shutdown().await,
-            Self::Tls(socket) => socket.shutdown().await,
-        }
-    }
-
-    /// The socket underneath.
-    pub fn socket(&self) -> &TcpStream {
-        match self {
+    /// Whether the kernel holds bytes that were not read yet, whatever the runtime has noticed.
+    pub fn has_unread(&self) -> bool {
+        let socket = match self {
             Self::Plain(socket) => socket,
             Self::Tls(socket) => socket.get_ref().0,
+        };
+        SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+    }
+
+    /// Closes the connection in a way that lets the other end read all that was sent.
+    pub async fn hang_up(self) {
+        match self {
+            Self::Plain(socket) => hang_up(socket).await,
+            Self::Tls(socket) => hang_up(socket).await,
         }
     }
 }
