@@ -1,0 +1,105 @@
+//! A batch, read as the newest version of each row that it changes.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use synod_types::{Batch, Position};
+
+use crate::data::Version;
+use crate::engine::Put;
+use crate::record::Changes;
+use crate::{Key, KeyRange, Row};
+
+/// Holds no copy of any row: its index points into the batch.
+pub(crate) struct Layer {
+    batch: Batch,
+    /// Built by the first reader, so that a store that only writes never pays for it.
+    index: OnceLock<Vec<Indexed>>,
+}
+
+struct Indexed {
+    key: Range<u32>,
+    /// Empty for a deleted row.
+    row: Range<u32>,
+    position: Position,
+}
+
+impl Layer {
+    /// `batch` must hold well-formed change records.
+    pub fn new(batch: Batch) -> Self {
+        Self { batch, index: OnceLock::new() }
+    }
+
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
+    pub fn through(&self) -> Position {
+        self.batch.through().position
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.batch.body().len()
+    }
+
+    pub fn get(&self, key: &Key) -> Option<Version> {
+        let index = self.index();
+        let at = index.binary_search_by(|entry| self.slice(&entry.key).cmp(key.as_bytes())).ok()?;
+        let put = self.put(&index[at]);
+        Some(Version { position: put.position, row: put.row.map(Row::from_bytes) })
+    }
+
+    /// Its rows in `range`, by rising key.
+    pub fn range(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = Put<'_>> + use<'_> {
+        let index = self.index();
+        let below = |bound: &Key| index.partition_point(|entry| self.slice(&entry.key) < bound.as_bytes());
+        index.get(below(&range.start)..below(&range.end)).unwrap_or(&[]).iter().map(|entry| self.put(entry))
+    }
+
+    fn index(&self) -> &[Indexed] {
+        self.index.get_or_init(|| {
+            let locate = |part: &[u8]| {
+                let start = (part.as_ptr().addr() - self.batch.body().as_ptr().addr()) as u32;
+                start..start + part.len() as u32
+            };
+            let indexed = |put: Put<'_>| Indexed {
+                key: locate(put.key),
+                row: put.row.map_or(0..0, locate),
+                position: put.position,
+            };
+            net_effect([self]).into_iter().map(indexed).collect()
+        })
+    }
+
+    fn put(&self, entry: &Indexed) -> Put<'_> {
+        let row = (!entry.row.is_empty()).then(|| self.slice(&entry.row));
+        Put { key: self.slice(&entry.key), position: entry.position, row }
+    }
+
+    fn slice(&self, range: &Range<u32>) -> &[u8] {
+        &self.batch.body()[range.start as usize..range.end as usize]
+    }
+}
+
+/// The last change that `layers` make to each key, by rising key.
+pub(super) fn net_effect<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> Vec<Put<'a>> {
+    let mut puts = Vec::new();
+    for txn in layers.into_iter().flat_map(|layer| layer.batch.txns()) {
+        for change in Changes::of(txn.payload) {
+            puts.push((head(change.key), Put { key: change.key, position: txn.position, row: change.after }));
+        }
+    }
+    puts.sort_unstable_by(|(a_head, a), (b_head, b)| {
+        a_head.cmp(b_head).then_with(|| a.key.cmp(b.key)).then(b.position.cmp(&a.position))
+    });
+    puts.dedup_by(|(a_head, a), (b_head, b)| a_head == b_head && a.key == b.key);
+    puts.into_iter().map(|(_, put)| put).collect()
+}
+
+/// A key's first bytes as a number, which settles most comparisons without a visit to the batch.
+fn head(key: &[u8]) -> u128 {
+    let mut bytes = [0; 16];
+    let length = key.len().min(bytes.len());
+    bytes[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(bytes)
+}

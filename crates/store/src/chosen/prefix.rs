@@ -1,0 +1,134 @@
+//! What is visible: the engine's rows, and the chosen layers that it has yet to be given.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use synod_types::{Position, Tip};
+use tokio::sync::oneshot;
+
+use super::snapshot::{Sources, View};
+use super::{Layer, Snapshot};
+use crate::engine::Rows;
+use crate::record::{Record, malformed};
+use crate::{Catalog, Fault, TableId};
+
+pub(super) struct Prefix {
+    pub tip: Tip,
+    pub catalog: Arc<Catalog>,
+    /// The engine, frozen where `unwritten` begins.
+    pub base: Arc<dyn Rows>,
+    pub unwritten: VecDeque<Unwritten>,
+    /// The snapshot at `tip`, once someone has asked for it.
+    snapshot: Option<Snapshot>,
+    /// Who wants a snapshot at a position still to come.
+    appointments: BTreeMap<Position, Vec<oneshot::Sender<Snapshot>>>,
+}
+
+pub(super) struct Unwritten {
+    pub layer: Arc<Layer>,
+    /// The catalog after the layer.
+    pub catalog: Arc<Catalog>,
+    /// The tables that the layer dropped.
+    pub dropped: Vec<TableId>,
+    /// The snapshot at the layer's end, while anyone holds one.
+    pub view: Weak<View>,
+}
+
+impl Prefix {
+    pub fn new(tip: Tip, catalog: Arc<Catalog>, base: Arc<dyn Rows>) -> Self {
+        Self { tip, catalog, base, unwritten: VecDeque::new(), snapshot: None, appointments: BTreeMap::new() }
+    }
+
+    pub fn snapshot(&mut self) -> Snapshot {
+        let snapshot = self.snapshot.get_or_insert_with(|| {
+            let layers = self.unwritten.iter().map(|unwritten| unwritten.layer.clone()).collect();
+            let sources = Sources { engine: self.base.clone(), layers };
+            let snapshot = Snapshot::new(self.tip.position, self.catalog.clone(), sources);
+            if let Some(last) = self.unwritten.back_mut() {
+                last.view = snapshot.watch();
+            }
+            snapshot
+        });
+        snapshot.clone()
+    }
+
+    /// Promises a snapshot at `position`, which is not behind the tip.
+    pub fn appoint(&mut self, position: Position) -> oneshot::Receiver<Snapshot> {
+        self.appointments.retain(|_, waiting| {
+            waiting.retain(|sender| !sender.is_closed());
+            !waiting.is_empty()
+        });
+        let (sender, receiver) = oneshot::channel();
+        self.appointments.entry(position).or_default().push(sender);
+        self.keep_appointments();
+        receiver
+    }
+
+    pub fn cancel_appointments(&mut self) {
+        self.appointments.clear();
+    }
+
+    /// Adds whatever part of `layer` is new.
+    pub fn extend(&mut self, mut layer: Arc<Layer>) -> Result<(), Fault> {
+        while layer.through() > self.tip.position {
+            if layer.batch().after().position < self.tip.position {
+                let new = layer.batch().split(self.tip.position).1.expect("the batch ends after the tip");
+                layer = Arc::new(Layer::new(new));
+            }
+            self.require_tip(layer.batch().after())?;
+            // A snapshot can only be taken between layers.
+            let piece = match self.appointments.keys().next() {
+                Some(&due) if due < layer.through() => {
+                    Arc::new(Layer::new(layer.batch().split(due).0.expect("appointments lie after the tip")))
+                }
+                _ => layer.clone(),
+            };
+            self.push(piece)?;
+            self.keep_appointments();
+        }
+        if layer.through() == self.tip.position {
+            self.require_tip(layer.batch().through())?;
+        }
+        Ok(())
+    }
+
+    fn require_tip(&self, claimed: Tip) -> Result<(), Fault> {
+        let describe =
+            |tip: Tip| format!("{} at position {} (checksum {})", tip.id, tip.position, tip.checksum);
+        if claimed == self.tip {
+            return Ok(());
+        }
+        Err(Fault::Diverged(format!("it ends with {}, not {}", describe(self.tip), describe(claimed))))
+    }
+
+    fn push(&mut self, layer: Arc<Layer>) -> Result<(), Fault> {
+        let (mut catalog, mut dropped) = (self.catalog.clone(), Vec::new());
+        for txn in layer.batch().txns() {
+            match Record::decode(txn.payload)? {
+                Record::Rows { changes, .. } if changes.is_whole() => {}
+                Record::Rows { .. } => return Err(malformed()),
+                Record::Schema(change) => {
+                    let next = catalog.with(&change, txn.position).map_err(|error| {
+                        Fault::Diverged(format!(
+                            "the schema change at position {} fails: {error}",
+                            txn.position
+                        ))
+                    })?;
+                    dropped.extend(next.dropped_since(&catalog));
+                    catalog = Arc::new(next);
+                }
+            }
+        }
+        self.tip = layer.batch().through();
+        self.catalog = catalog.clone();
+        self.snapshot = None;
+        self.unwritten.push_back(Unwritten { layer, catalog, dropped, view: Weak::new() });
+        Ok(())
+    }
+
+    fn keep_appointments(&mut self) {
+        for sender in self.appointments.remove(&self.tip.position).unwrap_or_default() {
+            _ = sender.send(self.snapshot());
+        }
+    }
+}

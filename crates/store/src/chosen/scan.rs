@@ -1,0 +1,179 @@
+//! Range scans, a chunk at a time.
+//!
+//! Between chunks a scan holds no engine cursor, so one that a slow client leaves half read pins
+//! no write buffers. Each chunk takes a bounded run of rows from every source, and covers the keys
+//! up to the earliest point at which one of those runs was cut short.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use super::{Layer, Snapshot};
+use crate::engine::{Put, off_thread};
+use crate::{Direction, Key, KeyRange, Result, Row};
+
+/// The first chunk is read on the caller's thread, and is all that most scans need. Later ones
+/// grow, and go to another thread so that a long scan cannot hold up commits.
+const FIRST_CHUNK_ROWS: usize = 32;
+const MAX_CHUNK_ROWS: usize = 4096;
+const MAX_CHUNK_BYTES: usize = 512 << 10;
+
+/// A key's row, or `None` to hide an older one.
+type Entry = (Key, Option<Row>);
+
+/// Yields the rows of a range in order. Writes made after it was created do not affect it.
+pub struct Scan {
+    plan: Arc<Plan>,
+    ready: std::vec::IntoIter<(Key, Row)>,
+    unread: Option<KeyRange>,
+    chunk_rows: usize,
+}
+
+struct Plan {
+    snapshot: Snapshot,
+    /// Sequenced after the snapshot, oldest first.
+    unchosen: Vec<Arc<Layer>>,
+    /// The transaction's own writes within the range, in scan order.
+    own: Vec<Entry>,
+    direction: Direction,
+}
+
+struct Chunk {
+    rows: Vec<(Key, Row)>,
+    unread: Option<KeyRange>,
+}
+
+impl Scan {
+    pub(crate) fn new(
+        snapshot: Snapshot,
+        unchosen: Vec<Arc<Layer>>,
+        mut own: Vec<Entry>,
+        range: KeyRange,
+        direction: Direction,
+    ) -> Self {
+        own.sort_unstable_by(|(a, _), (b, _)| direction.compare(a, b));
+        Self {
+            plan: Arc::new(Plan { snapshot, unchosen, own, direction }),
+            ready: Vec::new().into_iter(),
+            unread: (!range.is_empty()).then_some(range),
+            chunk_rows: FIRST_CHUNK_ROWS,
+        }
+    }
+
+    /// The next row, or `None` at the end. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> Result<Option<(Key, Row)>> {
+        while let Some(range) = self.wanted() {
+            let (plan, rows) = (self.plan.clone(), self.chunk_rows);
+            let read = move || plan.read(range, rows);
+            self.accept(if rows == FIRST_CHUNK_ROWS { read()? } else { off_thread(read).await? });
+        }
+        Ok(self.ready.next())
+    }
+
+    pub(super) fn next_blocking(&mut self) -> Result<Option<(Key, Row)>> {
+        while let Some(range) = self.wanted() {
+            self.accept(self.plan.read(range, self.chunk_rows)?);
+        }
+        Ok(self.ready.next())
+    }
+
+    fn wanted(&self) -> Option<KeyRange> {
+        if self.ready.len() == 0 { self.unread.clone() } else { None }
+    }
+
+    fn accept(&mut self, chunk: Chunk) {
+        self.ready = chunk.rows.into_iter();
+        self.unread = chunk.unread;
+        self.chunk_rows = (self.chunk_rows * 4).min(MAX_CHUNK_ROWS);
+    }
+}
+
+impl Plan {
+    fn read(&self, range: KeyRange, max_rows: usize) -> Result<Chunk> {
+        let direction = self.direction;
+        let sources = self.snapshot.sources();
+        let mut merge =
+            Merge { direction, max_rows, covered: range.clone(), stop: None, entries: Vec::new() };
+
+        // Oldest source first: of the entries for one key, the last one gathered wins.
+        let mut run = merge.run();
+        sources.engine.scan(&range, direction, &mut |key, row| {
+            run.push((Key::from_bytes(key), Some(Row::from_bytes(row))))
+        })?;
+        merge.add(run);
+        for layer in sources.layers.iter().chain(&self.unchosen) {
+            let entry = |put: Put<'_>| (Key::from_bytes(put.key), put.row.map(Row::from_bytes));
+            let entries = layer.range(&merge.covered).map(entry);
+            match direction {
+                Direction::Forward => merge.gather(entries),
+                Direction::Backward => merge.gather(entries.rev()),
+            }
+        }
+        let passed = self.own.partition_point(|(key, _)| !range.contains(key));
+        merge.gather(self.own[passed..].iter().cloned());
+
+        let unread = merge.stop.as_ref().map(|stop| range.split(stop, direction).1);
+        Ok(Chunk { rows: merge.finish(), unread: unread.filter(|range| !range.is_empty()) })
+    }
+}
+
+struct Merge {
+    direction: Direction,
+    max_rows: usize,
+    /// The keys for which every source so far has been read in full.
+    covered: KeyRange,
+    /// The last key of `covered`, if any source was cut short.
+    stop: Option<Key>,
+    entries: Vec<Entry>,
+}
+
+impl Merge {
+    fn run(&self) -> Run {
+        Run { entries: Vec::new(), bytes: 0, max_rows: self.max_rows }
+    }
+
+    fn gather(&mut self, entries: impl Iterator<Item = Entry>) {
+        let mut run = self.run();
+        _ = entries.take_while(|(key, _)| self.covered.contains(key)).try_for_each(|entry| run.push(entry));
+        self.add(run);
+    }
+
+    fn add(&mut self, mut run: Run) {
+        if let Some((last, _)) = run.entries.last().filter(|_| run.is_full()) {
+            self.covered = self.covered.split(last, self.direction).0;
+            self.stop = Some(last.clone());
+            self.entries.retain(|(key, _)| self.covered.contains(key));
+        }
+        self.entries.append(&mut run.entries);
+    }
+
+    fn finish(mut self) -> Vec<(Key, Row)> {
+        self.entries.sort_by(|(a, _), (b, _)| self.direction.compare(a, b));
+        self.entries.dedup_by(|newer, kept| {
+            let same = newer.0 == kept.0;
+            if same {
+                kept.1 = newer.1.take();
+            }
+            same
+        });
+        self.entries.into_iter().filter_map(|(key, row)| Some((key, row?))).collect()
+    }
+}
+
+/// Consecutive entries of one source.
+struct Run {
+    entries: Vec<Entry>,
+    bytes: usize,
+    max_rows: usize,
+}
+
+impl Run {
+    fn push(&mut self, entry: Entry) -> ControlFlow<()> {
+        self.bytes += entry.1.as_ref().map_or(0, |row| row.as_bytes().len());
+        self.entries.push(entry);
+        if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn is_full(&self) -> bool {
+        self.entries.len() >= self.max_rows || self.bytes >= MAX_CHUNK_BYTES
+    }
+}

@@ -1,0 +1,307 @@
+//! The handle to a store: applying chosen batches, snapshots, and the life of its folder.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::thread::JoinHandle;
+
+use parking_lot::{Condvar, Mutex, RwLock};
+use synod_types::{Batch, Position, Tip};
+use tokio::sync::Notify;
+
+use super::prefix::Prefix;
+use super::writer::Unflushed;
+use super::{Layer, Snapshot};
+use crate::engine::{Engine, Health, Rocks, Rows};
+use crate::watermark::Watermark;
+use crate::{Catalog, Error, Fault, Options, Result};
+
+/// The rows of a chosen prefix of the log. Cloning is cheap; dropping the last clone closes it.
+#[derive(Clone)]
+pub struct Store(Arc<Running>);
+
+struct Running {
+    shared: Arc<Shared>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+/// What the handle and the threads share.
+pub(super) struct Shared {
+    pub options: Options,
+    pub engine: Box<dyn Engine>,
+    newest: Arc<dyn Rows>,
+    health: Health,
+
+    pub prefix: Mutex<Prefix>,
+    /// Wakes the writer. Goes with `prefix`.
+    pub published: Condvar,
+    /// Copies of the prefix's catalog and positions, so that statements need not take its lock.
+    catalog: RwLock<Arc<Catalog>>,
+    catalog_position: AtomicU64,
+    /// Closed with the store.
+    applied: Watermark,
+
+    /// Held while writing to the engine. Holds the position of the catalog that is stored there.
+    pub writing: Mutex<Position>,
+    pub written: AtomicU64,
+    pub unwritten_bytes: AtomicUsize,
+    /// Wakes those who wait for the backlog to shrink.
+    pub room: Notify,
+
+    pub unflushed: Mutex<Unflushed>,
+    /// Wakes the flusher. Goes with `unflushed`.
+    pub dirtied: Condvar,
+    pub flushed: AtomicU64,
+}
+
+impl Shared {
+    pub fn written(&self) -> Position {
+        Position(self.written.load(SeqCst))
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.applied.is_closed()
+    }
+}
+
+/// How far a store has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stats {
+    /// The last position that readers see.
+    pub applied: Position,
+    /// The last position that the engine holds.
+    pub written: Position,
+    /// The last position that is sure to survive a power cut.
+    pub flushed: Position,
+    /// The size of the change records between `written` and `applied`.
+    pub unwritten_bytes: usize,
+}
+
+impl Store {
+    /// Opens the store in `dir`, or an empty one if there is none. Blocks.
+    ///
+    /// After a crash it is back at some position at or after the last that it reported as flushed.
+    pub fn open(dir: &Path, options: Options) -> Result<Self> {
+        let health = Health::default();
+        let engine = Box::new(Rocks::open(dir, &options, health.clone())?);
+        let (tip, catalog) = engine.head()?;
+        let catalog = Arc::new(catalog);
+        let shared = Arc::new(Shared {
+            prefix: Mutex::new(Prefix::new(tip, catalog.clone(), engine.freeze()?)),
+            published: Condvar::new(),
+            catalog_position: AtomicU64::new(catalog.position().0),
+            applied: Watermark::new(tip.position),
+            writing: Mutex::new(catalog.position()),
+            written: AtomicU64::new(tip.position.0),
+            unwritten_bytes: AtomicUsize::new(0),
+            room: Notify::new(),
+            unflushed: Mutex::default(),
+            dirtied: Condvar::new(),
+            flushed: AtomicU64::new(tip.position.0),
+            catalog: RwLock::new(catalog),
+            newest: engine.newest(),
+            options,
+            engine,
+            health,
+        });
+        let running = Running { shared, threads: Mutex::default() };
+        running.spawn("store-write", Shared::write_layers)?;
+        running.spawn("store-flush", Shared::flush_when_due)?;
+        Ok(Self(Arc::new(running)))
+    }
+
+    /// Shows a chosen batch, skipping any part that is applied already. Waits only while the
+    /// engine is too far behind; if cancelled, it has done nothing.
+    pub async fn apply(&self, batch: Batch) -> Result<()> {
+        loop {
+            let room = self.room().notified();
+            if self.has_room(0) {
+                return self.publish(Arc::new(Layer::new(batch)));
+            }
+            self.check()?;
+            room.await;
+        }
+    }
+
+    /// What the applied transactions end with.
+    pub fn applied(&self) -> Tip {
+        self.shared().prefix.lock().tip
+    }
+
+    /// The position of [`applied`](Self::applied), more cheaply.
+    pub fn position(&self) -> Position {
+        self.shared().applied.get()
+    }
+
+    /// Waits, for as long as it takes, until `position` is applied.
+    pub async fn wait_applied(&self, position: Position) -> Result<()> {
+        self.shared().applied.reach(position).await.then_some(()).ok_or(Error::Closed)
+    }
+
+    /// The position through which this store will never need the log again.
+    pub fn flushed(&self) -> Position {
+        Position(self.shared().flushed.load(SeqCst))
+    }
+
+    /// How far it has got.
+    pub fn stats(&self) -> Stats {
+        let (flushed, written) = (self.flushed(), self.written());
+        let unwritten_bytes = self.shared().unwritten_bytes.load(SeqCst);
+        Stats { applied: self.position(), written, flushed, unwritten_bytes }
+    }
+
+    /// The tables that exist now.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.shared().catalog.read().clone()
+    }
+
+    /// The position of [`catalog`](Self::catalog), more cheaply: to check what was cached from it.
+    pub fn catalog_position(&self) -> Position {
+        Position(self.shared().catalog_position.load(SeqCst))
+    }
+
+    /// The rows as they are now.
+    pub fn snapshot(&self) -> Snapshot {
+        self.shared().prefix.lock().snapshot()
+    }
+
+    /// The rows as they will be at exactly `position`, if the store has not passed it at the time
+    /// of this call. Applying does not pause there.
+    pub fn snapshot_at(&self, position: Position) -> impl Future<Output = Result<Snapshot>> + use<> {
+        let mut prefix = self.shared().prefix.lock();
+        let appointment = self.check().and_then(|()| match prefix.tip.position {
+            now if now > position => Err(Error::Passed(now)),
+            _ => Ok(prefix.appoint(position)),
+        });
+        async { appointment?.await.map_err(|_| Error::Closed) }
+    }
+
+    /// Resolves when the store meets its first fault, in a read, a write or a scrub.
+    pub async fn failed(&self) -> Fault {
+        self.shared().health.failed().await
+    }
+
+    /// Makes everything applied so far durable, and returns the flushed position. Blocks.
+    pub fn flush(&self) -> Result<Position> {
+        self.shared().write_through(self.position())?;
+        self.shared().flush_written()
+    }
+
+    /// Makes a new folder `dir` that opens as a store at the returned position or later. On the
+    /// same file system it takes no space until this store's files change. Blocks.
+    pub fn checkpoint(&self, dir: &Path) -> Result<Position> {
+        self.check()?;
+        let position = self.flush()?;
+        self.shared().engine.checkpoint(dir).map(|()| position)
+    }
+
+    /// Reads every row from disk to find damage before a client does. Blocks. `pace` is told of
+    /// each MiB or so; it may sleep, and returns whether to go on.
+    pub fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> Result<()> {
+        self.shared().engine.scrub(&mut |bytes| pace(bytes) && !self.shared().is_closed())
+    }
+
+    /// Flushes, and lets go of the folder even if snapshots are still held. Blocks.
+    pub fn close(&self) -> Result<()> {
+        self.0.close()
+    }
+
+    /// Like [`apply`](Self::apply), for a primary, which made room before it sequenced.
+    pub(crate) fn publish(&self, layer: Arc<Layer>) -> Result<()> {
+        let shared = self.shared();
+        let mut prefix = shared.prefix.lock();
+        if shared.is_closed() {
+            return Err(Error::Closed);
+        }
+        let before = prefix.unwritten.len();
+        let extended = prefix.extend(layer);
+        let added = prefix.unwritten.range(before..).map(|unwritten| unwritten.layer.bytes()).sum();
+        shared.unwritten_bytes.fetch_add(added, SeqCst);
+        if prefix.catalog.position() != self.catalog_position() {
+            *shared.catalog.write() = prefix.catalog.clone();
+            shared.catalog_position.store(prefix.catalog.position().0, SeqCst);
+        }
+        // Under the lock, so that `position` is never behind a snapshot that someone has seen.
+        shared.applied.raise(prefix.tip.position);
+        if before == 0 || shared.has_enough(prefix.unwritten.len()) {
+            shared.published.notify_one();
+        }
+        extended.map_err(|fault| self.report(fault))
+    }
+
+    /// Whether the backlog is below its bound, counting `unchosen_bytes` that will join it.
+    pub(crate) fn has_room(&self, unchosen_bytes: usize) -> bool {
+        unchosen_bytes + self.shared().unwritten_bytes.load(SeqCst) < self.options().backlog_bytes()
+    }
+
+    pub(crate) fn room(&self) -> &Notify {
+        &self.shared().room
+    }
+
+    pub(crate) fn written(&self) -> Position {
+        self.shared().written()
+    }
+
+    /// The engine's rows, which are at least as new as [`written`](Self::written) was before.
+    pub(crate) fn engine_rows(&self) -> &Arc<dyn Rows> {
+        &self.shared().newest
+    }
+
+    pub(crate) fn engine(&self) -> &dyn Engine {
+        &*self.shared().engine
+    }
+
+    pub(crate) fn options(&self) -> &Options {
+        &self.shared().options
+    }
+
+    pub(crate) fn report(&self, fault: Fault) -> Error {
+        self.shared().health.report(fault)
+    }
+
+    fn check(&self) -> Result<()> {
+        if self.shared().is_closed() { Err(Error::Closed) } else { self.shared().health.check() }
+    }
+
+    fn shared(&self) -> &Shared {
+        &self.0.shared
+    }
+}
+
+impl Running {
+    fn spawn(&self, name: &str, work: fn(&Shared)) -> Result<()> {
+        let shared = self.shared.clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || work(&shared));
+        self.threads
+            .lock()
+            .push(thread.map_err(|error| Fault::Disk(format!("cannot start {name}: {error}")))?);
+        Ok(())
+    }
+
+    fn close(&self) -> Result<()> {
+        let (shared, mut threads) = (&self.shared, self.threads.lock());
+        if shared.is_closed() {
+            return Ok(());
+        }
+        {
+            // With both locks, neither thread is between its check and its wait.
+            let (mut prefix, _unflushed) = (shared.prefix.lock(), shared.unflushed.lock());
+            shared.applied.close();
+            prefix.cancel_appointments();
+        }
+        shared.published.notify_one();
+        shared.dirtied.notify_one();
+        threads.drain(..).for_each(|thread| thread.join().expect("a thread of the store panicked"));
+        let flushed = shared.flush_written();
+        shared.engine.close();
+        flushed.map(drop)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        // Whatever this fails to flush is still in the log.
+        _ = self.close();
+    }
+}

@@ -1,0 +1,159 @@
+//! The two threads behind a store: one writes chosen layers to the engine, the other flushes it.
+//!
+//! They keep `flushed <= written <= applied`. With nothing to do, neither wakes at all.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use synod_types::Position;
+
+use super::Layer;
+use super::layer::net_effect;
+use super::store::Shared;
+use crate::engine::Update;
+use crate::{Catalog, Result, TableId};
+
+/// How long layers gather before they are written. The more go together, the fewer times a hot row
+/// is written, and the closer together the keys of one write lie.
+const LINGER: Duration = Duration::from_millis(40);
+
+/// A read looks into every unwritten layer, so this many end the lingering.
+const ENOUGH_LAYERS: usize = 48;
+
+/// The size of one write, and so of the memory that it takes to prepare.
+const ENOUGH_BYTES: usize = 4 << 20;
+
+/// What the engine holds that is not in its files.
+#[derive(Default)]
+pub(super) struct Unflushed {
+    since: Option<Instant>,
+    log_bytes: u64,
+}
+
+/// Consecutive layers that go to the engine together.
+struct Group {
+    layers: Vec<Arc<Layer>>,
+    catalog: Arc<Catalog>,
+    dropped: Vec<TableId>,
+}
+
+impl Shared {
+    /// Whether so much is unwritten that the writer should not linger.
+    pub(super) fn has_enough(&self, layers: usize) -> bool {
+        let enough_bytes = ENOUGH_BYTES.min(self.options.backlog_bytes() / 4);
+        layers >= ENOUGH_LAYERS || self.unwritten_bytes.load(SeqCst) >= enough_bytes
+    }
+
+    /// Runs until the store is closed and all is written, or until a fault, which the engine reports.
+    pub(super) fn write_layers(&self) {
+        while let Some(goal) = self.wait_for_layers() {
+            if self.write_through(goal).is_err() {
+                break;
+            }
+        }
+        self.room.notify_waiters();
+    }
+
+    fn wait_for_layers(&self) -> Option<Position> {
+        let mut prefix = self.prefix.lock();
+        self.published.wait_while(&mut prefix, |prefix| prefix.unwritten.is_empty() && !self.is_closed());
+        self.published.wait_while_for(
+            &mut prefix,
+            |prefix| !self.has_enough(prefix.unwritten.len()) && !self.is_closed(),
+            LINGER,
+        );
+        prefix.unwritten.back().map(|last| last.layer.through())
+    }
+
+    /// Writes layers until the engine holds `goal`, which must have been published.
+    pub(super) fn write_through(&self, goal: Position) -> Result<()> {
+        let mut stored_catalog = self.writing.lock();
+        while self.written() < goal {
+            let Group { layers, catalog, dropped } = self.next_group();
+            let tip =
+                layers.last().expect("what is published and not written is in a layer").batch().through();
+            self.engine.write(&Update {
+                tip,
+                puts: net_effect(layers.iter().map(Arc::as_ref)),
+                catalog: (catalog.position() != *stored_catalog).then_some(&catalog),
+                dropped,
+            })?;
+            *stored_catalog = catalog.position();
+            self.retire(layers.len())?;
+            self.note_written(tip.position, layers.iter().map(|layer| layer.bytes()).sum());
+        }
+        Ok(())
+    }
+
+    fn next_group(&self) -> Group {
+        let prefix = self.prefix.lock();
+        let mut group = Group { layers: Vec::new(), catalog: prefix.catalog.clone(), dropped: Vec::new() };
+        let mut bytes = 0;
+        for unwritten in &prefix.unwritten {
+            group.layers.push(unwritten.layer.clone());
+            group.catalog = unwritten.catalog.clone();
+            group.dropped.extend(&unwritten.dropped);
+            bytes += unwritten.layer.bytes();
+            // Stop where a snapshot is in use, to freeze the engine for it.
+            if bytes >= ENOUGH_BYTES || unwritten.view.strong_count() > 0 {
+                break;
+            }
+        }
+        group
+    }
+
+    /// Lets the engine stand in for the oldest `count` layers, which it now holds.
+    fn retire(&self, count: usize) -> Result<()> {
+        let base = self.engine.freeze()?;
+        let mut prefix = self.prefix.lock();
+        let retired: Vec<_> = prefix.unwritten.drain(..count).collect();
+        let _old_base = std::mem::replace(&mut prefix.base, base.clone());
+        drop(prefix);
+        if let Some(view) = retired.last().and_then(|last| last.view.upgrade()) {
+            view.rebase(base);
+        }
+        Ok(())
+    }
+
+    fn note_written(&self, position: Position, bytes: usize) {
+        self.written.store(position.0, SeqCst);
+        self.unwritten_bytes.fetch_sub(bytes, SeqCst);
+        self.room.notify_waiters();
+
+        let mut unflushed = self.unflushed.lock();
+        unflushed.log_bytes += bytes as u64;
+        if unflushed.since.is_none() || unflushed.log_bytes >= self.options.flush_log_bytes {
+            unflushed.since.get_or_insert_with(Instant::now);
+            self.dirtied.notify_one();
+        }
+    }
+
+    /// Runs until the store is closed, or until a fault, which the engine reports.
+    pub(super) fn flush_when_due(&self) {
+        while self.wait_until_flush_is_due() && self.flush_written().is_ok() {}
+    }
+
+    fn wait_until_flush_is_due(&self) -> bool {
+        let mut unflushed = self.unflushed.lock();
+        while !self.is_closed() {
+            match unflushed.since.map(|since| self.options.flush_every.saturating_sub(since.elapsed())) {
+                None => self.dirtied.wait(&mut unflushed),
+                Some(left) if left.is_zero() || unflushed.log_bytes >= self.options.flush_log_bytes => {
+                    return true;
+                }
+                Some(left) => _ = self.dirtied.wait_for(&mut unflushed, left),
+            }
+        }
+        false
+    }
+
+    pub(super) fn flush_written(&self) -> Result<Position> {
+        // Reset first: a write that misses this flush then asks for the next.
+        *self.unflushed.lock() = Unflushed::default();
+        let position = self.written();
+        self.engine.flush()?;
+        self.flushed.fetch_max(position.0, SeqCst);
+        Ok(position)
+    }
+}

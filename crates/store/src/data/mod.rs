@@ -1,0 +1,16 @@
+//! Values, rows, keys, tables and the catalog: plain data, with no locks and no I/O.
+
+mod catalog;
+mod key;
+mod row;
+mod table;
+mod value;
+pub(crate) mod varint;
+
+pub use catalog::{Catalog, SchemaChange};
+pub use key::{Direction, Key, KeyRange};
+pub use row::Row;
+pub(crate) use row::Version;
+pub(crate) use table::Legend;
+pub use table::{Schema, Table, TableId};
+pub use value::{Column, ColumnType, Decimal, Misfit, Value};

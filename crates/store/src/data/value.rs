@@ -1,0 +1,192 @@
+//! Values, and the columns that hold them. The store checks values and never converts them.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The content of one column of one row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Value {
+    /// No value.
+    Null,
+    /// An `INT` or a `BIGINT`.
+    Int(i64),
+    /// A `DECIMAL`.
+    Decimal(Decimal),
+    /// Any string, text or binary. Strings compare as bytes.
+    Bytes(Bytes),
+}
+
+impl Value {
+    /// Decimals become strings so that no reader rounds them; bytes that are not UTF-8 become hex.
+    pub(crate) fn to_json(&self) -> serde_json::Value {
+        match self {
+            Self::Null => serde_json::Value::Null,
+            Self::Int(number) => (*number).into(),
+            Self::Decimal(number) => number.to_string().into(),
+            Self::Bytes(bytes) => match str::from_utf8(bytes) {
+                Ok(text) => text.into(),
+                Err(_) => serde_json::json!({ "hex": format!("{bytes:x}") }),
+            },
+        }
+    }
+}
+
+/// An exact number: `units` divided by ten to the power `scale`. Equality includes the scale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Decimal {
+    /// The digits, without the point.
+    pub units: i128,
+    /// How many of them follow the point.
+    pub scale: u8,
+}
+
+impl Decimal {
+    /// The most digits that always fit in `units`.
+    pub const MAX_PRECISION: u8 = 38;
+}
+
+impl fmt::Display for Decimal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let scale = usize::from(self.scale);
+        let digits = format!("{:0width$}", self.units.unsigned_abs(), width = scale + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - scale);
+        let sign = if self.units < 0 { "-" } else { "" };
+        let point = if scale > 0 { "." } else { "" };
+        write!(f, "{sign}{whole}{point}{fraction}")
+    }
+}
+
+/// What a column may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ColumnType {
+    /// A signed 32-bit number.
+    Int,
+    /// A signed 64-bit number.
+    BigInt,
+    /// An exact number.
+    Decimal {
+        /// How many digits in all.
+        precision: u8,
+        /// How many of them follow the point.
+        scale: u8,
+    },
+    /// UTF-8 of at most this many characters.
+    Char(u32),
+    /// UTF-8 of at most this many characters.
+    VarChar(u32),
+    /// At most this many bytes.
+    VarBinary(u32),
+    /// UTF-8 of at most this many bytes.
+    Text(u32),
+    /// At most this many bytes.
+    Blob(u32),
+}
+
+impl ColumnType {
+    /// Whether `value` is of this type, whatever its size.
+    pub(super) fn is_type_of(self, value: &Value) -> bool {
+        match self {
+            Self::Int | Self::BigInt => matches!(value, Value::Int(_)),
+            Self::Decimal { scale, .. } => matches!(value, Value::Decimal(number) if number.scale == scale),
+            _ => matches!(value, Value::Bytes(_)),
+        }
+    }
+}
+
+/// One column of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its type.
+    pub kind: ColumnType,
+    /// Whether it may hold `NULL`.
+    pub nullable: bool,
+    /// What an insert that leaves it out should use.
+    pub default: Option<Value>,
+}
+
+impl Column {
+    /// Says whether the column can hold `value` exactly as it is.
+    pub fn check(&self, value: &Value) -> Result<(), Misfit> {
+        let require = |fits: bool, why| if fits { Ok(()) } else { Err(why) };
+        if *value == Value::Null {
+            return require(self.nullable, Misfit::Null);
+        }
+        require(self.kind.is_type_of(value), Misfit::WrongType)?;
+        match (self.kind, value) {
+            (ColumnType::Int, Value::Int(number)) => {
+                require(i32::try_from(*number).is_ok(), Misfit::OutOfRange)
+            }
+            (ColumnType::Decimal { precision, .. }, Value::Decimal(number)) => require(
+                number.units.unsigned_abs() < 10u128.saturating_pow(precision.into()),
+                Misfit::OutOfRange,
+            ),
+            (ColumnType::Char(most) | ColumnType::VarChar(most), Value::Bytes(bytes)) => {
+                let (text, most) = (str::from_utf8(bytes).map_err(|_| Misfit::NotUtf8)?, most as usize);
+                require(text.len() <= most || text.chars().count() <= most, Misfit::TooLong)
+            }
+            (ColumnType::Text(most), Value::Bytes(bytes)) => {
+                require(str::from_utf8(bytes).is_ok(), Misfit::NotUtf8)?;
+                require(bytes.len() <= most as usize, Misfit::TooLong)
+            }
+            (ColumnType::VarBinary(most) | ColumnType::Blob(most), Value::Bytes(bytes)) => {
+                require(bytes.len() <= most as usize, Misfit::TooLong)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Why a column cannot hold a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    /// The column is `NOT NULL`.
+    #[error("cannot be null")]
+    Null,
+    /// The value is of another type, or a decimal of another scale.
+    #[error("the value is of the wrong type")]
+    WrongType,
+    /// The number is too large.
+    #[error("the value is out of range")]
+    OutOfRange,
+    /// The string is too long.
+    #[error("the value is too long")]
+    TooLong,
+    /// The column holds text and the bytes are not text.
+    #[error("the value is not UTF-8")]
+    NotUtf8,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decimals_print_every_digit_of_their_scale() {
+        let printed =
+            [(-5, 2), (0, 0), (12300, 2)].map(|(units, scale)| Decimal { units, scale }.to_string());
+        assert_eq!(printed, ["-0.05", "0", "123.00"]);
+    }
+
+    #[test]
+    fn columns_take_values_up_to_their_limit_and_no_further() {
+        let check =
+            |kind, value| Column { name: "c".into(), kind, nullable: false, default: None }.check(&value);
+        let money = ColumnType::Decimal { precision: 4, scale: 2 };
+        let decimal = |units, scale| Value::Decimal(Decimal { units, scale });
+        let text = |text: &'static str| Value::Bytes(text.into());
+
+        assert_eq!(check(ColumnType::Int, Value::Int(i32::MIN.into())), Ok(()));
+        assert_eq!(check(ColumnType::Int, Value::Int(1 << 31)), Err(Misfit::OutOfRange));
+        assert_eq!(check(ColumnType::Int, Value::Null), Err(Misfit::Null));
+        assert_eq!(check(money, decimal(-9999, 2)), Ok(()));
+        assert_eq!(check(money, decimal(10000, 2)), Err(Misfit::OutOfRange));
+        assert_eq!(check(money, decimal(1, 1)), Err(Misfit::WrongType));
+        assert_eq!(check(ColumnType::VarChar(2), text("éé")), Ok(()));
+        assert_eq!(check(ColumnType::VarBinary(2), text("éé")), Err(Misfit::TooLong));
+        assert_eq!(check(ColumnType::Text(9), Value::Bytes(vec![0xff].into())), Err(Misfit::NotUtf8));
+    }
+}

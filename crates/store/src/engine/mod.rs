@@ -1,0 +1,119 @@
+//! Rows on disk. Only chosen transactions ever get here.
+//!
+//! An engine keeps no log of its own. Each [`Update`] is atomic and carries the tip that it leads
+//! to, so after a crash the engine holds some whole prefix of the log and knows which.
+
+mod rocks;
+mod tuning;
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::Arc;
+
+use synod_types::{Position, Tip};
+use tokio::sync::watch;
+
+pub(crate) use rocks::Rocks;
+
+use crate::data::Version;
+use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};
+
+/// A state of the rows that can be read.
+pub(crate) trait Rows: Send + Sync + 'static {
+    /// Reads a row if that needs no disk.
+    fn get_cached(&self, key: &Key) -> Result<Option<Version>>;
+
+    /// Reads a row.
+    fn get(&self, key: &Key) -> Result<Version>;
+
+    /// Shows `visit` each key and row until it breaks. Memory is pinned for as long as that takes.
+    fn scan(&self, range: &KeyRange, direction: Direction, visit: &mut Visit<'_>) -> Result<()>;
+}
+
+pub(crate) type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// Reads a row without letting the disk hold up the other tasks of this thread.
+pub(crate) async fn fetch(rows: &Arc<dyn Rows>, key: &Key) -> Result<Version> {
+    if let Some(version) = rows.get_cached(key)? {
+        return Ok(version);
+    }
+    let (rows, key) = (rows.clone(), key.clone());
+    off_thread(move || rows.get(&key)).await
+}
+
+pub(crate) async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Error::Closed),
+    }
+}
+
+/// Holds the rows. Every fault that it returns, it also reports to the [`Health`] it was given.
+pub(crate) trait Engine: Send + Sync {
+    /// The tip and the catalog of the last update.
+    fn head(&self) -> Result<(Tip, Catalog)>;
+
+    /// The rows as they are whenever they are read.
+    fn newest(&self) -> Arc<dyn Rows>;
+
+    /// The rows as they are now. Keeping this costs disk space, and no memory.
+    fn freeze(&self) -> Result<Arc<dyn Rows>>;
+
+    /// Makes an update readable, but not yet durable.
+    fn write(&self, update: &Update<'_>) -> Result<()>;
+
+    /// Makes all updates so far durable.
+    fn flush(&self) -> Result<()>;
+
+    /// Makes `dir` a copy that holds all updates so far.
+    fn checkpoint(&self, dir: &Path) -> Result<()>;
+
+    /// Reads every row from disk, telling `pace` how many bytes at a time, while it says to go on.
+    fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> Result<()>;
+
+    /// Lets go of the folder. All later reads and writes fail with [`Error::Closed`].
+    fn close(&self);
+}
+
+/// The net effect of some consecutive transactions.
+pub(crate) struct Update<'a> {
+    pub tip: Tip,
+    /// In key order, one for each key.
+    pub puts: Vec<Put<'a>>,
+    /// The new catalog, if it changed.
+    pub catalog: Option<&'a Catalog>,
+    /// Tables to empty, after the puts.
+    pub dropped: Vec<TableId>,
+}
+
+/// A key's new version.
+#[derive(Clone, Copy)]
+pub(crate) struct Put<'a> {
+    pub key: &'a [u8],
+    pub position: Position,
+    pub row: Option<&'a [u8]>,
+}
+
+/// Remembers a store's first fault.
+#[derive(Clone, Default)]
+pub(crate) struct Health(watch::Sender<Option<Fault>>);
+
+impl Health {
+    pub fn report(&self, fault: Fault) -> Error {
+        self.0.send_modify(|first| _ = first.get_or_insert_with(|| fault.clone()));
+        fault.into()
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.0.borrow().clone().map_or(Ok(()), |fault| Err(fault.into()))
+    }
+
+    pub async fn failed(&self) -> Fault {
+        let mut watcher = self.0.subscribe();
+        let first = watcher.wait_for(Option::is_some).await.ok().and_then(|first| first.clone());
+        first.expect("the sender is borrowed, so the wait ends only with a fault")
+    }
+}

@@ -1,0 +1,315 @@
+//! The engine on RocksDB, with its write-ahead log off.
+//!
+//! A row is stored under its key as `varint(position) row`. The tip and the catalog are stored
+//! under keys that start with a zero byte, as no row's does. RocksDB checks each block that it
+//! reads, so damage becomes [`Fault::Corrupt`] and never a row.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
+use synod_types::{Position, Tip};
+
+use super::{Engine, Health, Rows, Update, Visit, tuning};
+use crate::data::{Version, varint};
+use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
+
+/// Covers what is stored under each key. It is the first byte of the stored tip.
+const FORMAT: u8 = 1;
+const TIP_KEY: &[u8] = b"\0tip";
+const CATALOG_KEY: &[u8] = b"\0catalog";
+
+/// A scrub links the files that it reads, which keeps compaction from freeing them. So it starts
+/// afresh after this many bytes.
+const SCRUB_STEP_BYTES: u64 = 4 << 30;
+const SCRUB_PACE_BYTES: u64 = 1 << 20;
+const SCRUB_FOLDER: &str = "scrub";
+
+pub(crate) struct Rocks {
+    shared: Arc<Shared>,
+    dir: PathBuf,
+    /// Scrubs take turns, since they use one folder.
+    scrubbing: Mutex<()>,
+    freezes: AtomicU64,
+}
+
+struct Shared {
+    /// Written only to close. Owning the snapshots lets it close while readers still name them.
+    open: RwLock<Option<Open>>,
+    health: Health,
+}
+
+struct Open {
+    /// These borrow `db`, and are declared first so that they are dropped first.
+    snapshots: Mutex<HashMap<u64, Arc<Snapshot<'static>>>>,
+    cached_only: ReadOptions,
+    db: Box<DB>,
+}
+
+impl Rocks {
+    pub fn open(dir: &Path, options: &Options, health: Health) -> Result<Self> {
+        std::fs::create_dir_all(dir).map_err(|error| Fault::Disk(format!("{}: {error}", dir.display())))?;
+        let db = Box::new(DB::open(&tuning::for_store(options), dir).map_err(classify)?);
+        remove_scrub_folders(dir);
+        let mut cached_only = ReadOptions::default();
+        cached_only.set_read_tier(ReadTier::BlockCache);
+        let open = RwLock::new(Some(Open { snapshots: Mutex::default(), cached_only, db }));
+        let shared = Arc::new(Shared { open, health });
+        Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
+    }
+}
+
+impl Shared {
+    fn with<T>(&self, work: impl FnOnce(&Open) -> Result<T, Fault>) -> Result<T> {
+        let open = self.open.read();
+        work(open.as_ref().ok_or(Error::Closed)?).map_err(|fault| self.health.report(fault))
+    }
+}
+
+impl Engine for Rocks {
+    fn head(&self) -> Result<(Tip, Catalog)> {
+        self.shared.with(|Open { db, .. }| {
+            let tip = match db.get(TIP_KEY).map_err(classify)?.as_deref() {
+                None => Tip::default(),
+                Some([FORMAT, tip @ ..]) => postcard::from_bytes(tip).map_err(|_| unreadable("the tip"))?,
+                Some([other, ..]) => {
+                    return Err(Fault::Incompatible(format!("the store is of format {other}")));
+                }
+                Some([]) => return Err(unreadable("the tip")),
+            };
+            let catalog = match db.get(CATALOG_KEY).map_err(classify)? {
+                None => Catalog::default(),
+                Some(bytes) => Catalog::decode(&bytes).ok_or_else(|| unreadable("the catalog"))?,
+            };
+            Ok((tip, catalog))
+        })
+    }
+
+    fn newest(&self) -> Arc<dyn Rows> {
+        Arc::new(Reader { shared: self.shared.clone(), snapshot: None })
+    }
+
+    fn freeze(&self) -> Result<Arc<dyn Rows>> {
+        let name = self.freezes.fetch_add(1, Ordering::Relaxed);
+        self.shared.with(|open| {
+            // SAFETY: `db` is boxed, so it does not move. The snapshot is kept only in `snapshots`,
+            // which is dropped before `db`, and is used only while `open` is borrowed.
+            let snapshot =
+                unsafe { std::mem::transmute::<Snapshot<'_>, Snapshot<'static>>(open.db.snapshot()) };
+            open.snapshots.lock().insert(name, Arc::new(snapshot));
+            Ok(())
+        })?;
+        Ok(Arc::new(Reader { shared: self.shared.clone(), snapshot: Some(name) }))
+    }
+
+    fn write(&self, update: &Update<'_>) -> Result<()> {
+        let mut batch = WriteBatch::default();
+        batch.put(TIP_KEY, postcard::to_extend(&update.tip, vec![FORMAT]).expect("plain data encodes"));
+        if let Some(catalog) = update.catalog {
+            batch.put(CATALOG_KEY, catalog.encode());
+        }
+        let mut stored = Vec::new();
+        for put in &update.puts {
+            let Some(row) = put.row else {
+                batch.delete(put.key);
+                continue;
+            };
+            stored.clear();
+            varint::put(&mut stored, put.position.0.into());
+            stored.extend_from_slice(row);
+            batch.put(put.key, &stored);
+        }
+        for range in update.dropped.iter().map(|&table| KeyRange::table(table)) {
+            batch.delete_range(range.start.as_bytes(), range.end.as_bytes());
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.shared.with(|open| open.db.write_opt(batch, &options).map_err(classify))
+    }
+
+    fn flush(&self) -> Result<()> {
+        self.shared.with(|open| open.db.flush().map_err(classify))
+    }
+
+    fn checkpoint(&self, dir: &Path) -> Result<()> {
+        let made = self.shared.with(|open| {
+            open.db.flush().map_err(classify)?;
+            match Checkpoint::new(&open.db).and_then(|checkpoint| checkpoint.create_checkpoint(dir)) {
+                Ok(()) => Ok(Ok(())),
+                Err(error) => open.check_files(&self.dir).map(|()| Err(error)),
+            }
+        })?;
+        // The trouble is with the copy's folder, and the store itself can go on.
+        Ok(made.map_err(|error| Fault::Disk(format!("cannot make {}: {error}", dir.display())))?)
+    }
+
+    fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> Result<()> {
+        let _turn = self.scrubbing.lock();
+        // The live database would answer from its cache, so read hard links to its files instead.
+        let copy = self.dir.join(SCRUB_FOLDER);
+        let mut resume = Some(Vec::new());
+        while let Some(from) = resume {
+            self.checkpoint(&copy)?;
+            let step = scrub_step(&copy, &from, pace);
+            remove_scrub_folders(&self.dir);
+            resume = self.shared.with(|_| step.map_err(classify))?;
+        }
+        Ok(())
+    }
+
+    fn close(&self) {
+        self.shared.open.write().take();
+    }
+}
+
+impl Open {
+    fn read_options(&self, snapshot: Option<u64>) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        if let Some(name) = snapshot {
+            options.set_snapshot(&self.snapshots.lock()[&name]);
+        }
+        options
+    }
+
+    /// Gives `None` if the options forbid the disk and the row is not to be had without it.
+    fn get(&self, key: &Key, options: &ReadOptions) -> Result<Option<Version>, Fault> {
+        match self.db.get_pinned_opt(key.as_bytes(), options) {
+            Ok(None) => Ok(Some(Version::default())),
+            Ok(Some(stored)) => {
+                let (position, row) = split_stored(&stored)?;
+                Ok(Some(Version { position, row: Some(Row::from_bytes(row)) }))
+            }
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
+            Err(error) => Err(classify(error)),
+        }
+    }
+
+    /// A file that is live both before and after it was found missing was not compacted away.
+    fn check_files(&self, dir: &Path) -> Result<(), Fault> {
+        let live = || self.db.live_files().map_err(classify);
+        let mut missing = live()?;
+        missing.retain(|file| !dir.join(file.name.trim_start_matches('/')).exists());
+        match live()?.iter().find(|file| missing.iter().any(|gone| gone.name == file.name)) {
+            Some(file) => Err(Fault::Corrupt(format!("{}{} is missing", dir.display(), file.name))),
+            None => Ok(()),
+        }
+    }
+}
+
+struct Reader {
+    shared: Arc<Shared>,
+    snapshot: Option<u64>,
+}
+
+impl Rows for Reader {
+    fn get_cached(&self, key: &Key) -> Result<Option<Version>> {
+        self.shared.with(|open| {
+            if self.snapshot.is_none() {
+                return open.get(key, &open.cached_only);
+            }
+            let mut options = open.read_options(self.snapshot);
+            options.set_read_tier(ReadTier::BlockCache);
+            open.get(key, &options)
+        })
+    }
+
+    fn get(&self, key: &Key) -> Result<Version> {
+        self.shared
+            .with(|open| open.get(key, &open.read_options(self.snapshot))?.ok_or_else(|| unreadable("a row")))
+    }
+
+    fn scan(&self, range: &KeyRange, direction: Direction, visit: &mut Visit<'_>) -> Result<()> {
+        self.shared.with(|open| {
+            let mut options = open.read_options(self.snapshot);
+            options.set_iterate_lower_bound(range.start.as_bytes());
+            options.set_iterate_upper_bound(range.end.as_bytes());
+            // A long scan must not push out the blocks that commits need.
+            options.fill_cache(false);
+            let mut cursor = open.db.raw_iterator_opt(options);
+            match direction {
+                Direction::Forward => cursor.seek_to_first(),
+                Direction::Backward => cursor.seek_to_last(),
+            }
+            while let Some((key, stored)) = cursor.item() {
+                if visit(key, split_stored(stored)?.1).is_break() {
+                    break;
+                }
+                match direction {
+                    Direction::Forward => cursor.next(),
+                    Direction::Backward => cursor.prev(),
+                }
+            }
+            cursor.status().map_err(classify)
+        })
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        if let (Some(name), Some(open)) = (self.snapshot, &*self.shared.open.read()) {
+            // Releasing takes RocksDB's own lock, so do it after letting go of ours.
+            let snapshot = open.snapshots.lock().remove(&name);
+            drop(snapshot);
+        }
+    }
+}
+
+/// Reads rows from `from` on, and returns the key to go on from, if there is more to do.
+fn scrub_step(
+    dir: &Path,
+    from: &[u8],
+    pace: &mut dyn FnMut(u64) -> bool,
+) -> Result<Option<Vec<u8>>, rocksdb::Error> {
+    let db = DB::open_for_read_only(&tuning::for_scrub(), dir, false)?;
+    let mut cursor = db.raw_iterator();
+    let (mut paced, mut unpaced) = (0, 0);
+    cursor.seek(from);
+    while let Some((key, stored)) = cursor.item() {
+        if paced >= SCRUB_STEP_BYTES {
+            return Ok(Some(key.into()));
+        }
+        unpaced += (key.len() + stored.len()) as u64;
+        if unpaced >= SCRUB_PACE_BYTES {
+            paced += unpaced;
+            if !pace(std::mem::take(&mut unpaced)) {
+                break;
+            }
+        }
+        cursor.next();
+    }
+    cursor.status().map(|()| None)
+}
+
+fn remove_scrub_folders(dir: &Path) {
+    // If they cannot be removed, the next scrub fails and says why.
+    for folder in [SCRUB_FOLDER.to_owned(), format!("{SCRUB_FOLDER}.tmp")] {
+        _ = std::fs::remove_dir_all(dir.join(folder));
+    }
+}
+
+fn split_stored(mut stored: &[u8]) -> Result<(Position, &[u8]), Fault> {
+    let position = varint::take(&mut stored).ok_or_else(|| unreadable("a row"))?;
+    Ok((Position(position as u64), stored))
+}
+
+fn unreadable(what: &str) -> Fault {
+    Fault::Corrupt(format!("{what} cannot be read"))
+}
+
+/// Tells what a peer's copy would mend from what only an operator can.
+fn classify(error: rocksdb::Error) -> Fault {
+    let kind = error.kind();
+    let text = error.into_string();
+    // RocksDB calls a missing file an I/O error, and a damaged footer or CURRENT all sorts of things.
+    if kind != ErrorKind::IOError || text.contains("No such file") {
+        Fault::Corrupt(text)
+    } else if text.contains("LOCK") {
+        Fault::Disk(format!("another store is using the folder ({text})"))
+    } else {
+        Fault::Disk(text)
+    }
+}

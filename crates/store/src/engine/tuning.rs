@@ -1,0 +1,78 @@
+//! RocksDB's settings, each with its reason.
+
+use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel};
+
+use crate::Options;
+
+/// One being filled, one being flushed, and two to ride out a slow disk.
+const WRITE_BUFFERS: usize = 4;
+
+/// Larger buffers only make each insert slower.
+const MAX_WRITE_BUFFER_BYTES: usize = 128 << 20;
+
+pub(super) fn for_store(options: &Options) -> rocksdb::Options {
+    let mut db = common();
+    db.create_if_missing(true);
+    db.set_atomic_flush(true);
+    db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
+
+    let buffer_bytes = (options.write_buffer_bytes() / WRITE_BUFFERS).min(MAX_WRITE_BUFFER_BYTES);
+    db.set_write_buffer_size(buffer_bytes);
+    db.set_max_write_buffer_number(WRITE_BUFFERS as i32);
+    // Every insert first asks for a key that is not there. A filter answers without a search.
+    db.set_memtable_whole_key_filtering(true);
+    db.set_memtable_prefix_bloom_ratio(0.02);
+    // One thread writes, in key order, so each insert can start from where the last one ended.
+    db.set_allow_concurrent_memtable_write(false);
+
+    // Compaction may fall far behind before it slows writes: a burst costs disk, not latency.
+    db.set_max_background_jobs(4);
+    db.set_level_zero_slowdown_writes_trigger(48);
+    db.set_level_zero_stop_writes_trigger(64);
+    db.set_max_bytes_for_level_base(8 * buffer_bytes as u64);
+    db.set_target_file_size_base(128 << 20);
+    // The newest files are rewritten soon, so they are not worth compressing.
+    db.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
+    // The log node may share the disk. Its fsync must not queue behind a whole file of dirty pages.
+    db.set_bytes_per_sync(1 << 20);
+    // A reader that happens to be the last user of a file leaves deleting it to the background.
+    db.set_avoid_unnecessary_blocking_io(true);
+    db
+}
+
+/// A cache too small to stand between the scrubber and the disk.
+pub(super) fn for_scrub() -> rocksdb::Options {
+    let mut db = common();
+    db.set_block_based_table_factory(&tables(1 << 20));
+    db.set_max_open_files(64);
+    db
+}
+
+fn common() -> rocksdb::Options {
+    let mut db = rocksdb::Options::default();
+    // Opening must not visit every file, or restarts would grow with the data.
+    db.set_max_open_files(4096);
+    db.set_skip_stats_update_on_db_open(true);
+    db.set_max_file_opening_threads(2);
+    db.set_max_manifest_file_size(32 << 20);
+    // An idle store should do nothing at all.
+    db.set_stats_dump_period_sec(0);
+    db.set_stats_persist_period_sec(0);
+    db.set_log_level(LogLevel::Warn);
+    db.set_max_log_file_size(4 << 20);
+    db.set_keep_log_file_num(2);
+    db
+}
+
+fn tables(cache_bytes: usize) -> BlockBasedOptions {
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+    tables.set_bloom_filter(10.0, false);
+    // Indexes and filters grow with the data, so they are paged through the cache like the rows.
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    tables.set_partition_filters(true);
+    tables.set_pin_top_level_index_and_filter(true);
+    tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    tables
+}

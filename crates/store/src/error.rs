@@ -1,0 +1,92 @@
+//! What can go wrong with one request, and what can go wrong with the whole store.
+
+use synod_types::{Position, TxnId};
+
+use crate::Misfit;
+
+/// The result of anything the store is asked to do.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a request failed. Only [`Error::Unknown`] leaves a commit in doubt.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// This store is not the primary, or no longer is. The transaction is not committed.
+    #[error("not the primary; nothing was committed")]
+    NotPrimary,
+    /// The transaction was sequenced, and the log's verdict did not arrive in time.
+    #[error("the outcome of the transaction is unknown")]
+    Unknown(Option<TxnId>),
+    /// Waiting for the lock would have closed a cycle. The transaction is rolled back.
+    #[error("deadlock; the transaction was rolled back")]
+    Deadlock,
+    /// The row changed after the transaction's snapshot. The transaction is rolled back.
+    #[error("the row changed after this transaction's snapshot; the transaction was rolled back")]
+    Conflict,
+    /// The lock stayed taken for too long. The transaction is rolled back.
+    #[error("the wait for a row lock ran out; the transaction was rolled back")]
+    LockTimeout,
+    /// Too much is waiting for the log or the disk, or open transactions hold too much memory.
+    #[error("overloaded; nothing was done, so try again")]
+    Overloaded,
+    /// Someone was told that the reserved ID is aborted, so its session may commit nothing more.
+    #[error("this session's transaction ID was looked up and is now aborted; reconnect")]
+    Fenced,
+    /// The transaction passed a size limit.
+    #[error("a transaction may change 100,000 rows or 64 MiB, and lock four times that; split it")]
+    TooLarge,
+    /// The table is newer than the transaction's snapshot.
+    #[error("the table was created after this transaction's snapshot; retry the transaction")]
+    TableChanged,
+    /// There is no such `database.table`, or it has been dropped since it was looked up.
+    #[error("table '{0}' doesn't exist")]
+    NoSuchTable(String),
+    /// There is no such database.
+    #[error("unknown database '{0}'")]
+    NoSuchDatabase(String),
+    /// The table's name is taken.
+    #[error("table '{0}' already exists")]
+    TableExists(String),
+    /// The database's name is taken.
+    #[error("database '{0}' already exists")]
+    DatabaseExists(String),
+    /// The definition is not one that the store can hold.
+    #[error("{0}")]
+    BadSchema(String),
+    /// A value does not fit its column.
+    #[error("column '{column}': {why}")]
+    Misfit {
+        /// The column's name.
+        column: String,
+        /// What is wrong with the value.
+        why: Misfit,
+    },
+    /// The primary key is too long to store.
+    #[error("the primary key is longer than 16 KiB")]
+    KeyTooLong,
+    /// A snapshot was wanted at a position that the store has passed; it is at this one.
+    #[error("the store is already at position {0}")]
+    Passed(Position),
+    /// The store has been closed.
+    #[error("the store is closed")]
+    Closed,
+    /// The store cannot go on. [`Store::failed`](crate::Store::failed) reports it too.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+/// Why a store cannot go on.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// Its files are damaged. None of the damage was served; a peer's checkpoint mends it.
+    #[error("the store's files are damaged: {0}")]
+    Corrupt(String),
+    /// The disk is full or failing, or the folder is in use.
+    #[error("the store's disk failed: {0}")]
+    Disk(String),
+    /// It was given transactions that do not continue the ones it holds.
+    #[error("the store has diverged from the log: {0}")]
+    Diverged(String),
+    /// Its files or the log are in a format that this build does not know.
+    #[error("{0}; run a version of Synod that knows it")]
+    Incompatible(String),
+}

@@ -1,0 +1,41 @@
+//! A transactional row store whose commits are decided by a log that it never talks to.
+//!
+//! A [`Store`] holds the *chosen* prefix of the log and nothing else. It shows transactions whole
+//! and in log order, whether they come from [`Store::apply`] or from its own [`Tenure`] as primary.
+//! All that is not chosen yet (locks, open transactions, sequenced versions) belongs to the tenure
+//! and ends with it, so being deposed never needs an undo.
+//!
+//! ```text
+//!  Transaction --commit--> sequencer --Tenure::next_batch--> the log
+//!    |      |                  |                                |
+//!    | lock |                  '------ Tenure::chosen <---------+
+//!    |      v                                |                  |
+//!    |   row table                           v                  v
+//!    '--read--> Snapshot = chosen layers in memory <---- Store::apply
+//!                          + the engine, which a thread writes them to
+//! ```
+//!
+//! Each folder imports only those before it: `data` (values, rows, keys, catalog), [`record`] (what
+//! goes into the log), `engine` (rows on disk), `chosen` (the store and its snapshots), `primary`
+//! (locks and sequencing), `txn` (what a session calls).
+
+mod chosen;
+mod data;
+mod engine;
+mod error;
+mod options;
+mod primary;
+pub mod record;
+pub mod testing;
+mod txn;
+mod watermark;
+
+pub use chosen::{Digest, Scan, Snapshot, Stats, Store};
+pub use data::{
+    Catalog, Column, ColumnType, Decimal, Direction, Key, KeyRange, Misfit, Row, Schema, SchemaChange, Table,
+    TableId, Value,
+};
+pub use error::{Error, Fault, Result};
+pub use options::Options;
+pub use primary::{Primary, Reservation, Tenure};
+pub use txn::{Commit, Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS, Transaction};

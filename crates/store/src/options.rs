@@ -1,0 +1,54 @@
+//! A store's settings, and how its one memory setting is shared out.
+
+use std::time::Duration;
+
+/// How a store is run. None of this affects what it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// A ceiling for caches, write buffers and backlogs together, from 16 MiB. Memory is taken only
+    /// as it is used. One transaction of the largest size is always allowed, even if it passes this.
+    pub memory_bytes: usize,
+    /// The longest that an applied transaction stays out of the engine's files, and so the longest
+    /// that the log has to keep it for this store's sake.
+    pub flush_every: Duration,
+    /// The most log to apply between flushes, and so about the most that a restart applies again.
+    pub flush_log_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { memory_bytes: 1 << 30, flush_every: Duration::from_secs(15), flush_log_bytes: 128 << 20 }
+    }
+}
+
+impl Options {
+    fn sixteenths(&self, count: usize) -> usize {
+        self.memory_bytes.max(16 << 20) / 16 * count
+    }
+
+    /// The engine's cache of file blocks, indexes and filters.
+    pub(crate) fn block_cache_bytes(&self) -> usize {
+        self.sixteenths(5)
+    }
+
+    /// All of the engine's write buffers.
+    pub(crate) fn write_buffer_bytes(&self) -> usize {
+        self.sixteenths(4)
+    }
+
+    /// The primary's hot rows.
+    pub(crate) fn hot_row_bytes(&self) -> usize {
+        self.sixteenths(3)
+    }
+
+    /// Change records that are sequenced or chosen but not in the engine. The rows they pin in the
+    /// row table, and their indexes, take about as much again.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        self.sixteenths(1)
+    }
+
+    /// The rows that large open transactions hold.
+    pub(crate) fn open_txn_bytes(&self) -> usize {
+        self.sixteenths(2)
+    }
+}

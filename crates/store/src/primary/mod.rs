@@ -1,0 +1,239 @@
+//! One epoch as primary: everything that is not chosen yet.
+//!
+//! A commit is *sequenced* under one short lock, and then lets go of its rows at once. The next
+//! writer of a hot row builds on the unchosen version, which is safe because the log cannot choose
+//! a transaction without all before it. In return, whatever has seen an unchosen version *rests on*
+//! its position, and may not be shown to a client until that is chosen.
+//!
+//! Sessions hold a [`Primary`]. Whoever talks to the log holds the [`Tenure`].
+
+mod ids;
+mod row_table;
+mod sequencer;
+mod tenure;
+mod waits;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use synod_types::{Epoch, Position, TxnId};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
+
+pub use ids::Reservation;
+pub(crate) use row_table::{Leaving, RowTable};
+use sequencer::Sequencer;
+pub use tenure::Tenure;
+pub(crate) use waits::Owner;
+
+use crate::chosen::Layer;
+use crate::data::Version;
+use crate::watermark::Watermark;
+use crate::{Catalog, Error, Key, Result, SchemaChange, Snapshot, Store, Table, engine, record};
+
+/// A store as primary of one epoch. Once deposed it stays so. Cloning is cheap.
+#[derive(Clone)]
+pub struct Primary(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    epoch: Epoch,
+    /// The last position of earlier epochs.
+    start: Position,
+    rows: RowTable,
+    owners: AtomicU64,
+    /// What large open transactions hold.
+    open_bytes: AtomicUsize,
+
+    sequencer: Mutex<Sequencer>,
+    /// Wakes the tenure's holder when there is a batch to take.
+    sequenced: Notify,
+    /// Copies of the sequencer's catalog and its position, so that locking a row need not lock that.
+    catalog: RwLock<Arc<Catalog>>,
+    catalog_position: AtomicU64,
+
+    /// How far this epoch is chosen and visible. Closed on being deposed.
+    chosen: Watermark,
+    /// The same, but closed only once nothing more will be learned.
+    verdicts: Watermark,
+    /// Whether what lies beyond `verdicts` is known to be refused.
+    settled: AtomicBool,
+}
+
+impl Primary {
+    /// Its epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.0.epoch
+    }
+
+    /// The store that it writes.
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    /// Whether it has stopped taking writes.
+    pub fn is_deposed(&self) -> bool {
+        self.0.chosen.is_closed()
+    }
+
+    /// Resolves when it stops taking writes.
+    pub async fn deposed(&self) {
+        self.0.chosen.reach(Position(u64::MAX)).await;
+    }
+
+    /// Hands out an ID before its transaction commits.
+    pub fn reserve(&self) -> Result<Reservation> {
+        Ok(self.open_sequencer()?.ids.reserve(self))
+    }
+
+    /// Makes sure that `id` is never sequenced from now on. If it has been, then at or before the
+    /// position returned. Gives `None` if this primary cannot promise that.
+    pub fn fence(&self, id: TxnId) -> Option<Position> {
+        let mut sequencer = self.0.sequencer.lock();
+        (id.epoch == self.epoch() && sequencer.ids.fence(id.number)).then(|| sequencer.position())
+    }
+
+    /// Waits until this epoch's `position` is chosen and visible.
+    ///
+    /// Fails with [`Error::NotPrimary`] if it is refused, and with [`Error::Unknown`] if the
+    /// primary is deposed and does not learn which within `patience`. Until it is deposed there is
+    /// no timer: a primary that makes no progress loses its lease.
+    pub async fn wait_chosen(&self, position: Position, patience: Duration) -> Result<()> {
+        if self.0.chosen.reach(position).await {
+            return Ok(());
+        }
+        // Boxed, to keep a timer that is rarely needed out of every session's future.
+        match Box::pin(timeout(patience, self.0.verdicts.reach(position))).await {
+            Ok(true) => Ok(()),
+            Ok(false) if self.0.settled.load(SeqCst) => Err(Error::NotPrimary),
+            Ok(false) | Err(_) => Err(Error::Unknown(None)),
+        }
+    }
+
+    pub(crate) fn require_live(&self) -> Result<()> {
+        if self.is_deposed() { Err(Error::NotPrimary) } else { Ok(()) }
+    }
+
+    pub(crate) fn new_owner(&self) -> Owner {
+        Owner(self.0.owners.fetch_add(1, Relaxed))
+    }
+
+    pub(crate) fn rows(&self) -> &RowTable {
+        &self.0.rows
+    }
+
+    pub(crate) fn open_bytes(&self) -> &AtomicUsize {
+        &self.0.open_bytes
+    }
+
+    /// Reads a row that the caller has locked and that the row table does not hold. The row table
+    /// keeps this epoch's versions until they are written, so only earlier ones can be in layers.
+    pub(crate) async fn load(&self, key: &Key) -> Result<Version> {
+        let store = self.store();
+        if store.written() >= self.0.start {
+            engine::fetch(store.engine_rows(), key).await
+        } else {
+            store.snapshot().get(key).await
+        }
+    }
+
+    /// The catalog after all that is sequenced.
+    pub(crate) fn catalog(&self) -> Arc<Catalog> {
+        self.0.catalog.read().clone()
+    }
+
+    pub(crate) fn catalog_position(&self) -> Position {
+        Position(self.0.catalog_position.load(SeqCst))
+    }
+
+    /// Everything sequenced so far: a snapshot, and the layers after it.
+    pub(crate) fn newest(&self) -> Result<(Snapshot, Vec<Arc<Layer>>)> {
+        // Layers leave the sequencer only once published, so in this order none is missed.
+        let mut unchosen = self.open_sequencer()?.unchosen();
+        let snapshot = self.store().snapshot();
+        unchosen.retain(|layer| layer.through() > snapshot.position());
+        Ok((snapshot, unchosen))
+    }
+
+    /// Waits until the backlog has room, or fails at `deadline`.
+    pub(crate) async fn wait_for_room(&self, deadline: Instant) -> Result<()> {
+        loop {
+            let room = self.store().room().notified();
+            if self.store().has_room(self.open_sequencer()?.unchosen_bytes()) {
+                return Ok(());
+            }
+            timeout_at(deadline, room).await.map_err(|_| Error::Overloaded)?;
+        }
+    }
+
+    /// Locks the sequencer for one commit, or gives `None` if the backlog has no room for it.
+    pub(crate) fn try_turn(&self) -> Result<Option<Turn<'_>>> {
+        let sequencer = self.open_sequencer()?;
+        Ok(self.store().has_room(sequencer.unchosen_bytes()).then_some(Turn { primary: self, sequencer }))
+    }
+
+    fn open_sequencer(&self) -> Result<MutexGuard<'_, Sequencer>> {
+        let sequencer = self.0.sequencer.lock();
+        self.require_live().map(|()| sequencer)
+    }
+}
+
+/// The right to sequence the next transaction.
+pub(crate) struct Turn<'a> {
+    primary: &'a Primary,
+    sequencer: MutexGuard<'a, Sequencer>,
+}
+
+impl Turn<'_> {
+    /// Sequences row changes, unless one of their `tables` has been dropped.
+    pub fn rows(
+        mut self,
+        payload: &[u8],
+        tables: &[&Table],
+        reservation: Option<&Reservation>,
+    ) -> Result<(TxnId, Position)> {
+        tables.iter().try_for_each(|table| self.sequencer.catalog.require(table))?;
+        let sequenced = self.push(payload, reservation)?;
+        self.finish();
+        Ok(sequenced)
+    }
+
+    /// Sequences a schema change, if it is valid after all that is sequenced.
+    pub fn schema(
+        mut self,
+        change: &SchemaChange,
+        reservation: Option<&Reservation>,
+    ) -> Result<(TxnId, Position)> {
+        let shared = &self.primary.0;
+        let catalog = Arc::new(self.sequencer.catalog.with(change, self.sequencer.position().next())?);
+        let (id, position) = self.push(&record::encode_schema_change(change), reservation)?;
+        self.sequencer.catalog = catalog.clone();
+        *shared.catalog.write() = catalog;
+        shared.catalog_position.store(position.0, SeqCst);
+        self.finish();
+        Ok((id, position))
+    }
+
+    fn push(&mut self, payload: &[u8], reservation: Option<&Reservation>) -> Result<(TxnId, Position)> {
+        if payload.len() > synod_types::MAX_TXN_BYTES {
+            return Err(Error::TooLarge);
+        }
+        let number = match reservation {
+            Some(reservation) => self.sequencer.ids.redeem(self.primary, reservation)?,
+            None => self.sequencer.ids.fresh(),
+        };
+        let tip = self.sequencer.push(number, payload);
+        Ok((tip.id, tip.position))
+    }
+
+    fn finish(mut self) {
+        let awaited = std::mem::take(&mut self.sequencer.awaited);
+        drop(self.sequencer);
+        if awaited {
+            self.primary.0.sequenced.notify_one();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Gives each transaction its position, and keeps the batches until they are chosen.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip};
+
+use super::ids::Ids;
+use crate::Catalog;
+use crate::chosen::Layer;
+
+/// A batch is closed once it holds this much, so that one slow send cannot delay all behind it.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+pub(super) struct Sequencer {
+    pub ids: Ids,
+    /// The catalog after all that is sequenced.
+    pub catalog: Arc<Catalog>,
+    /// Whether the last attempt to take a batch found none, so that the taker needs waking.
+    pub awaited: bool,
+    open: BatchBuilder,
+    /// Closed batches that are not known to be chosen, oldest first.
+    closed: VecDeque<Arc<Layer>>,
+    closed_bytes: usize,
+    /// The last position that was handed out for the log.
+    taken: Position,
+}
+
+impl Sequencer {
+    pub fn new(epoch: Epoch, after: Tip, catalog: Arc<Catalog>) -> Self {
+        Self {
+            catalog,
+            ids: Ids::default(),
+            awaited: false,
+            open: BatchBuilder::new(epoch, after),
+            closed: VecDeque::new(),
+            closed_bytes: 0,
+            taken: after.position,
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.open.tip().position
+    }
+
+    pub fn taken(&self) -> Position {
+        self.taken
+    }
+
+    pub fn unchosen_bytes(&self) -> usize {
+        self.closed_bytes + self.open.bytes()
+    }
+
+    pub fn push(&mut self, number: u64, payload: &[u8]) -> Tip {
+        if self.open.bytes() >= FULL_BATCH_BYTES {
+            self.close_batch();
+        }
+        self.open.push(number, payload)
+    }
+
+    /// The oldest batch that has not been handed out.
+    pub fn take(&mut self) -> Option<Batch> {
+        let next = self.closed.partition_point(|layer| layer.through() <= self.taken);
+        if next == self.closed.len() {
+            self.close_batch();
+        }
+        self.awaited = next == self.closed.len();
+        let layer = self.closed.get(next)?;
+        self.taken = layer.through();
+        Some(layer.batch().clone())
+    }
+
+    /// Everything that is not known to be chosen.
+    pub fn unchosen(&mut self) -> Vec<Arc<Layer>> {
+        self.close_batch();
+        self.closed.iter().cloned().collect()
+    }
+
+    /// The batches that hold transactions up to `position`.
+    pub fn reaching(&self, position: Position) -> Vec<Arc<Layer>> {
+        self.closed.iter().take_while(|layer| layer.batch().after().position < position).cloned().collect()
+    }
+
+    /// Forgets the batches that end by `position`.
+    pub fn forget(&mut self, position: Position) {
+        while let Some(layer) = self.closed.pop_front_if(|layer| layer.through() <= position) {
+            self.closed_bytes -= layer.bytes();
+        }
+    }
+
+    /// Forgets every batch.
+    pub fn discard(&mut self) {
+        self.close_batch();
+        self.forget(self.position());
+    }
+
+    fn close_batch(&mut self) {
+        if let Some(batch) = self.open.take() {
+            self.closed_bytes += batch.body().len();
+            self.closed.push_back(Arc::new(Layer::new(batch)));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The log's side of a primary: take its batches, and tell it what became of them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+
+use parking_lot::{Mutex, RwLock};
+use synod_types::{Batch, Epoch, Position};
+use tokio::sync::Notify;
+
+use super::{Primary, RowTable, Sequencer, Shared};
+use crate::chosen::Layer;
+use crate::watermark::Watermark;
+use crate::{Fault, Result, Store};
+
+/// Controls one epoch as primary. Dropping it before [`settle`](Self::settle) deposes the primary
+/// and leaves every unchosen transaction unknown to its client.
+pub struct Tenure(Primary);
+
+impl Store {
+    /// Starts sequencing transactions of `epoch` after those applied. The caller holds the lease
+    /// and has applied all earlier epochs.
+    pub fn promote(&self, epoch: Epoch) -> Tenure {
+        let (tip, catalog) = (self.applied(), self.catalog());
+        Tenure(Primary(Arc::new(Shared {
+            store: self.clone(),
+            epoch,
+            start: tip.position,
+            rows: RowTable::new(self.options().hot_row_bytes()),
+            owners: AtomicU64::new(0),
+            open_bytes: AtomicUsize::new(0),
+            sequencer: Mutex::new(Sequencer::new(epoch, tip, catalog.clone())),
+            sequenced: Notify::new(),
+            catalog_position: AtomicU64::new(catalog.position().0),
+            catalog: RwLock::new(catalog),
+            chosen: Watermark::new(tip.position),
+            verdicts: Watermark::new(tip.position),
+            settled: AtomicBool::new(false),
+        })))
+    }
+}
+
+impl Tenure {
+    /// The handle for sessions.
+    pub fn primary(&self) -> Primary {
+        self.0.clone()
+    }
+
+    /// The last position given to a transaction.
+    pub fn sequenced(&self) -> Position {
+        self.shared().sequencer.lock().position()
+    }
+
+    /// The next batch for the log, if there is one. Batches grow while they are not taken, and
+    /// in the end commits wait; that is how a primary is paced.
+    ///
+    /// After [`depose`](Self::depose) this still gives what was sequenced before, so that a
+    /// planned handover can drain.
+    pub fn take_batch(&self) -> Option<Batch> {
+        self.shared().sequencer.lock().take()
+    }
+
+    /// Waits for the next batch. Gives `None` once the primary is deposed and every batch is
+    /// taken. Cancelling it loses nothing.
+    pub async fn next_batch(&self) -> Option<Batch> {
+        loop {
+            let deposed = self.0.is_deposed();
+            match self.take_batch() {
+                None if !deposed => self.shared().sequenced.notified().await,
+                batch => return batch,
+            }
+        }
+    }
+
+    /// Shows this epoch's transactions up to `position`, which the log has chosen, and then wakes
+    /// their clients. Never waits.
+    pub fn chosen(&self, position: Position) -> Result<()> {
+        let shared = self.shared();
+        let (taken, layers) = {
+            let sequencer = shared.sequencer.lock();
+            (sequencer.taken(), sequencer.reaching(position))
+        };
+        let held = layers.last().map_or(shared.chosen.get(), |layer| layer.through());
+        if position > taken.min(held) {
+            return Err(
+                self.diverged(format!("position {position} is chosen but was never sent, or refused"))
+            );
+        }
+        for layer in layers {
+            if layer.through() <= position {
+                shared.store.publish(layer)?;
+            } else if let (Some(head), _) = layer.batch().split(position) {
+                shared.store.publish(Arc::new(Layer::new(head)))?;
+            }
+        }
+        shared.verdicts.raise(position);
+        shared.chosen.raise(position);
+        shared.sequencer.lock().forget(position);
+        // The store may have applied and written these already, and then nobody else would say so.
+        shared.store.room().notify_waiters();
+        Ok(())
+    }
+
+    /// Stops sequencing for good, and fails every open transaction and lock wait. Sequenced
+    /// transactions go on waiting for their verdict.
+    pub fn depose(&self) {
+        let shared = self.shared();
+        {
+            // With the sequencer locked, no commit is between its check and its push.
+            let _sequencer = shared.sequencer.lock();
+            if self.0.is_deposed() {
+                return;
+            }
+            shared.chosen.close();
+        }
+        shared.sequenced.notify_one();
+        shared.store.room().notify_waiters();
+        shared.rows.end_waits();
+        // Freeing millions of rows takes longer than a handover may. If no thread can be had, they
+        // go with the last session instead.
+        let primary = self.primary();
+        _ = std::thread::Builder::new().name("store-free".into()).spawn(move || primary.rows().clear());
+    }
+
+    /// Ends the epoch, which the log has closed with `last_chosen` as its last position. Everything
+    /// after that is refused; returns how many transactions that is.
+    pub fn settle(&self, last_chosen: Position) -> Result<u64> {
+        let shared = self.shared();
+        self.depose();
+        if last_chosen < shared.chosen.get() {
+            return Err(self.diverged(format!("the epoch ends at {last_chosen}, before what was chosen")));
+        }
+        self.chosen(last_chosen)?;
+        shared.settled.store(true, SeqCst);
+        self.end();
+        Ok(self.sequenced().since(last_chosen))
+    }
+
+    fn end(&self) {
+        self.shared().verdicts.close();
+        self.shared().sequencer.lock().discard();
+    }
+
+    fn diverged(&self, how: String) -> crate::Error {
+        self.shared().store.report(Fault::Diverged(format!("in epoch {}, {how}", self.0.epoch())))
+    }
+
+    fn shared(&self) -> &Shared {
+        &self.0.0
+    }
+}
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        self.depose();
+        self.end();
+    }
+}

@@ -1,0 +1,77 @@
+//! Change records as JSON, for people and for other systems.
+
+use serde_json::{Value as Json, json};
+use synod_types::Txn;
+
+use super::{Change, Record, malformed};
+use crate::data::{Legend, varint};
+use crate::{Column, Key, Result, Row, SchemaChange, Value};
+
+/// Describes one transaction of the log: its `position`, its `id`, and either its row `changes`
+/// (each with `op`, `table`, `key`, `before` and `after`) or its `schema` change.
+pub fn to_json(txn: Txn<'_>) -> Result<Json> {
+    let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "changes": [] });
+    match Record::decode(txn.payload)? {
+        Record::Schema(change) => json["schema"] = schema_change(&change),
+        Record::Rows { legends, changes } => {
+            let legends = decode_legends(legends).filter(|_| changes.is_whole()).ok_or_else(malformed)?;
+            let changes: Option<Json> = changes.map(|change| row_change(&legends, &change)).collect();
+            json["changes"] = changes.ok_or_else(malformed)?;
+        }
+    }
+    Ok(json)
+}
+
+fn decode_legends(mut bytes: &[u8]) -> Option<Vec<Legend<'_>>> {
+    let mut legends = Vec::new();
+    while !bytes.is_empty() {
+        legends.push(postcard::from_bytes(varint::take_bytes(&mut bytes)?).ok()?);
+    }
+    Some(legends)
+}
+
+fn row_change(legends: &[Legend<'_>], change: &Change<'_>) -> Option<Json> {
+    let table = legends.iter().find(|table| change.key.starts_with(Key::prefix(table.id).as_bytes()))?;
+    let image = |bytes| -> Json {
+        let row = Row::from_bytes(bytes);
+        table.columns.iter().zip(row.values()).map(|(name, value)| (*name, value.to_json())).collect()
+    };
+    let (op, either) = match (change.before, change.after) {
+        (None, after) => ("insert", Row::from_bytes(after?)),
+        (Some(before), Some(_)) => ("update", Row::from_bytes(before)),
+        (Some(before), None) => ("delete", Row::from_bytes(before)),
+    };
+    let key_column = |&index: &usize| Some((*table.columns.get(index)?, either.get(index).to_json()));
+    Some(json!({
+        "op": op,
+        "table": format!("{}.{}", table.database, table.name),
+        "key": table.key.iter().map(key_column).collect::<Option<Json>>()?,
+        "before": change.before.map(image),
+        "after": change.after.map(image),
+    }))
+}
+
+fn schema_change(change: &SchemaChange) -> Json {
+    match change {
+        SchemaChange::CreateDatabase(name) => json!({ "op": "create database", "database": name }),
+        SchemaChange::DropDatabase(name) => json!({ "op": "drop database", "database": name }),
+        SchemaChange::CreateTable(schema) => {
+            let key = schema.key.iter().filter_map(|&index| schema.columns.get(index));
+            json!({
+                "op": "create table",
+                "table": schema.full_name(),
+                "columns": schema.columns.iter().map(column).collect::<Json>(),
+                "key": key.map(|column| column.name.as_str()).collect::<Json>(),
+            })
+        }
+        SchemaChange::DropTables(names) => {
+            let tables: Json = names.iter().map(|(database, name)| format!("{database}.{name}")).collect();
+            json!({ "op": "drop tables", "tables": tables })
+        }
+    }
+}
+
+fn column(column: &Column) -> Json {
+    let default = column.default.as_ref().map(Value::to_json);
+    json!({ "name": column.name, "type": column.kind, "nullable": column.nullable, "default": default })
+}

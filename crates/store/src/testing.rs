@@ -1,0 +1,115 @@
+//! A store without a log, and a way to damage one, for tests here and in the crates above.
+//!
+//! Everything here panics if it fails.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use synod_types::{Batch, Epoch};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+
+use crate::engine::{Put, Update};
+use crate::{Options, Primary, Store, Tenure, Value};
+
+/// A primary in a temporary folder, whose "log" chooses whatever it is told to.
+pub struct Lone {
+    chooser: Option<JoinHandle<()>>,
+    tenure: Arc<Tenure>,
+    store: Store,
+    _dir: TempDir,
+}
+
+impl Lone {
+    /// The epoch in which it is primary.
+    pub const EPOCH: Epoch = Epoch(11);
+
+    /// Nothing is chosen until [`choose_all`](Self::choose_all).
+    pub fn manual() -> Self {
+        Self::manual_with(Options::default())
+    }
+
+    /// Like [`manual`](Self::manual), with other options.
+    pub fn manual_with(options: Options) -> Self {
+        let dir = TempDir::new().expect("a temporary folder");
+        let store = Store::open(dir.path(), options).expect("an empty store opens");
+        Self { chooser: None, tenure: Arc::new(store.promote(Self::EPOCH)), store, _dir: dir }
+    }
+
+    /// Everything is chosen as soon as it is sequenced, by a task of the current runtime.
+    pub fn automatic() -> Self {
+        let mut lone = Self::manual();
+        lone.start_choosing();
+        lone
+    }
+
+    /// Turns a manual one into an automatic one.
+    pub fn start_choosing(&mut self) {
+        let tenure = self.tenure.clone();
+        self.chooser = Some(tokio::spawn(async move {
+            while let Some(batch) = tenure.next_batch().await {
+                if tenure.chosen(batch.through().position).is_err() {
+                    break;
+                }
+            }
+        }));
+    }
+
+    /// Its store.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// A handle for sessions.
+    pub fn primary(&self) -> Primary {
+        self.tenure.primary()
+    }
+
+    /// The log's side, to choose in part, depose or refuse.
+    pub fn tenure(&self) -> &Tenure {
+        &self.tenure
+    }
+
+    /// Takes and chooses every batch that has not been taken.
+    pub fn choose_all(&self) -> Vec<Batch> {
+        let batches: Vec<_> = std::iter::from_fn(|| self.tenure.take_batch()).collect();
+        if let Some(last) = batches.last() {
+            self.tenure.chosen(last.through().position).expect("what was sequenced can be chosen");
+        }
+        batches
+    }
+}
+
+impl Drop for Lone {
+    fn drop(&mut self) {
+        self.chooser.iter().for_each(JoinHandle::abort);
+        self.tenure.depose();
+        _ = self.store.close();
+    }
+}
+
+/// Alters the last column of a table's first row in the closed store in `dir`, behind the log's
+/// back and with valid checksums. Returns the row as it now is.
+pub fn tamper(dir: &Path, database: &str, table: &str) -> serde_json::Value {
+    let store = Store::open(dir, Options::default()).expect("the store opens");
+    let table = store.catalog().table(database, table).expect("the table exists").clone();
+    let first = store.snapshot().rows(&table.all(), 1).expect("the table can be read").pop();
+    let (key, row) = first.expect("the table has a row");
+
+    let mut values: Vec<_> = row.values().collect();
+    match values.last_mut().expect("a row has a column") {
+        Value::Int(number) => *number ^= 1,
+        Value::Decimal(number) => number.units ^= 1,
+        Value::Bytes(bytes) => *bytes = if bytes.is_empty() { "x".into() } else { "".into() },
+        Value::Null => panic!("the last column of the first row is NULL"),
+    }
+    let altered = table.row(&values).expect("the altered row fits");
+    let tip = store.applied();
+    let puts = vec![Put { key: key.as_bytes(), position: tip.position, row: Some(altered.as_bytes()) }];
+    store
+        .engine()
+        .write(&Update { tip, puts, catalog: None, dropped: Vec::new() })
+        .expect("the row is written");
+    store.close().expect("the store closes");
+    table.to_json(&altered)
+}

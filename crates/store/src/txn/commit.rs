@@ -1,0 +1,128 @@
+//! Committing: sequence, let go of the rows, and only then wait for the log.
+//!
+//! Nothing is awaited between sequencing and letting go. So a commit that is cancelled has either
+//! done nothing or done both, and then only the log decides its fate.
+
+use std::time::Duration;
+
+use synod_types::{Position, TxnId};
+use tokio::time::Instant;
+
+use super::{Role, Transaction};
+use crate::primary::Turn;
+use crate::{Error, Primary, Reservation, Result, SchemaChange};
+
+/// How long a commit waits for the backlog to shrink before it is refused. A healthy log and disk
+/// empty the whole backlog in less.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A transaction that has ended, but may not be acknowledged before [`chosen`](Self::chosen).
+#[must_use = "a commit counts only once it is chosen"]
+pub struct Commit {
+    /// The ID under which it was sequenced; `None` if it had nothing to put in the log.
+    pub id: Option<TxnId>,
+    /// Its position, or else one that covers all it saw.
+    pub position: Position,
+    /// `None` if there is nothing to wait for.
+    primary: Option<Primary>,
+    patience: Duration,
+}
+
+impl Commit {
+    /// Waits until it is chosen and visible. [`Error::NotPrimary`] means that it never will be.
+    pub async fn chosen(&self) -> Result<()> {
+        let Some(primary) = &self.primary else { return Ok(()) };
+        match (primary.wait_chosen(self.position, self.patience).await, self.id) {
+            (Err(Error::Unknown(_)), None) => Err(Error::NotPrimary),
+            (Err(Error::Unknown(_)), id) => Err(Error::Unknown(id)),
+            (verdict, _) => verdict,
+        }
+    }
+}
+
+impl Transaction {
+    /// Sequences its writes and lets go of its locks. An error means that nothing was sequenced.
+    ///
+    /// It uses up `reservation` if it has writes, even ones that change nothing, so that the ID a
+    /// client holds is never reported aborted for a write that was acknowledged.
+    pub async fn commit(mut self, reservation: &mut Option<Reservation>) -> Result<Commit> {
+        self.require_open()?;
+        if reservation.as_ref().is_some_and(Reservation::is_fenced) {
+            return Err(Error::Fenced);
+        }
+        let Some(held) = self.held().filter(|held| held.has_writes()) else {
+            return Ok(self.without_record());
+        };
+        let tables = held.changed_tables();
+        if tables.is_empty() && reservation.is_none() {
+            return Ok(self.without_record());
+        }
+        let record = held.record(&tables);
+        let sequenced =
+            in_turn(held.primary(), |turn| turn.rows(&record, &tables, reservation.as_ref())).await;
+        drop(tables);
+        self.conclude(sequenced, reservation).await
+    }
+
+    /// Commits a schema change as a transaction of its own; this one must have no writes.
+    ///
+    /// It waits for no open transaction. One that has written to a table which is then dropped
+    /// fails when it commits; one that only reads it keeps its snapshot.
+    pub async fn commit_schema(
+        mut self,
+        change: SchemaChange,
+        reservation: &mut Option<Reservation>,
+    ) -> Result<Commit> {
+        assert!(!self.has_writes(), "a schema change shares its transaction with no rows");
+        let sequenced =
+            in_turn(self.writer()?.primary(), |turn| turn.schema(&change, reservation.as_ref())).await;
+        self.conclude(sequenced, reservation).await
+    }
+
+    async fn conclude(
+        &mut self,
+        sequenced: Result<(TxnId, Position)>,
+        reservation: &mut Option<Reservation>,
+    ) -> Result<Commit> {
+        let Role::Writer(held) = &mut self.role else { unreachable!("only a writer gets a turn") };
+        held.release(sequenced.as_ref().ok().map(|(_, position)| *position));
+        match sequenced {
+            Ok((id, position)) => {
+                *reservation = None;
+                Ok(Commit {
+                    id: Some(id),
+                    position,
+                    primary: Some(held.primary().clone()),
+                    patience: self.patience,
+                })
+            }
+            Err(error @ (Error::NotPrimary | Error::Overloaded | Error::Fenced | Error::TooLarge)) => {
+                Err(error)
+            }
+            Err(error) => {
+                // The complaint is about the catalog, whose last change may not be chosen yet.
+                self.rests_on = self.rests_on.max(held.primary().catalog_position());
+                self.settle().await.and(Err(error))
+            }
+        }
+    }
+
+    fn without_record(&self) -> Commit {
+        let seen = self.snapshot_position().unwrap_or_else(|| self.store().position());
+        let primary = self.held().map(|held| held.primary().clone());
+        Commit { id: None, position: seen.max(self.rests_on), primary, patience: self.patience }
+    }
+}
+
+/// Runs `sequence` as soon as the backlog has room.
+async fn in_turn<T>(primary: &Primary, sequence: impl FnOnce(Turn<'_>) -> Result<T>) -> Result<T> {
+    let mut deadline = None;
+    loop {
+        if let Some(turn) = primary.try_turn()? {
+            return sequence(turn);
+        }
+        // Boxed, to keep a timer that is rarely needed out of every session's future.
+        Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_PATIENCE)))
+            .await?;
+    }
+}

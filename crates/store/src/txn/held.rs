@@ -1,0 +1,291 @@
+//! The rows that one transaction has locked, and what it has written to them.
+//!
+//! Nobody else sees a write until it is sequenced, so rolling back is only letting go.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+use synod_types::Position;
+
+use crate::data::Version;
+use crate::primary::{Leaving, Owner};
+use crate::record::RowsRecord;
+use crate::{Error, Key, KeyRange, Primary, Result, Row, Table};
+
+/// The most rows that one transaction may write.
+pub const MAX_CHANGED_ROWS: usize = 100_000;
+
+/// The most bytes that one transaction may write, counting each row at the larger of its two images.
+pub const MAX_CHANGED_BYTES: usize = 64 << 20;
+
+/// Locks cost memory too. This leaves room to lock rows that are only read.
+const MAX_LOCKED_ROWS: usize = 4 * MAX_CHANGED_ROWS;
+const MAX_LOCKED_BYTES: usize = 4 * MAX_CHANGED_BYTES;
+
+/// Keys are copied into indexes and queues. MySQL's limit is 3,072 bytes, before escaping.
+const MAX_KEY_BYTES: usize = 16 << 10;
+
+/// Up to this many locks are searched one by one, which is cheaper than hashing.
+const UNINDEXED_ROWS: usize = 16;
+
+/// Memory is drawn from the primary's budget in steps of this size. The first is free, so that a
+/// small transaction is never refused because of large ones, and shares no counter with them.
+const CHARGE_STEP_BYTES: usize = 256 << 10;
+
+/// A lock's cost beyond its key and row: here, in the index and in the row table.
+const LOCK_OVERHEAD_BYTES: usize = 320;
+
+/// Names a lock within the transaction that took it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lock {
+    index: usize,
+    /// False if the transaction held it already.
+    new: bool,
+}
+
+pub(super) struct Held {
+    primary: Primary,
+    owner: Owner,
+    rows: Vec<Locked>,
+    /// Empty until there are more than [`UNINDEXED_ROWS`].
+    index: HashMap<Key, usize>,
+    /// Every table in which it has locked a row.
+    tables: SmallVec<[Arc<Table>; 4]>,
+    /// What the current statement's writes replaced.
+    undo: SmallVec<[(usize, Write); 2]>,
+    size: Size,
+}
+
+/// `None` for no write; `Some(None)` for a delete.
+type Write = Option<Option<Row>>;
+
+struct Locked {
+    key: Key,
+    table: usize,
+    /// What the row was when it was locked.
+    version: Version,
+    write: Write,
+}
+
+#[derive(Default)]
+struct Size {
+    changed_rows: usize,
+    changed_bytes: usize,
+    locked_bytes: usize,
+    charged_bytes: usize,
+}
+
+impl Locked {
+    /// Its new row, if that differs from the old.
+    fn change(&self) -> Option<Option<&Row>> {
+        self.write.as_ref().filter(|row| **row != self.version.row).map(Option::as_ref)
+    }
+
+    fn changed_bytes(&self) -> usize {
+        let larger =
+            |row: &Option<Row>| row.as_ref().map_or(0, |row| row.as_bytes().len()).max(self.version.bytes());
+        self.write.as_ref().map_or(0, larger)
+    }
+
+    fn locked_bytes(&self) -> usize {
+        self.key.as_bytes().len() + self.version.bytes()
+    }
+}
+
+impl Held {
+    pub fn new(primary: Primary) -> Self {
+        Self {
+            owner: primary.new_owner(),
+            primary,
+            rows: Vec::new(),
+            index: HashMap::new(),
+            tables: SmallVec::new(),
+            undo: SmallVec::new(),
+            size: Size::default(),
+        }
+    }
+
+    pub fn primary(&self) -> &Primary {
+        &self.primary
+    }
+
+    pub async fn lock(&mut self, table: &Arc<Table>, key: Key, timeout: Duration) -> Result<Lock> {
+        if let Some(index) = self.find(&key) {
+            return Ok(Lock { index, new: false });
+        }
+        if self.rows.len() >= MAX_LOCKED_ROWS || self.size.locked_bytes > MAX_LOCKED_BYTES {
+            return Err(Error::TooLarge);
+        }
+        self.charge()?;
+        let mut claim = self.primary.rows().lock(&key, self.owner, timeout).await?;
+        let version = match claim.version.take() {
+            Some(version) => version,
+            None => self.primary.load(&key).await?,
+        };
+        claim.keep();
+
+        let table = self.tables.iter().position(|known| known.id() == table.id()).unwrap_or_else(|| {
+            self.tables.push(table.clone());
+            self.tables.len() - 1
+        });
+        Ok(self.push(Locked { key, table, version, write: None }))
+    }
+
+    fn push(&mut self, locked: Locked) -> Lock {
+        self.size.locked_bytes += locked.locked_bytes();
+        self.rows.push(locked);
+        if self.rows.len() > UNINDEXED_ROWS || !self.index.is_empty() {
+            let unindexed = self.rows.iter().enumerate().skip(self.index.len());
+            self.index.extend(unindexed.map(|(index, locked)| (locked.key.clone(), index)));
+        }
+        Lock { index: self.rows.len() - 1, new: true }
+    }
+
+    pub fn unlock(&mut self, lock: Lock) {
+        let is_last = lock.new && lock.index + 1 == self.rows.len();
+        if let Some(locked) = self.rows.pop_if(|locked| is_last && locked.write.is_none()) {
+            self.index.remove(&locked.key);
+            self.size.locked_bytes -= locked.locked_bytes();
+            self.let_go(locked, None);
+        }
+    }
+
+    pub fn write(&mut self, lock: Lock, row: Option<Row>) -> Result<()> {
+        if self.key(lock).as_bytes().len() > MAX_KEY_BYTES {
+            return Err(Error::KeyTooLong);
+        }
+        let replaced = self.replace(lock.index, Some(row));
+        let too_large =
+            self.size.changed_rows > MAX_CHANGED_ROWS || self.size.changed_bytes > MAX_CHANGED_BYTES;
+        let allowed = if too_large { Err(Error::TooLarge) } else { self.charge() };
+        match allowed {
+            Ok(()) => self.undo.push((lock.index, replaced)),
+            Err(_) => _ = self.replace(lock.index, replaced),
+        }
+        allowed
+    }
+
+    fn replace(&mut self, index: usize, write: Write) -> Write {
+        let (locked, size) = (&mut self.rows[index], &mut self.size);
+        size.changed_bytes -= locked.changed_bytes();
+        size.changed_rows -= usize::from(locked.write.is_some());
+        let replaced = std::mem::replace(&mut locked.write, write);
+        size.changed_bytes += locked.changed_bytes();
+        size.changed_rows += usize::from(locked.write.is_some());
+        replaced
+    }
+
+    /// Draws on the budget for what is held now. A transaction that has the budget to itself may
+    /// pass it, so that the largest size works whatever the memory setting.
+    fn charge(&mut self) -> Result<()> {
+        let size = &mut self.size;
+        let held = size.locked_bytes + size.changed_bytes + self.rows.len() * LOCK_OVERHEAD_BYTES;
+        let more = (held - held % CHARGE_STEP_BYTES).saturating_sub(size.charged_bytes);
+        if more == 0 {
+            return Ok(());
+        }
+        let budget = self.primary.store().options().open_txn_bytes();
+        let draw =
+            |total: usize| (total + more <= budget || total == size.charged_bytes).then_some(total + more);
+        self.primary.open_bytes().fetch_update(Relaxed, Relaxed, draw).map_err(|_| Error::Overloaded)?;
+        size.charged_bytes += more;
+        Ok(())
+    }
+
+    pub fn start_statement(&mut self) {
+        self.undo.clear();
+    }
+
+    pub fn undo_statement(&mut self) {
+        while let Some((index, replaced)) = self.undo.pop() {
+            self.replace(index, replaced);
+        }
+    }
+
+    pub fn key(&self, lock: Lock) -> &Key {
+        &self.rows[lock.index].key
+    }
+
+    pub fn version(&self, lock: Lock) -> &Version {
+        &self.rows[lock.index].version
+    }
+
+    pub fn row(&self, lock: Lock) -> Option<&Row> {
+        let locked = self.rows.get(lock.index)?;
+        locked.write.as_ref().unwrap_or(&locked.version.row).as_ref()
+    }
+
+    /// What it has written under `key`, if anything.
+    pub fn written(&self, key: &Key) -> Option<Option<&Row>> {
+        self.rows[self.find(key)?].write.as_ref().map(Option::as_ref)
+    }
+
+    pub fn written_in(&self, range: &KeyRange) -> Vec<(Key, Option<Row>)> {
+        let within = self.rows.iter().filter(|locked| range.contains(&locked.key));
+        within.filter_map(|locked| locked.write.clone().map(|row| (locked.key.clone(), row))).collect()
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.size.changed_rows > 0
+    }
+
+    /// The tables in which its writes change a row.
+    pub fn changed_tables(&self) -> SmallVec<[&Table; 4]> {
+        let mut changed: SmallVec<[bool; 16]> = smallvec::smallvec![false; self.tables.len()];
+        for locked in &self.rows {
+            changed[locked.table] = changed[locked.table] || locked.change().is_some();
+        }
+        self.tables.iter().zip(changed).filter_map(|(table, changed)| changed.then_some(&**table)).collect()
+    }
+
+    pub fn record(&self, changed_tables: &[&Table]) -> Vec<u8> {
+        let estimate = self.size.locked_bytes + self.size.changed_bytes + 8 * self.size.changed_rows;
+        let mut record = RowsRecord::new(changed_tables.iter().copied(), estimate);
+        for locked in &self.rows {
+            if let Some(after) = locked.change() {
+                record.push(locked.key.as_bytes(), locked.version.row.as_ref(), after);
+            }
+        }
+        record.finish()
+    }
+
+    /// Lets go of every row, leaving its writes in them if it was `sequenced`.
+    pub fn release(&mut self, sequenced: Option<Position>) {
+        for locked in std::mem::take(&mut self.rows) {
+            self.let_go(locked, sequenced);
+        }
+        self.index.clear();
+        self.undo.clear();
+        let charged = std::mem::take(&mut self.size).charged_bytes;
+        if charged > 0 {
+            self.primary.open_bytes().fetch_sub(charged, Relaxed);
+        }
+    }
+
+    fn let_go(&self, locked: Locked, sequenced: Option<Position>) {
+        let existed = locked.version.row.is_some();
+        let version = match sequenced.filter(|_| locked.change().is_some()) {
+            Some(position) => Version { position, row: locked.write.flatten() },
+            None => locked.version,
+        };
+        let written = self.primary.store().written();
+        self.primary.rows().release(&locked.key, self.owner, Some(Leaving { version, existed }), written);
+    }
+
+    fn find(&self, key: &Key) -> Option<usize> {
+        if self.index.is_empty() {
+            self.rows.iter().position(|locked| locked.key == *key)
+        } else {
+            self.index.get(key).copied()
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.release(None);
+    }
+}

@@ -1,0 +1,272 @@
+//! Transactions, as a session sees them.
+//!
+//! Plain reads see one snapshot, taken at the first of them, under the transaction's own writes.
+//! Locks see a row's newest version, chosen or not. Writing a row that changed after the snapshot
+//! fails, so no update is lost. Gaps are not locked, so write skew and phantoms are possible, as
+//! in any snapshot isolation, unless the rows that a decision rests on are locked.
+
+mod commit;
+mod held;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_types::Position;
+
+pub use commit::Commit;
+use held::Held;
+pub use held::{Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS};
+
+use crate::{Catalog, Direction, Error, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table};
+
+/// An open transaction. Dropping it rolls it back.
+///
+/// Before a client is shown anything that the transaction learned through a lock (a row, a count
+/// of zero, an error), call [`settle`](Self::settle).
+pub struct Transaction {
+    role: Role,
+    snapshot: Option<Snapshot>,
+    /// The primary's catalog as last seen.
+    catalog: Option<Arc<Catalog>>,
+    rests_on: Position,
+    /// Why it was rolled back, if it was. Everything then fails in the same way.
+    failure: Option<Error>,
+    lock_timeout: Duration,
+    patience: Duration,
+}
+
+#[expect(clippy::large_enum_variant, reason = "boxing would cost every commit an allocation")]
+enum Role {
+    Reader(Store),
+    Writer(Held),
+}
+
+impl Store {
+    /// Begins a transaction that can only read.
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(Role::Reader(self.clone()))
+    }
+}
+
+impl Primary {
+    /// Begins a transaction.
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(Role::Writer(Held::new(self.clone())))
+    }
+}
+
+impl Transaction {
+    fn new(role: Role) -> Self {
+        let wait = Duration::from_secs(5);
+        let rests_on = Position(0);
+        Self {
+            role,
+            snapshot: None,
+            catalog: None,
+            rests_on,
+            failure: None,
+            lock_timeout: wait,
+            patience: wait,
+        }
+    }
+
+    /// Sets how long to wait for each row lock. The default is 5 s.
+    pub fn set_lock_timeout(&mut self, timeout: Duration) {
+        self.lock_timeout = timeout;
+    }
+
+    /// Sets how long to wait for the log's verdict once the primary is deposed. The default is 5 s.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
+    /// The highest position, chosen or not, whose effects it may have seen through a lock.
+    pub fn rests_on(&self) -> Position {
+        self.rests_on
+    }
+
+    /// Waits until all that it has seen is chosen. Works after a rollback too.
+    pub async fn settle(&self) -> Result<()> {
+        match &self.role {
+            Role::Reader(_) => Ok(()),
+            // Whatever became of the others, this transaction is not committed.
+            Role::Writer(held) => {
+                held.primary().wait_chosen(self.rests_on, self.patience).await.map_err(|_| Error::NotPrimary)
+            }
+        }
+    }
+
+    /// Takes the snapshot, if that has not happened yet, and returns its position.
+    pub async fn snapshot(&mut self) -> Result<Position> {
+        self.view().await.map(Snapshot::position)
+    }
+
+    /// The snapshot's position, if it has been taken.
+    pub fn snapshot_position(&self) -> Option<Position> {
+        self.snapshot.as_ref().map(Snapshot::position)
+    }
+
+    /// Reads a row without locking it.
+    pub async fn get(&mut self, table: &Table, key: &Key) -> Result<Option<Row>> {
+        self.view().await?.catalog().require(table)?;
+        if let Some(own) = self.held().and_then(|held| held.written(key)) {
+            return Ok(own.cloned());
+        }
+        Ok(self.view().await?.get(key).await?.row)
+    }
+
+    /// Reads a range without locking it.
+    pub async fn scan(&mut self, table: &Table, range: KeyRange, direction: Direction) -> Result<Scan> {
+        let snapshot = self.view().await?.clone();
+        snapshot.catalog().require(table)?;
+        let own = self.held().map(|held| held.written_in(&range)).unwrap_or_default();
+        Ok(Scan::new(snapshot, Vec::new(), own, range, direction))
+    }
+
+    /// Finds the rows of a range that a write should consider: the newest as of now, chosen or not.
+    /// They are not locked, so lock each one and judge it by [`row`](Self::row).
+    pub async fn scan_newest(
+        &mut self,
+        table: &Table,
+        range: KeyRange,
+        direction: Direction,
+    ) -> Result<Scan> {
+        let held = self.writer()?;
+        let own = held.written_in(&range);
+        let (snapshot, unchosen) = held.primary().newest()?;
+        self.require_table(table)?;
+        // Even a row that is not found may rest on an unchosen delete.
+        if let Some(last) = unchosen.last() {
+            self.rests_on = self.rests_on.max(last.through());
+        }
+        Ok(Scan::new(snapshot, unchosen, own, range, direction))
+    }
+
+    /// Locks a key, whether or not it has a row, until the transaction is sequenced or rolled back.
+    pub async fn lock(&mut self, table: &Arc<Table>, key: Key) -> Result<Lock> {
+        let timeout = self.lock_timeout;
+        let locked = self.writer()?.lock(table, key, timeout).await;
+        let lock = locked.map_err(|error| self.roll_back_if_fatal(error))?;
+        // Both checks follow the read. The engine may have been emptied of a table dropped
+        // meanwhile, and a deposed primary's row table of everything.
+        let position = self.writer()?.version(lock).position;
+        if let Err(error) = self.require_table(table) {
+            self.unlock(lock);
+            return Err(error);
+        }
+        self.rests_on = self.rests_on.max(position);
+        Ok(lock)
+    }
+
+    /// A locked key's row: the transaction's own, or else the newest.
+    pub fn row(&self, lock: Lock) -> Option<&Row> {
+        self.held()?.row(lock)
+    }
+
+    /// Lets go of the last lock taken, if that is `lock` and its row has not been written.
+    pub fn unlock(&mut self, lock: Lock) {
+        if let Role::Writer(held) = &mut self.role {
+            held.unlock(lock);
+        }
+    }
+
+    /// Replaces or deletes a locked key's row. Writing what is there already changes nothing in the
+    /// log, but is checked for a conflict like any write.
+    pub fn write(&mut self, lock: Lock, row: Option<Row>) -> Result<()> {
+        self.ensure_unchanged(lock)?;
+        self.writer()?.write(lock, row)
+    }
+
+    /// Fails with [`Error::Conflict`] if a locked key's row changed after the snapshot.
+    pub fn ensure_unchanged(&mut self, lock: Lock) -> Result<()> {
+        self.writer()?;
+        let (Some(snapshot), Some(held)) = (&self.snapshot, self.held()) else { return Ok(()) };
+        let changed = match held.version(lock).position {
+            // The engine does not remember when a row was deleted, but the snapshot would show it.
+            Position(0) => snapshot.get_blocking(held.key(lock))?.row.is_some(),
+            position => position > snapshot.position(),
+        };
+        if changed { Err(self.roll_back_if_fatal(Error::Conflict)) } else { Ok(()) }
+    }
+
+    /// Whether it has written anything that has not been undone.
+    pub fn has_writes(&self) -> bool {
+        self.held().is_some_and(Held::has_writes)
+    }
+
+    /// Marks the point that [`undo_statement`](Self::undo_statement) goes back to.
+    pub fn start_statement(&mut self) {
+        if let Role::Writer(held) = &mut self.role {
+            held.start_statement();
+        }
+    }
+
+    /// Undoes the writes since [`start_statement`](Self::start_statement). Their locks stay.
+    pub fn undo_statement(&mut self) {
+        if let Role::Writer(held) = &mut self.role {
+            held.undo_statement();
+        }
+    }
+
+    async fn view(&mut self) -> Result<&Snapshot> {
+        self.require_open()?;
+        let snapshot = match self.snapshot.take() {
+            Some(snapshot) => snapshot,
+            None => {
+                // An earlier snapshot would show half of a transaction whose rows this one locked.
+                self.settle().await?;
+                self.store().snapshot()
+            }
+        };
+        Ok(self.snapshot.insert(snapshot))
+    }
+
+    fn store(&self) -> &Store {
+        match &self.role {
+            Role::Reader(store) => store,
+            Role::Writer(held) => held.primary().store(),
+        }
+    }
+
+    fn held(&self) -> Option<&Held> {
+        match &self.role {
+            Role::Reader(_) => None,
+            Role::Writer(held) => Some(held),
+        }
+    }
+
+    fn writer(&mut self) -> Result<&mut Held> {
+        self.require_open()?;
+        match &mut self.role {
+            Role::Reader(_) => Err(Error::NotPrimary),
+            Role::Writer(held) => Ok(held),
+        }
+    }
+
+    fn require_open(&self) -> Result<()> {
+        match &self.failure {
+            Some(failure) => Err(failure.clone()),
+            None => self.held().map_or(Ok(()), |held| held.primary().require_live()),
+        }
+    }
+
+    /// Checks that `table` exists after all that is sequenced.
+    fn require_table(&mut self, table: &Table) -> Result<()> {
+        let Role::Writer(held) = &self.role else { return Err(Error::NotPrimary) };
+        let primary = held.primary();
+        self.catalog.take_if(|catalog| catalog.position() != primary.catalog_position());
+        let catalog = self.catalog.get_or_insert_with(|| primary.catalog());
+        catalog.require(table).inspect_err(|_| self.rests_on = self.rests_on.max(catalog.position()))
+    }
+
+    fn roll_back_if_fatal(&mut self, error: Error) -> Error {
+        if let (Error::Deadlock | Error::Conflict | Error::LockTimeout, Role::Writer(held)) =
+            (&error, &mut self.role)
+        {
+            held.release(None);
+            self.snapshot = None;
+            self.failure = Some(error.clone());
+        }
+        error
+    }
+}
