@@ -3,19 +3,19 @@
 //! A record's checksum covers the log's owner, the segment and the offset, so bytes that are
 //! zeroed, moved or left over from another file never validate.
 
-use std::io::{self, ErrorKind};
+use std::io;
 
 use bytes::{Buf, BufMut};
 
-use crate::{File, Point, Seek, Span};
+use crate::{File, Point, Seek, Span, Wrapper};
 
 /// The version of segments and of the watermark.
 pub const VERSION: u32 = 1;
 
-const SEGMENT_MAGIC: &[u8; 8] = b"SynodSeg";
+const SEGMENT: Wrapper = Wrapper { magic: b"SynodSeg", version: VERSION };
 
 /// Where a segment's first record starts.
-pub const PREAMBLE_BYTES: u64 = 16;
+pub const PREAMBLE_BYTES: u64 = 20;
 
 pub const HEADER_BYTES: usize = 40;
 
@@ -24,41 +24,15 @@ const INDEX_STRIDE: u64 = 256 << 10;
 
 const PLACE_BYTES: usize = 24;
 
-/// `body` between a magic with the version, and a checksum.
-pub fn enclose(magic: &[u8; 8], body: &[u8]) -> Vec<u8> {
-    let mut bytes = [magic, &VERSION.to_le_bytes()[..], body].concat();
-    bytes.put_u32_le(crc32fast::hash(&bytes));
-    bytes
-}
-
-/// Undoes [`enclose`]. Damage gives `None`; an intact file of another version is an error.
-pub fn disclose<'a>(magic: &[u8; 8], bytes: &'a [u8]) -> io::Result<Option<&'a [u8]>> {
-    let intact = bytes.split_last_chunk().filter(|(rest, sum)| crc32fast::hash(rest).to_le_bytes() == **sum);
-    let Some((version, body)) = intact.and_then(|(rest, _)| rest.strip_prefix(magic)?.split_first_chunk())
-    else {
-        return Ok(None);
-    };
-    match u32::from_le_bytes(*version) {
-        VERSION => Ok(Some(body)),
-        other => Err(io::Error::new(
-            ErrorKind::Unsupported,
-            format!(
-                "the log's files have format {other} and this build reads {VERSION}; \
-                 run the release that wrote them"
-            ),
-        )),
-    }
-}
-
 pub fn preamble() -> Vec<u8> {
-    enclose(SEGMENT_MAGIC, &[])
+    SEGMENT.wrap(&[])
 }
 
 /// Refuses a segment of another version. A damaged preamble passes: records vouch for themselves.
 pub fn check_preamble(file: &dyn File) -> io::Result<()> {
     let mut bytes = [0; PREAMBLE_BYTES as usize];
     file.read_at(&mut bytes, 0)?;
-    disclose(SEGMENT_MAGIC, &bytes).map(drop)
+    SEGMENT.open(&bytes).map(drop)
 }
 
 /// Ties checksums to one segment of one log.

@@ -37,7 +37,9 @@ mod format;
 mod log;
 mod scan;
 mod span;
+mod wrapper;
 
 pub use disk::{File, Folder, Identity, Lock, RealFolder, SimDisk, Space};
 pub use log::{Found, Log, Options, Patch, Reader, Record, SegmentInfo, Segments};
 pub use span::{Point, Seek, Span};
+pub use wrapper::Wrapper;

@@ -1,7 +1,9 @@
 //! Places in a log, and stretches of it.
 
+use serde::{Deserialize, Serialize};
+
 /// The place just after a record. The default is the start of a log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Point {
     /// The record's index. Indexes count from 1 and leave no gaps.
     pub index: u64,
@@ -10,7 +12,7 @@ pub struct Point {
 }
 
 /// The records between two points.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Span {
     /// Just before the first record.
     pub after: Point,
@@ -44,7 +46,7 @@ impl Span {
 }
 
 /// Names one record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Seek {
     /// The record with this index, from 1.
     Index(u64),

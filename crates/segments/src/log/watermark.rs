@@ -11,10 +11,10 @@ use std::io;
 use bytes::{Buf, BufMut};
 
 use crate::format::{self, Place, put_point, take_point};
-use crate::{File, Point};
+use crate::{File, Point, Wrapper};
 
 pub const NAME: &str = "watermark";
-const MAGIC: &[u8; 8] = b"SynodEnd";
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodEnd", version: format::VERSION };
 const BODY_BYTES: usize = 69;
 
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +34,7 @@ pub struct Watermark {
 impl Watermark {
     pub fn read(file: &dyn File, owner: u64) -> io::Result<Option<Self>> {
         let bytes = file.read_all()?;
-        let body = format::disclose(MAGIC, &bytes)?.filter(|body| body.len() == BODY_BYTES);
+        let body = WRAPPER.open(&bytes)?.filter(|body| body.len() == BODY_BYTES);
         Ok(body.and_then(|body| body.strip_prefix(&owner.to_le_bytes())).map(|mut body| Self {
             generation: body.get_u32_le(),
             sealed: take_point(&mut body),
@@ -53,6 +53,6 @@ impl Watermark {
         body.put_u64_le(self.synced.offset);
         put_point(&mut body, self.synced.point);
         body.put_u8(self.certain.into());
-        file.write_at(&format::enclose(MAGIC, &body), 0)
+        file.write_at(&WRAPPER.wrap(&body), 0)
     }
 }
