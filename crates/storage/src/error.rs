@@ -1,0 +1,41 @@
+//! Why a folder cannot be used.
+
+use std::io::{self, ErrorKind};
+
+use synod_types::{ClusterId, MemberId};
+
+/// Every one of these stops the log node.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Error {
+    #[error("{folder} is in use by another log node; stop that one, or give this one its own folder")]
+    InUse { folder: String },
+
+    #[error("{folder} is not empty; a cluster is only ever created in empty folders")]
+    NotEmpty { folder: String },
+
+    #[error("{folder} belongs to cluster {found}, not {wanted}; correct `cluster` or `log.dir`")]
+    OtherCluster { folder: String, found: ClusterId, wanted: ClusterId },
+
+    #[error("{folder} belongs to member {found}, not {wanted}; correct `member` or `log.dir`, or empty it")]
+    OtherMember { folder: String, found: MemberId, wanted: MemberId },
+
+    #[error("the disk is full ({0}); free some space and start this log node again")]
+    Full(io::Error),
+
+    #[error("{0}")]
+    Version(io::Error),
+
+    #[error("the disk failed ({0}); mend or replace it and start this log node again")]
+    Disk(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => Self::Full(error),
+            ErrorKind::Unsupported => Self::Version(error),
+            _ => Self::Disk(error),
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The chosen entries on disk: read by slot or position, filled, scrubbed and trimmed.
+//!
+//! No entry is returned unless it passes its record's checksum, its batch's running checksum and
+//! the epoch table. One that fails becomes a hole. Nothing here makes the writer wait for I/O.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use synod_segments::{Folder, Found, Patch, Reader, Seek, SegmentInfo, Segments, Space, Span};
+use synod_types::{Base, ClusterId, Entry, Slot};
+
+use crate::Outcomes;
+use crate::point::{self, FOUNDING, span_of};
+
+/// A handle on the chosen entries. Clones share them.
+#[derive(Clone)]
+pub struct History(Arc<Shared>);
+
+struct Shared {
+    folder: Arc<dyn Folder>,
+    cluster: ClusterId,
+    segments: Segments,
+    /// The saved one. Entries after it are needed for a restart, and so are never trimmed.
+    base: Mutex<Arc<Base>>,
+    chosen: AtomicU64,
+}
+
+impl History {
+    pub(crate) fn new(folder: Arc<dyn Folder>, cluster: ClusterId, segments: Segments, base: &Base) -> Self {
+        let (chosen, base) = (base.slot.0.into(), Mutex::new(Arc::new(base.clone())));
+        Self(Arc::new(Shared { folder, cluster, segments, base, chosen }))
+    }
+
+    pub(crate) fn extend_to(&self, chosen: Slot) {
+        self.0.chosen.fetch_max(chosen.0, Ordering::Release);
+    }
+
+    pub(crate) fn set_base(&self, base: &Base) {
+        *self.0.base.lock() = Arc::new(base.clone());
+        self.extend_to(base.slot);
+    }
+
+    fn base(&self) -> Arc<Base> {
+        self.0.base.lock().clone()
+    }
+
+    /// Opens the outcomes that are kept in the same folder. Call it once.
+    pub fn open_outcomes(&self) -> io::Result<Outcomes> {
+        Outcomes::open(self.0.folder.clone(), self.0.cluster)
+    }
+
+    /// The last slot of history.
+    pub fn chosen(&self) -> Slot {
+        Slot(self.0.chosen.load(Ordering::Acquire))
+    }
+
+    /// A reader of its own for the caller.
+    pub fn reader(&self) -> HistoryReader {
+        HistoryReader { history: self.clone(), reader: self.0.segments.reader() }
+    }
+
+    /// Starts one pass over all that history holds now.
+    pub fn scrubber(&self) -> Scrubber {
+        let reader = HistoryReader { history: self.clone(), reader: self.0.segments.reader().uncached() };
+        Scrubber { reader, next: Base::FOUNDING_SLOT.next(), last: self.chosen() }
+    }
+
+    /// A way to put entries from a peer into a hole.
+    pub fn filler(&self) -> Filler {
+        Filler { history: self.clone(), patch: None }
+    }
+
+    /// What is known to be missing, in order. The first hole is usually what has been trimmed.
+    pub fn holes(&self) -> Vec<Span> {
+        let chosen = self.chosen().0;
+        let holes =
+            self.0.segments.holes().into_iter().map(|hole| Span { after: hole.after.max(FOUNDING), ..hole });
+        holes.filter(|hole| !hole.is_empty() && hole.after.index < chosen).collect()
+    }
+
+    /// The files of entries, oldest first.
+    pub fn files(&self) -> Vec<SegmentInfo> {
+        self.0.segments.list()
+    }
+
+    /// The disk that they lie on.
+    pub fn space(&self) -> io::Result<Space> {
+        self.0.folder.space()
+    }
+
+    /// The damage found since the last call, each with its file's name.
+    pub fn take_damage(&self) -> Vec<(String, Span)> {
+        self.0.segments.take_damage()
+    }
+
+    /// Removes whole files of entries up to `through`, or up to the saved base if that is lower.
+    pub fn trim(&self, through: Slot) -> io::Result<()> {
+        self.0.segments.trim(through.min(self.base().slot).0)
+    }
+}
+
+/// Whether the epoch table has nothing against `entry` being the chosen one in its slot.
+fn fits(entry: &Entry, base: &Base) -> bool {
+    entry.slot > base.slot || entry.epoch == base.epoch_at(entry.slot)
+}
+
+/// What a read of history found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Read {
+    /// The entry asked for, and perhaps some that follow it.
+    Entries(Vec<Entry>),
+    /// It was trimmed, skipped, lost or damaged.
+    Hole,
+    /// It is not yet both chosen and written.
+    End,
+}
+
+/// Reads history. Going on from where the last read stopped costs no seek.
+pub struct HistoryReader {
+    history: History,
+    reader: Reader,
+}
+
+impl HistoryReader {
+    /// Reads about `max_bytes`, from the entry in a slot or the one that holds a position.
+    pub fn read(&mut self, from: Seek, max_bytes: usize) -> io::Result<Read> {
+        self.read_through(from, Slot(u64::MAX), max_bytes)
+    }
+
+    /// The same, but nothing beyond the slot `last`.
+    pub fn read_through(&mut self, from: Seek, last: Slot, max_bytes: usize) -> io::Result<Read> {
+        let (last, base) = (last.min(self.history.chosen()), self.history.base());
+        loop {
+            let records = match self.reader.read(from, last.0, max_bytes)? {
+                Found::Records(records) => records,
+                Found::Hole => return Ok(Read::Hole),
+                Found::End => return Ok(Read::End),
+            };
+            let decode = |record| point::decode(record).filter(|entry| fits(entry, &base));
+            let entries: Vec<_> = records.iter().map_while(decode).collect();
+            if let Some(bad) = records.get(entries.len()) {
+                self.reader.reject(bad.span);
+            }
+            if !entries.is_empty() {
+                return Ok(Read::Entries(entries));
+            }
+        }
+    }
+}
+
+/// Reads every entry from the disk itself, so that damage is found while peers can still mend it.
+pub struct Scrubber {
+    reader: HistoryReader,
+    next: Slot,
+    last: Slot,
+}
+
+impl Scrubber {
+    /// Checks about `max_bytes` more, or steps over a hole. Returns whether there is more to do.
+    pub fn step(&mut self, max_bytes: usize) -> io::Result<bool> {
+        let from = Seek::Index(self.next.0);
+        let reached = match self.reader.read_through(from, self.last, max_bytes)? {
+            Read::Entries(entries) => entries.last().map(|entry| entry.slot),
+            Read::Hole => {
+                let hole = self.reader.history.holes().into_iter().find(|hole| hole.covers(from));
+                hole.map(|hole| Slot(hole.through.index))
+            }
+            Read::End => Some(self.last),
+        };
+        self.next = reached.unwrap_or(self.next).next();
+        Ok(self.next <= self.last)
+    }
+}
+
+/// Writes chosen entries into holes. They become readable a file at a time; those of an unfinished
+/// file are dropped with the filler.
+pub struct Filler {
+    history: History,
+    patch: Option<Patch>,
+}
+
+impl Filler {
+    /// Adds an entry. One that is not part of history fails with `InvalidInput`.
+    pub fn push(&mut self, entry: &Entry) -> io::Result<()> {
+        let span = span_of(entry);
+        if span.after < FOUNDING || entry.slot > self.history.chosen() || !fits(entry, &self.history.base()) {
+            let problem = format!("slot {} of epoch {} is not in this history", entry.slot, entry.epoch);
+            return Err(io::Error::new(ErrorKind::InvalidInput, problem));
+        }
+        if self.patch.as_ref().is_some_and(|patch| patch.is_full() || patch.span().through != span.after) {
+            self.finish()?;
+        }
+        let patch = match &mut self.patch {
+            Some(patch) => patch,
+            none => none.insert(self.history.0.segments.patch(span.after)?),
+        };
+        patch.append_with(span.through.key, |buffer| point::encode(entry, buffer))
+    }
+
+    /// Writes out what it has, so that live commits never queue behind a whole file.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.patch.as_mut().map_or(Ok(()), Patch::sync)
+    }
+
+    /// Makes every entry so far durable and readable.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.patch.take().map_or(Ok(()), Patch::finish)
+    }
+}

@@ -1,0 +1,25 @@
+//! A log node's folder, on a real or a simulated disk.
+//!
+//! - [`Storage`] carries out the Paxos core's [`Write`](synod_types::Write)s, on one thread. When
+//!   it opens a folder that is empty, a copy, or may have lost a promise or an accepted entry, it
+//!   gives that folder a new incarnation, which holds no vote, and keeps what is still good.
+//! - [`History`] is the chosen entries. Any thread may read, fill, scrub and trim it. It may have
+//!   holes, and damage becomes one.
+//! - [`Outcomes`] remembers which transactions were chosen, long after their entries are trimmed.
+//!
+//! Points and spans are those of the segment files: an index is a slot, and a key is a position.
+
+mod error;
+mod history;
+mod outcomes;
+mod point;
+mod recover;
+mod state;
+mod storage;
+
+pub use error::Error;
+pub use history::{Filler, History, HistoryReader, Read, Scrubber};
+pub use outcomes::{Adoption, Lookup, Outcomes, Page, Snapshot, Summary};
+pub use point::{FOUNDING, span_of};
+pub use recover::{Opened, Renewal};
+pub use storage::{Options, Storage};

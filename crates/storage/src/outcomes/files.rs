@@ -1,0 +1,85 @@
+//! The outcomes on disk: page files, which never change, and one index that names them.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use synod_segments::{Folder, Wrapper};
+use synod_types::ClusterId;
+
+use super::page::Outline;
+use super::{Page, Summary};
+
+const INDEX: &str = "outcomes";
+const DRAFT: &str = "outcomes.new";
+const PAGE_PREFIX: &str = "outcomes-";
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 1 };
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Index {
+    pub summary: Summary,
+    pub outlines: Vec<Outline>,
+    pub open: Option<Page>,
+    pub last_number: u64,
+}
+
+pub struct Files {
+    pub folder: Arc<dyn Folder>,
+    pub cluster: ClusterId,
+}
+
+impl Files {
+    /// A damaged index reads as an empty one, since all of it can be worked out or fetched again.
+    pub fn read_index(&self) -> io::Result<Index> {
+        Ok(self.read(INDEX)?.unwrap_or_default())
+    }
+
+    /// Replaces the index, atomically and durably.
+    pub fn write_index(&self, index: &Index) -> io::Result<()> {
+        self.write(DRAFT, index)?;
+        self.folder.rename(DRAFT, INDEX)?;
+        self.folder.sync()
+    }
+
+    pub fn read_page(&self, outline: &Outline) -> io::Result<Option<Page>> {
+        let page = self.read::<Page>(&page_name(outline.number))?;
+        Ok(page.filter(|page| (page.span, page.closed_at) == (outline.span, outline.closed_at)))
+    }
+
+    pub fn write_page(&self, number: u64, page: &Page) -> io::Result<()> {
+        self.write(&page_name(number), page)?;
+        self.folder.sync()
+    }
+
+    /// Removes every page but these, which are in order of number.
+    pub fn keep_only(&self, outlines: &[Outline]) -> io::Result<()> {
+        for (name, _) in self.folder.list()? {
+            let number = name.strip_prefix(PAGE_PREFIX).and_then(|number| number.parse::<u64>().ok());
+            if number
+                .is_some_and(|number| outlines.binary_search_by_key(&number, |kept| kept.number).is_err())
+            {
+                self.folder.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        let Some(file) = self.folder.open(name)? else { return Ok(None) };
+        let bytes = file.read_all()?;
+        let read = WRAPPER.open(&bytes)?.and_then(|body| postcard::from_bytes::<(ClusterId, T)>(body).ok());
+        Ok(read.filter(|(cluster, _)| *cluster == self.cluster).map(|(_, value)| value))
+    }
+
+    fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_stdvec(&(self.cluster, value)).expect("outcomes encode");
+        let file = self.folder.create(name)?;
+        file.write_at(&WRAPPER.wrap(&body), 0)?;
+        file.sync()
+    }
+}
+
+fn page_name(number: u64) -> String {
+    format!("{PAGE_PREFIX}{number:08}")
+}

@@ -1,0 +1,256 @@
+//! Which transactions were chosen, kept long after their entries are trimmed.
+//!
+//! Every ID in here was chosen, so sets from any source and in any order can simply be added up.
+//! What needs care is saying that an ID is *absent*, and one [`Summary`] carries all of that: every
+//! ID up to its point is in some page, unless it is no higher than the highest that has expired.
+//!
+//! New IDs go into one open page in memory. Full pages go to disk and leave only an outline, so
+//! memory does not grow with the rate. A page that turns out damaged moves the point back to before
+//! it, and the IDs are gathered again, from history or from a peer.
+
+mod files;
+mod page;
+mod transfer;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use synod_segments::{Folder, Point, Span};
+use synod_types::{ClusterId, Entry, Position, TxnId};
+
+use crate::{FOUNDING, span_of};
+use files::{Files, Index};
+use page::Outline;
+pub use page::Page;
+pub use transfer::{Adoption, Snapshot};
+
+/// A lookup reads a page or two, of about 128 KiB at worst. A day at 30,000/s is 2,500 pages.
+const PAGE_IDS: u64 = 1 << 20;
+
+/// A quiet page is closed after this part of the retention, so that it too expires about on time.
+const PAGES_PER_RETENTION: u64 = 24;
+
+/// What is known of one transaction ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// It was chosen.
+    Committed,
+    /// It may have been among those that have expired.
+    Forgotten,
+    /// It is not among the chosen transactions up to this position.
+    Absent {
+        /// The last position ruled out.
+        through: Position,
+    },
+}
+
+/// How complete a collection of pages is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Every ID chosen up to here is in a page, or has expired.
+    pub through: Point,
+    /// No expired ID is higher.
+    pub forgotten: Option<TxnId>,
+}
+
+impl Default for Summary {
+    fn default() -> Self {
+        Self { through: FOUNDING, forgotten: None }
+    }
+}
+
+/// The outcomes of one log node. Only [`record`](Self::record) and the getters never touch the disk.
+pub struct Outcomes {
+    files: Files,
+    /// Never held across I/O: the commit path takes it.
+    state: Mutex<State>,
+    /// Held while pages are written or removed.
+    saving: Mutex<Saving>,
+}
+
+#[derive(Default)]
+struct State {
+    summary: Summary,
+    /// A run recorded beyond a gap. The summary jumps over it once the gap has closed.
+    ahead: Option<Span>,
+    open: Option<Page>,
+    /// The former open page, until its file is written.
+    closing: Option<Arc<Page>>,
+    outlines: Vec<Outline>,
+    saved: Point,
+    /// How many pages have proved damaged.
+    losses: u64,
+    changed: bool,
+}
+
+struct Saving {
+    last_number: u64,
+    /// When a save first saw the open page.
+    open_since: Option<u64>,
+}
+
+impl Outcomes {
+    pub(crate) fn open(folder: Arc<dyn Folder>, cluster: ClusterId) -> io::Result<Self> {
+        let files = Files { folder, cluster };
+        // The last process may have died between renaming the index and making that durable.
+        files.folder.sync()?;
+        let Index { summary, outlines, open, last_number } = files.read_index()?;
+        files.keep_only(&outlines)?;
+        let state = State { summary, open, outlines, saved: summary.through, ..State::default() };
+        Ok(Self { files, state: state.into(), saving: Saving { last_number, open_since: None }.into() })
+    }
+
+    /// How far they are complete.
+    pub fn through(&self) -> Point {
+        self.state.lock().summary.through
+    }
+
+    /// How many pages have proved damaged since they were opened.
+    pub fn losses(&self) -> u64 {
+        self.state.lock().losses
+    }
+
+    /// How far they are complete on disk, and so how far history may be trimmed.
+    pub fn saved(&self) -> Point {
+        self.state.lock().saved
+    }
+
+    /// Adds a chosen entry. Entries may repeat, and may jump ahead of some that come later.
+    pub fn record(&self, entry: &Entry) {
+        let (span, state) = (span_of(entry), &mut *self.state.lock());
+        if span.through <= state.summary.through {
+            return;
+        }
+        if entry.batch().is_some() {
+            state.open.get_or_insert_with(|| Page::new(span)).add(entry);
+        }
+        state.cover(span);
+    }
+
+    /// Whether a transaction was chosen.
+    pub fn lookup(&self, id: TxnId) -> io::Result<Lookup> {
+        let (summary, outlines) = {
+            let state = self.state.lock();
+            if state.in_memory().any(|page| page.contains(id)) {
+                return Ok(Lookup::Committed);
+            }
+            let outlines = state.outlines.iter().filter(|outline| outline.may_contain(id));
+            (state.summary, outlines.cloned().collect::<Vec<_>>())
+        };
+        let mut through = summary.through;
+        for outline in &outlines {
+            match self.read_page(outline)? {
+                Some(page) if page.contains(id) => return Ok(Lookup::Committed),
+                Some(_) => {}
+                None => through = through.min(outline.span.after),
+            }
+        }
+        Ok(match summary.forgotten {
+            Some(highest) if id <= highest => Lookup::Forgotten,
+            _ => Lookup::Absent { through: Position(through.key) },
+        })
+    }
+
+    /// Lets pages older than `retention` expire, and makes the rest durable. `now` is the time
+    /// since 1970; if it jumps, outcomes are forgotten early or late, but are never wrong.
+    pub fn save(&self, now: Duration, retention: Duration) -> io::Result<()> {
+        let (now, retention, saving) = (now.as_secs(), retention.as_secs(), &mut *self.saving.lock());
+        self.close_if_due(saving, now, retention / PAGES_PER_RETENTION)?;
+        let (mut index, expired) = {
+            let mut state = self.state.lock();
+            let expired = state.expire(now.saturating_sub(retention));
+            if !std::mem::take(&mut state.changed) {
+                return Ok(());
+            }
+            let (summary, outlines, open) = (state.summary, state.outlines.clone(), state.open.clone());
+            (Index { summary, outlines, open, last_number: saving.last_number }, expired)
+        };
+        index.open.iter_mut().for_each(Page::compress);
+        self.files.write_index(&index)?;
+        if expired {
+            self.files.keep_only(&index.outlines)?;
+        }
+        let mut state = self.state.lock();
+        state.saved = index.summary.through.min(state.summary.through);
+        Ok(())
+    }
+
+    fn close_if_due(&self, saving: &mut Saving, now: u64, max_age: u64) -> io::Result<()> {
+        let closing = {
+            let state = &mut *self.state.lock();
+            let mut is_old = || now.abs_diff(*saving.open_since.get_or_insert(now)) > max_age;
+            let due = state.open.take_if(|page| page.count() >= PAGE_IDS || is_old());
+            let Some(page) = due else { return Ok(()) };
+            state.closing.insert(Arc::new(page)).clone()
+        };
+        saving.open_since = None;
+        self.add_page(saving, Page::clone(&closing), now)?;
+        self.state.lock().closing = None;
+        Ok(())
+    }
+
+    fn add_page(&self, saving: &mut Saving, mut page: Page, now: u64) -> io::Result<()> {
+        if page.closed_at == 0 {
+            page.closed_at = now;
+        }
+        page.compress();
+        saving.last_number += 1;
+        self.files.write_page(saving.last_number, &page)?;
+        let outline = page.outline(saving.last_number);
+        let mut state = self.state.lock();
+        state.outlines.push(outline);
+        state.changed = true;
+        Ok(())
+    }
+
+    fn read_page(&self, outline: &Outline) -> io::Result<Option<Page>> {
+        let page = self.files.read_page(outline)?;
+        if page.is_none() {
+            self.state.lock().lose(outline);
+        }
+        Ok(page)
+    }
+}
+
+impl State {
+    fn in_memory(&self) -> impl Iterator<Item = &Page> {
+        self.open.iter().chain(self.closing.as_deref())
+    }
+
+    /// Notes that every ID of `span` is now in a page.
+    fn cover(&mut self, span: Span) {
+        let through = &mut self.summary.through;
+        match &mut self.ahead {
+            _ if span.after <= *through => *through = span.through.max(*through),
+            Some(ahead) if span.after == ahead.through => ahead.through = span.through,
+            Some(ahead) if span.after < ahead.through => {}
+            ahead => *ahead = Some(span),
+        }
+        if let Some(ahead) = self.ahead.take_if(|ahead| ahead.after <= *through) {
+            *through = ahead.through.max(*through);
+        }
+        self.changed = true;
+    }
+
+    /// Returns whether any page was closed before `deadline`.
+    fn expire(&mut self, deadline: u64) -> bool {
+        let expired = self.outlines.extract_if(.., |outline| outline.closed_at < deadline);
+        let highest = expired.map(|outline| outline.highest).max();
+        self.summary.forgotten = self.summary.forgotten.max(highest);
+        self.changed |= highest.is_some();
+        highest.is_some()
+    }
+
+    /// A page that has merely expired since it was looked up is no loss.
+    fn lose(&mut self, page: &Outline) {
+        if let Some(at) = self.outlines.iter().position(|outline| outline.number == page.number) {
+            self.outlines.remove(at);
+            self.summary.through = self.summary.through.min(page.span.after);
+            self.saved = self.saved.min(page.span.after);
+            (self.ahead, self.losses, self.changed) = (None, self.losses + 1, true);
+        }
+    }
+}

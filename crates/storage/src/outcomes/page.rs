@@ -1,0 +1,104 @@
+//! Pages: compressed sets of transaction IDs, each with a few bytes that say what it may hold.
+
+use std::collections::BTreeMap;
+
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+use synod_segments::Span;
+use synod_types::{Entry, Epoch, TxnId};
+
+use crate::span_of;
+
+/// An outline names the blocks of 65,536 numbers that its page touches.
+const BLOCK_BITS: u32 = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Ids(BTreeMap<Epoch, RoaringTreemap>);
+
+impl Ids {
+    fn contains(&self, epoch: Epoch, number: u64) -> bool {
+        self.0.get(&epoch).is_some_and(|numbers| numbers.contains(number))
+    }
+}
+
+/// The IDs of some chosen entries. A million in a row take a few hundred bytes, and a million with
+/// random gaps about a bit for each number.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    ids: Ids,
+    /// From the lowest to the highest of its entries. It need not hold all those in between.
+    pub(super) span: Span,
+    /// When it was last added to, in seconds since 1970; zero while it still is.
+    pub(super) closed_at: u64,
+}
+
+impl Page {
+    pub(super) fn new(span: Span) -> Self {
+        Self { ids: Ids::default(), span, closed_at: 0 }
+    }
+
+    pub(super) fn add(&mut self, entry: &Entry) {
+        let Some(batch) = entry.batch() else { return };
+        let Span { after, through } = span_of(entry);
+        self.span = Span { after: self.span.after.min(after), through: self.span.through.max(through) };
+        let set = self.ids.0.entry(batch.epoch()).or_default();
+        let mut numbers = batch.txns().map(|txn| txn.id.number).peekable();
+        while let Some(first) = numbers.next() {
+            let mut last = first;
+            while let Some(next) = numbers.next_if(|&next| Some(next) == last.checked_add(1)) {
+                last = next;
+            }
+            if first == last {
+                set.insert(first);
+            } else {
+                set.insert_range(first..=last);
+            }
+        }
+    }
+
+    pub(super) fn contains(&self, id: TxnId) -> bool {
+        self.ids.contains(id.epoch, id.number)
+    }
+
+    pub(super) fn count(&self) -> u64 {
+        self.ids.0.values().map(RoaringTreemap::len).sum()
+    }
+
+    pub(super) fn compress(&mut self) {
+        for numbers in self.ids.0.values_mut() {
+            numbers.optimize();
+        }
+    }
+
+    pub(super) fn outline(&self, number: u64) -> Outline {
+        let (mut blocks, mut highest) = (Ids::default(), TxnId::default());
+        for (&epoch, numbers) in &self.ids.0 {
+            let mut touched = RoaringTreemap::new();
+            for block in numbers.iter().map(|number| number >> BLOCK_BITS) {
+                // Refused for all but the first number of each block.
+                let _ = touched.try_push(block);
+            }
+            touched.optimize();
+            blocks.0.insert(epoch, touched);
+            highest = TxnId { epoch, number: numbers.max().unwrap_or(0) };
+        }
+        Outline { number, span: self.span, closed_at: self.closed_at, highest, blocks }
+    }
+}
+
+/// What stays in memory of a page on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    /// Names its file.
+    pub number: u64,
+    pub span: Span,
+    pub closed_at: u64,
+    pub highest: TxnId,
+    blocks: Ids,
+}
+
+impl Outline {
+    pub fn may_contain(&self, id: TxnId) -> bool {
+        self.blocks.contains(id.epoch, id.number >> BLOCK_BITS)
+    }
+}

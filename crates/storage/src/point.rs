@@ -1,0 +1,29 @@
+//! Entries as the segment files see them: records indexed by slot and keyed by position.
+
+use synod_segments::{Point, Record, Span};
+use synod_types::{Base, Batch, Entry};
+
+/// Where every history starts. The founding membership has a slot but no entry.
+pub const FOUNDING: Point = Point { index: Base::FOUNDING_SLOT.0, key: 0 };
+
+/// The stretch of the log that one entry takes.
+pub fn span_of(entry: &Entry) -> Span {
+    let before = entry.position.0.saturating_sub(entry.batch().map_or(0, Batch::count));
+    Span {
+        after: Point { index: entry.slot.previous().0, key: before },
+        through: Point { index: entry.slot.0, key: entry.position.0 },
+    }
+}
+
+pub(crate) fn end_of(base: &Base) -> Point {
+    Point { index: base.slot.0, key: base.tip.position.0 }
+}
+
+pub(crate) fn encode(entry: &Entry, buffer: &mut Vec<u8>) {
+    postcard::to_io(entry, buffer).expect("writing to memory cannot fail");
+}
+
+/// The entry in a record, if it is one, and belongs there. This checks a batch's chain again.
+pub(crate) fn decode(record: &Record) -> Option<Entry> {
+    postcard::from_bytes(&record.payload).ok().filter(|entry| span_of(entry) == record.span)
+}

@@ -1,0 +1,134 @@
+//! Opens a folder, and decides whether it may keep its vote.
+//!
+//! A new incarnation is saved before anything is cut, so a crash in here cannot hide a loss.
+
+use std::sync::Arc;
+use std::{fmt, io, iter};
+
+use synod_segments::{Folder, Found as Records, Log, Point, Seek};
+use synod_types::{Base, Durable, Entry, Incarnation, Recovered, Slot};
+
+use crate::point::{self, end_of, span_of};
+use crate::state::Found;
+use crate::storage::lock;
+use crate::{Error, History, Options, Storage};
+
+const READ_BYTES: usize = 1 << 20;
+
+/// Why a folder was given a new incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Renewal {
+    /// There was nothing in it.
+    Empty,
+    /// Its files are copies, and so may be old.
+    Copied,
+    /// Neither copy of the state can be read.
+    StateLost,
+    /// The record of how far the log reached cannot be read.
+    EndUnknown,
+    /// An accepted entry that is not known to be chosen cannot be read.
+    EntryLost(Slot),
+}
+
+impl fmt::Display for Renewal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Empty => write!(f, "the folder is empty"),
+            Self::Copied => write!(f, "the folder is a copy, and may be old"),
+            Self::StateLost => write!(f, "both state files are damaged or missing"),
+            Self::EndUnknown => write!(f, "the log's watermark is damaged or missing"),
+            Self::EntryLost(slot) => write!(f, "the entry in slot {slot} is damaged or missing"),
+        }
+    }
+}
+
+/// An open folder, and what was in it.
+pub struct Opened {
+    /// For writing to it.
+    pub storage: Storage,
+    /// For starting the core.
+    pub recovered: Recovered,
+    /// Set if it has just lost its vote.
+    pub renewal: Option<Renewal>,
+}
+
+impl Storage {
+    /// Opens a folder, in whatever state, and makes what it holds durable. `fresh` must be drawn at
+    /// random: it becomes the folder's incarnation if the old one can no longer be trusted.
+    pub fn open(folder: Arc<dyn Folder>, options: &Options, fresh: Incarnation) -> Result<Opened, Error> {
+        let lock = lock(&*folder)?;
+        let found = Found::read(&*folder)?;
+        check_owner(&*folder, &found, options)?;
+        let doubt = match found.newest() {
+            Some(_) => (!found.is_original(&*folder)?).then_some(Renewal::Copied),
+            None if folder.list()?.is_empty() => Some(Renewal::Empty),
+            None => Some(Renewal::StateLost),
+        };
+        let (mut durable, skip_from) = match found.newest() {
+            Some(saved) => (saved.durable.clone(), saved.skip_from),
+            // Without a base, no entry is known to be chosen, and none can follow one.
+            None => (Durable::new(options.member, fresh, Base::default()), Some(Point::default())),
+        };
+        let mut state = found.take_over(&*folder, options.cluster)?;
+        let mut log = options.open_log(folder.clone())?;
+        let base = end_of(&durable.base);
+        if let Some(keep) = skip_from {
+            log.skip(keep, base)?;
+        }
+
+        let entries = read_entries(&log, &durable.base)?;
+        let points: Vec<_> =
+            iter::once(base).chain(entries.iter().map(|entry| span_of(entry).through)).collect();
+        let end = points[entries.len()];
+        let renewal = doubt
+            .or((!log.is_end_certain()).then_some(Renewal::EndUnknown))
+            .or((log.end() != end).then_some(Renewal::EntryLost(Slot(end.index + 1))));
+        if renewal.is_some() {
+            durable.node.incarnation = fresh;
+        }
+        state.save(&durable, None)?;
+        if log.end() != end || !log.is_end_certain() {
+            log.skip(end.min(log.end()), end)?;
+        }
+
+        let history = History::new(folder, options.cluster, log.segments().clone(), &durable.base);
+        let storage = Storage::new(log, state, history, points, lock);
+        Ok(Opened { storage, recovered: Recovered { durable, entries }, renewal })
+    }
+}
+
+fn check_owner(folder: &dyn Folder, found: &Found, options: &Options) -> Result<(), Error> {
+    for saved in found.whole() {
+        let (folder, member) = (folder.to_string(), saved.durable.node.member);
+        if saved.cluster != options.cluster {
+            return Err(Error::OtherCluster { folder, found: saved.cluster, wanted: options.cluster });
+        }
+        if member != options.member {
+            return Err(Error::OtherMember { folder, found: member, wanted: options.member });
+        }
+    }
+    Ok(())
+}
+
+/// The entries that follow `base`, up to the first that is unreadable or does not follow.
+fn read_entries(log: &Log, base: &Base) -> io::Result<Vec<Entry>> {
+    let (mut reader, mut entries, mut base) = (log.segments().reader(), Vec::new(), base.clone());
+    while let Records::Records(records) =
+        reader.read(Seek::Index(base.slot.next().0), log.end().index, READ_BYTES)?
+    {
+        for record in records {
+            let Some(entry) = point::decode(&record).filter(|entry| follows(entry, &base)) else {
+                return Ok(entries);
+            };
+            base.advance(&entry);
+            entries.push(entry);
+        }
+    }
+    Ok(entries)
+}
+
+fn follows(entry: &Entry, base: &Base) -> bool {
+    span_of(entry).after == end_of(base)
+        && entry.epoch >= base.epoch()
+        && entry.batch().is_none_or(|batch| batch.after() == base.tip)
+}

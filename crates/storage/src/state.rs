@@ -1,0 +1,133 @@
+//! The two copies of the [`Durable`] state, and the marks that tell this folder from a copy of it.
+//!
+//! The copies are overwritten in place, one after the other, so one of them is always whole. A save
+//! counts only when both are durable, so either one alone holds every promise that was made.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use synod_segments::{File, Folder, Identity, Point, Wrapper};
+use synod_types::{ClusterId, Durable};
+
+const NAMES: [&str; 2] = ["state-a", "state-b"];
+
+/// Written once. Copying a folder over this one changes its change time, if not its inode.
+const SEAL: &str = "seal";
+
+/// This version also stands for the encoding of the entries in the segments.
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 1 };
+
+/// What one copy holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    pub cluster: ClusterId,
+    sequence: u64,
+    /// The seal's inode, birth time and change time.
+    seal: [u64; 3],
+    /// This copy's own inode and birth time, for tools that replace only the files that differ.
+    file: [u64; 2],
+    /// Set while a skip is under way: the log is to be cut here, and to go on from the base.
+    pub skip_from: Option<Point>,
+    pub durable: Durable,
+}
+
+/// The state files as they were found.
+pub struct Found {
+    copies: [Option<(Arc<dyn File>, Saved)>; 2],
+}
+
+impl Found {
+    /// Reads the copies and changes nothing.
+    pub fn read(folder: &dyn Folder) -> io::Result<Self> {
+        let read = |name| {
+            let Some(file) = folder.open(name)? else { return Ok(None) };
+            let saved = WRAPPER.open(&file.read_all()?)?.and_then(|body| postcard::from_bytes(body).ok());
+            io::Result::Ok(saved.map(|saved| (file, saved)))
+        };
+        Ok(Self { copies: [read(NAMES[0])?, read(NAMES[1])?] })
+    }
+
+    /// The copies that are whole.
+    pub fn whole(&self) -> impl Iterator<Item = &Saved> {
+        self.copies.iter().flatten().map(|(_, saved)| saved)
+    }
+
+    pub fn newest(&self) -> Option<&Saved> {
+        self.whole().max_by_key(|saved| saved.sequence)
+    }
+
+    /// Whether these are the very files that were last written.
+    pub fn is_original(&self, folder: &dyn Folder) -> io::Result<bool> {
+        let seal = folder.open(SEAL)?.map(|seal| seal.identity()).transpose()?.map(seal_marks);
+        for (file, saved) in self.copies.iter().flatten() {
+            if saved.file != file_marks(file.identity()?) {
+                return Ok(false);
+            }
+        }
+        Ok(self.newest().is_some_and(|saved| Some(saved.seal) == seal))
+    }
+
+    /// Makes the folder this process's own. The next save completes that.
+    pub fn take_over(self, folder: &dyn Folder, cluster: ClusterId) -> io::Result<StateFiles> {
+        let (sequence, seal) = match self.newest() {
+            Some(saved) if self.is_original(folder)? => (saved.sequence, saved.seal),
+            newest => (newest.map_or(0, |saved| saved.sequence), new_seal(folder)?),
+        };
+        let mut files = Vec::new();
+        for (name, copy) in NAMES.into_iter().zip(self.copies) {
+            match copy {
+                // It may exist only in the page cache, and must last while the other is overwritten.
+                Some((file, _)) => {
+                    file.write_at(&file.read_all()?, 0)?;
+                    file.sync()?;
+                    files.push(file);
+                }
+                // A broken copy goes first, or a crash could break both.
+                None => files.insert(0, folder.create(name)?),
+            }
+        }
+        folder.sync()?;
+        Ok(StateFiles { files, cluster, sequence, seal })
+    }
+}
+
+pub struct StateFiles {
+    files: Vec<Arc<dyn File>>,
+    cluster: ClusterId,
+    sequence: u64,
+    seal: [u64; 3],
+}
+
+impl StateFiles {
+    /// Replaces the state, atomically and durably.
+    pub fn save(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<()> {
+        self.sequence += 1;
+        let Self { cluster, sequence, seal, .. } = *self;
+        let mut saved = Saved { cluster, sequence, seal, file: [0; 2], skip_from, durable: durable.clone() };
+        for file in &self.files {
+            saved.file = file_marks(file.identity()?);
+            file.write_at(&WRAPPER.wrap(&postcard::to_stdvec(&saved).expect("the state encodes")), 0)?;
+            file.sync()?;
+        }
+        Ok(())
+    }
+}
+
+fn new_seal(folder: &dyn Folder) -> io::Result<[u64; 3]> {
+    let seal = folder.create(SEAL)?;
+    seal.write_at(
+        b"If this file is copied or changed in any way, the log node must earn its vote again.\n",
+        0,
+    )?;
+    seal.sync_all()?;
+    seal.identity().map(seal_marks)
+}
+
+fn seal_marks(Identity { inode, born, changed }: Identity) -> [u64; 3] {
+    [inode, born, changed]
+}
+
+fn file_marks(Identity { inode, born, .. }: Identity) -> [u64; 2] {
+    [inode, born]
+}

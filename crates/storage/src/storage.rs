@@ -1,0 +1,150 @@
+//! Carries out the core's writes, in order, with the crash contract of [`Write`].
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use synod_segments::{Folder, Lock, Log, Point};
+use synod_types::{Base, ClusterId, Durable, Entry, Incarnation, MemberId, Slot, Write};
+
+use crate::point::{self, end_of, span_of};
+use crate::state::{Found, StateFiles};
+use crate::{Error, History};
+
+/// Whose folder it is, and how it is kept.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A folder of any other cluster is refused.
+    pub cluster: ClusterId,
+    /// So is one of any other member.
+    pub member: MemberId,
+    /// The size of one file of entries, which is the unit of trimming.
+    pub segment_bytes: u64,
+}
+
+impl Options {
+    pub(crate) fn open_log(&self, folder: Arc<dyn Folder>) -> io::Result<Log> {
+        Log::open(
+            folder,
+            synod_segments::Options { owner: self.cluster.0, segment_bytes: self.segment_bytes },
+        )
+    }
+}
+
+/// The writing end of a log node's folder. After one error, every later call fails too.
+pub struct Storage {
+    log: Log,
+    state: StateFiles,
+    history: History,
+    /// The saved base's point, then each later entry's: all the places where the log may be cut.
+    points: VecDeque<Point>,
+    failed: bool,
+    _lock: Lock,
+}
+
+impl Storage {
+    /// Writes the state of a founding member, which votes from the start. The folder must be empty.
+    pub fn create(folder: Arc<dyn Folder>, options: &Options, base: Base) -> Result<(), Error> {
+        let _lock = lock(&*folder)?;
+        if !folder.list()?.is_empty() {
+            return Err(Error::NotEmpty { folder: folder.to_string() });
+        }
+        options.open_log(folder.clone())?.skip(Point::default(), end_of(&base))?;
+        let mut state = Found::read(&*folder)?.take_over(&*folder, options.cluster)?;
+        Ok(state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?)
+    }
+
+    pub(crate) fn new(log: Log, state: StateFiles, history: History, points: Vec<Point>, lock: Lock) -> Self {
+        Self { log, state, history, points: points.into(), failed: false, _lock: lock }
+    }
+
+    /// The chosen entries, for other threads.
+    pub fn history(&self) -> History {
+        self.history.clone()
+    }
+
+    /// Carries out one change. It is sure to be durable only after the next [`sync`](Self::sync).
+    pub fn write(&mut self, write: &Write) -> Result<(), Error> {
+        self.attempt(|storage| match write {
+            Write::Append(entries) => storage.append(entries),
+            Write::Cut { after } => storage.cut(*after),
+            Write::Save(durable) => storage.save(durable),
+            Write::Skip { keep, durable } => storage.skip(*keep, durable),
+        })
+    }
+
+    /// Makes every write so far durable. It costs nothing if they already are.
+    pub fn sync(&mut self) -> Result<(), Error> {
+        self.attempt(|storage| storage.log.sync())
+    }
+
+    /// Makes the entries up to `slot` history, ahead of the next saved base. It does no I/O.
+    ///
+    /// Call it in order with the writes: a cut that is still queued leaves other entries there.
+    pub fn mark_chosen(&mut self, slot: Slot) {
+        if !self.failed {
+            self.history.extend_to(slot.min(Slot(self.log.end().index)));
+        }
+    }
+
+    fn attempt(&mut self, action: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), Error> {
+        if self.failed {
+            return Err(Error::Disk(io::Error::other("an earlier write failed")));
+        }
+        Ok(action(self).inspect_err(|_| self.failed = true)?)
+    }
+
+    fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+        for entry in entries {
+            let span = span_of(entry);
+            assert_eq!(span.after, self.log.end(), "an entry must follow the end of the log");
+            self.log.append_with(span.through.key, |buffer| point::encode(entry, buffer))?;
+            self.points.push_back(span.through);
+        }
+        self.log.flush()
+    }
+
+    fn cut(&mut self, after: Slot) -> io::Result<()> {
+        assert!(after >= self.history.chosen(), "a chosen entry is never cut");
+        let kept = self.offset_of(after);
+        if kept + 1 < self.points.len() {
+            self.points.truncate(kept + 1);
+            self.log.cut(self.points[kept])?;
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, durable: &Durable) -> io::Result<()> {
+        let covered = self.offset_of(durable.base.slot);
+        assert_eq!(self.points[covered], end_of(&durable.base), "a base lies within the log");
+        self.log.sync()?;
+        self.state.save(durable, None)?;
+        self.points.drain(..covered);
+        self.history.set_base(&durable.base);
+        Ok(())
+    }
+
+    /// The first save commits the skip: opening the folder finishes one that is under way.
+    fn skip(&mut self, keep: Slot, durable: &Durable) -> io::Result<()> {
+        let (keep, resume) = (self.points[self.offset_of(keep)], end_of(&durable.base));
+        self.log.sync()?;
+        self.state.save(durable, Some(keep))?;
+        self.log.skip(keep, resume)?;
+        self.state.save(durable, None)?;
+        self.points = [resume].into();
+        self.history.set_base(&durable.base);
+        Ok(())
+    }
+
+    /// Where in `points` the nearest to `slot` is.
+    fn offset_of(&self, slot: Slot) -> usize {
+        (slot.since(Slot(self.points[0].index)) as usize).min(self.points.len() - 1)
+    }
+}
+
+pub(crate) fn lock(folder: &dyn Folder) -> Result<Lock, Error> {
+    folder.lock().map_err(|error| match error.kind() {
+        ErrorKind::WouldBlock => Error::InUse { folder: folder.to_string() },
+        _ => error.into(),
+    })
+}

@@ -1,0 +1,156 @@
+//! The crash contract of `Write`, under seeded failures at every kind of step, recovery's included.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use synod_segments::SimDisk;
+use synod_storage::{Error, Opened, Storage};
+use synod_types::*;
+
+use crate::support::*;
+
+/// What a folder holds after some prefix of the writes.
+#[derive(Clone)]
+struct Model {
+    chain: Chain,
+    durable: Durable,
+    /// Slots that have been skipped or may have been trimmed.
+    excused: Vec<u64>,
+}
+
+impl Model {
+    fn recovered(&self) -> Recovered {
+        let entries = self.chain.between(self.durable.base.slot.0, self.chain.end());
+        Recovered { durable: self.durable.clone(), entries }
+    }
+}
+
+struct Run {
+    random: SmallRng,
+    /// All that a crash may leave: the last state that was synced, and each since.
+    states: Vec<Model>,
+    epochs: u64,
+}
+
+impl Run {
+    fn grow(&mut self, chain: &mut Chain) -> Entry {
+        let end = chain.base_at(chain.end());
+        let entry = if end.epoch() != Epoch(self.epochs) {
+            epoch_record(&end, Epoch(self.epochs))
+        } else {
+            let payload = vec![self.random.random(); [10, 200, 700][self.random.random_range(0..3)]];
+            batch(&end, [self.random.random()], &payload)
+        };
+        chain.0.push(entry.clone());
+        entry
+    }
+
+    fn step(&mut self, storage: &mut Storage) -> Result<(), Error> {
+        let mut next = self.states.last().unwrap().clone();
+        let (base, end) = (next.durable.base.slot.0, next.chain.end());
+        let slot = self.random.random_range(base..=end);
+        let write = match self.random.random_range(0..20) {
+            0..10 => {
+                let first = self.grow(&mut next.chain);
+                self.states.push(next.clone());
+                Write::Append(vec![first, self.grow(&mut next.chain)])
+            }
+            10..14 => {
+                storage.sync()?;
+                self.states = vec![next];
+                return Ok(());
+            }
+            14 => {
+                self.states.iter_mut().for_each(|state| state.excused.extend(2..=base / 2));
+                return Ok(storage.history().trim(Slot(base / 2))?);
+            }
+            15 | 16 => {
+                next.chain.0.truncate(slot as usize - 1);
+                self.epochs += 1;
+                Write::Cut { after: Slot(slot) }
+            }
+            17 | 18 => {
+                (next.durable.base, next.durable.promised) = (next.chain.base_at(slot), Epoch(self.epochs));
+                Write::Save(Box::new(next.durable.clone()))
+            }
+            _ => {
+                next.chain.0.truncate(slot as usize - 1);
+                self.epochs += 1;
+                for _ in 0..self.random.random_range(0..6) {
+                    next.excused.push(self.grow(&mut next.chain).slot.0);
+                }
+                next.durable.base = next.chain.base_at(next.chain.end());
+                Write::Skip { keep: Slot(slot), durable: Box::new(next.durable.clone()) }
+            }
+        };
+        self.states.push(next);
+        storage.write(&write).inspect_err(|_| assert!(storage.sync().is_err(), "an error is final"))
+    }
+
+    /// Checks an opened folder, and returns the state that it is in.
+    fn check(&self, opened: &Opened, seed: u64) -> Model {
+        assert_eq!(opened.renewal, None, "seed {seed}: a crash must not cost the vote");
+        let state = self.states.iter().rfind(|state| state.recovered() == opened.recovered);
+        let state = state.unwrap_or_else(|| panic!("seed {seed}: not a prefix of the writes"));
+        for slot in missing(&opened.storage.history(), &state.chain) {
+            assert!(state.excused.contains(&slot), "seed {seed}: slot {slot} is lost");
+        }
+        state.clone()
+    }
+
+    /// Runs a new folder through `lives` processes, each of which fails at a random operation.
+    fn lives(seed: u64, lives: usize) -> (Self, SimDisk) {
+        let durable = Durable::new(MEMBER, Incarnation::FOUNDING, founding());
+        let states = vec![Model { chain: Chain::default(), durable, excused: Vec::new() }];
+        let (mut run, disk) =
+            (Self { random: SmallRng::seed_from_u64(seed), states, epochs: 1 }, created(seed));
+        for _ in 0..lives {
+            disk.fail_after(run.random.random_range(0..120));
+            if let Ok(mut opened) = try_open(&disk) {
+                run.states = vec![run.check(&opened, seed)];
+                while run.step(&mut opened.storage).is_ok() {}
+            }
+            if run.random.random() { disk.crash() } else { disk.kill() }
+        }
+        (run, disk)
+    }
+}
+
+#[test]
+fn every_crash_leaves_a_prefix_of_the_writes_and_the_vote() {
+    for seed in 0..4000 {
+        let (run, disk) = Run::lives(seed, 10);
+        run.check(&open(&disk), seed);
+    }
+}
+
+#[test]
+fn after_any_damage_a_folder_has_lost_either_nothing_or_its_vote() {
+    let mut renewed = 0;
+    for seed in 0..6000 {
+        let (mut run, disk) = Run::lives(seed, 3);
+        let before = run.check(&open(&disk), seed);
+        for _ in 0..run.random.random_range(1..3) {
+            let files = disk.files();
+            let (name, size) = &files[run.random.random_range(0..files.len())];
+            match run.random.random_range(0..3) {
+                0 => disk.flip_bit(name, run.random.random_range(0..=size * 8)),
+                1 => disk.truncate(name, run.random.random_range(0..=*size)),
+                _ => disk.delete(name),
+            }
+        }
+        // The evidence has to outlive a crash during recovery.
+        disk.fail_after(run.random.random_range(0..40));
+        drop(try_open(&disk));
+        disk.crash();
+
+        let Opened { storage, recovered, .. } = open(&disk);
+        missing(&storage.history(), &before.chain);
+        if recovered.durable.node.incarnation == Incarnation::FOUNDING {
+            assert_eq!(recovered, before.recovered(), "seed {seed}");
+        } else {
+            assert!(before.recovered().entries.starts_with(&recovered.entries), "seed {seed}");
+            renewed += 1;
+        }
+    }
+    assert!((1000..5000).contains(&renewed), "both ends are reached: {renewed}");
+}

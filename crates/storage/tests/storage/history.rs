@@ -1,0 +1,101 @@
+//! Reading, filling, scrubbing and trimming chosen entries.
+
+use std::sync::Arc;
+use std::thread;
+
+use synod_segments::{RealFolder, Seek, Span};
+use synod_storage::{FOUNDING, Read, Storage, span_of};
+use synod_types::*;
+
+use crate::support::*;
+
+#[test]
+fn only_chosen_entries_are_read_and_a_position_finds_its_batch() {
+    let chain = Chain::through(40);
+    let mut storage = open(&chain.on_disk(30)).storage;
+    let mut reader = storage.history().reader();
+    assert_eq!(reader.read(Seek::Key(56), 1 << 20).unwrap(), Read::Entries(chain.between(29, 30)));
+    assert_eq!(reader.read(Seek::Key(57), 1 << 20).unwrap(), Read::End);
+    storage.mark_chosen(Slot(31));
+    assert_eq!(reader.read(Seek::Key(57), 1 << 20).unwrap(), Read::Entries(chain.between(30, 31)));
+}
+
+#[test]
+fn a_skip_leaves_a_hole_that_only_the_chosen_entries_can_fill() {
+    let (chain, disk) = (Chain::through(60), Chain::through(12).on_disk(5));
+    let mut storage = open(&disk).storage;
+    storage.write(&Write::Skip { keep: Slot(8), durable: chain.durable_at(60) }).unwrap();
+    let history = storage.history();
+    let hole = Span { after: span_of(&chain.0[7]).after, through: span_of(&chain.0[58]).through };
+    assert_eq!(history.holes(), [hole]);
+
+    let mut filler = history.filler();
+    assert!(filler.push(&epoch_record(&chain.base_at(8), Epoch(22))).is_err());
+    chain.between(8, 60).iter().for_each(|entry| filler.push(entry).unwrap());
+    filler.finish().unwrap();
+    disk.crash();
+    assert_eq!(missing(&open(&disk).storage.history(), &chain), []);
+}
+
+#[test]
+fn the_scrubber_finds_damage_that_nobody_reads() {
+    let disk = Chain::through(60).on_disk(60);
+    let history = open(&disk).storage.history();
+    let files = disk.files();
+    disk.flip_bit(&files[0].0, 8000);
+    disk.delete(&files[2].0);
+    disk.truncate(&files[4].0, 1000);
+    assert_eq!(history.holes(), []);
+    let mut scrubber = history.scrubber();
+    while scrubber.step(500).unwrap() {}
+    let damaged: Vec<_> = history.take_damage().into_iter().map(|(name, _)| name).collect();
+    assert_eq!(damaged, [0, 2, 4].map(|at| files[at].0.clone()));
+    assert_eq!(history.holes().len(), 3);
+}
+
+#[test]
+fn trimming_stops_at_the_saved_base() {
+    let (chain, disk) = (Chain::through(60), Chain::through(60).on_disk(30));
+    let mut storage = open(&disk).storage;
+    storage.mark_chosen(Slot(60));
+    storage.history().trim(Slot(60)).unwrap();
+    let holes = storage.history().holes();
+    assert!(holes[0].after == FOUNDING && (20..=30).contains(&holes[0].through.index));
+    disk.kill();
+    assert_eq!(open(&disk).recovered.entries, chain.between(30, 60));
+}
+
+#[test]
+fn a_reader_beside_a_writer_that_cuts_sees_chosen_entries_and_no_damage() {
+    let (chain, directory) = (Chain::through(400), tempfile::tempdir().unwrap());
+    let folder = Arc::new(RealFolder::open(&directory).unwrap());
+    Storage::create(folder.clone(), &OPTIONS, founding()).unwrap();
+    let mut storage = Storage::open(folder, &OPTIONS, FRESH).unwrap().storage;
+    let history = storage.history();
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut end = founding();
+            for entry in &chain.0 {
+                let mut doomed = end.clone();
+                for _ in 0..3 {
+                    let stale = batch(&doomed, [0], &[0; 900]);
+                    doomed.advance(&stale);
+                    storage.write(&Write::Append(vec![stale])).unwrap();
+                }
+                storage.write(&Write::Cut { after: end.slot }).unwrap();
+                storage.write(&Write::Append(vec![entry.clone()])).unwrap();
+                storage.mark_chosen(entry.slot);
+                end.advance(entry);
+            }
+        });
+        let mut reader = history.reader();
+        while !writer.is_finished() {
+            let slot = history.chosen().0;
+            if slot > 1 {
+                let read = reader.read_through(Seek::Index(slot), Slot(slot), 1 << 20).unwrap();
+                assert_eq!(read, Read::Entries(chain.between(slot - 1, slot)));
+            }
+        }
+    });
+    assert_eq!((missing(&history, &chain), history.take_damage()), (vec![], vec![]));
+}

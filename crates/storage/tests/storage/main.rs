@@ -1,0 +1,7 @@
+//! A log node's folder under crashes, copies and damage.
+
+mod crashes;
+mod history;
+mod outcomes;
+mod renewal;
+mod support;

@@ -1,0 +1,146 @@
+//! An ID is called absent only where that is certain, whatever happens to the files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use synod_segments::SimDisk;
+use synod_storage::{Lookup, Outcomes, span_of};
+use synod_types::*;
+
+use crate::support::*;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+fn hour(hours: u64) -> Duration {
+    Duration::from_secs(1_000_000_000 + hours * 3600)
+}
+
+fn outcomes_of(disk: &SimDisk) -> Arc<Outcomes> {
+    Arc::new(open(disk).storage.history().open_outcomes().unwrap())
+}
+
+fn lookup(outcomes: &Outcomes, number: u64) -> Lookup {
+    outcomes.lookup(TxnId { epoch: Epoch(11), number }).unwrap()
+}
+
+fn absent(through: u64) -> Lookup {
+    Lookup::Absent { through: Position(through) }
+}
+
+fn transfer(from: &Arc<Outcomes>, to: &Arc<Outcomes>, now: Duration) -> std::io::Result<()> {
+    let adoption = to.adoption();
+    let mut snapshot = from.snapshot(adoption.after());
+    while let Some(page) = snapshot.next_page()? {
+        adoption.add_page(page, now)?;
+    }
+    adoption.finish(snapshot.summary());
+    Ok(())
+}
+
+#[test]
+fn a_gap_limits_what_is_called_absent_until_it_is_closed() {
+    let (chain, outcomes) = (Chain::through(20), outcomes_of(&created(0)));
+    chain.between(1, 5).iter().chain(&chain.between(10, 20)).for_each(|entry| outcomes.record(entry));
+    assert_eq!(
+        [6, 14, 40].map(|number| lookup(&outcomes, number)),
+        [Lookup::Committed, absent(6), Lookup::Committed]
+    );
+    chain.between(5, 10).iter().for_each(|entry| outcomes.record(entry));
+    assert_eq!([14, 99].map(|number| lookup(&outcomes, number)), [Lookup::Committed, absent(36)]);
+}
+
+#[test]
+fn outcomes_last_for_the_retention_and_then_leave_the_disk() {
+    let (chain, disk) = (Chain::through(100), created(0));
+    let outcomes = outcomes_of(&disk);
+    for entry in &chain.0 {
+        outcomes.record(entry);
+        outcomes.save(hour(entry.slot.0), DAY).unwrap();
+    }
+    disk.crash();
+    let outcomes = outcomes_of(&disk);
+    assert_eq!(
+        [2 * 70, 2 * 76].map(|number| lookup(&outcomes, number)),
+        [Lookup::Forgotten, Lookup::Committed]
+    );
+    assert!(disk.files().iter().filter(|(name, _)| name.starts_with("outcomes")).count() < 26);
+}
+
+#[test]
+fn ten_million_ids_take_a_few_kilobytes_in_a_row_and_about_a_bit_each_with_gaps() {
+    for (gaps, limit) in [(0.0, 10_000), (0.3, 1_400_000)] {
+        let (disk, mut random) = (created(0), SmallRng::seed_from_u64(0));
+        let (outcomes, mut end) = (outcomes_of(&disk), Chain::through(2).base_at(2));
+        for first in (0..10_000_000).step_by(100_000) {
+            let entry = batch(&end, (first..first + 100_000).filter(|_| !random.random_bool(gaps)), b"");
+            end.advance(&entry);
+            outcomes.record(&entry);
+            outcomes.save(hour(0), DAY).unwrap();
+        }
+        let bytes: u64 = disk.files().iter().map(|(_, size)| size).sum();
+        println!("{bytes} bytes with {gaps} of the numbers missing");
+        assert!(bytes < limit);
+    }
+}
+
+#[test]
+fn a_damaged_page_is_fetched_again_from_a_peer() {
+    let (chain, disk) = (Chain::through(20), created(0));
+    let (ours, theirs) = (outcomes_of(&disk), outcomes_of(&created(1)));
+    for entry in &chain.0 {
+        for outcomes in [&ours, &theirs] {
+            outcomes.record(entry);
+            outcomes.save(hour(entry.slot.0), DAY).unwrap();
+        }
+    }
+    disk.flip_bit("outcomes-00000001", 300);
+    assert_eq!(lookup(&ours, 6), absent(0));
+    transfer(&theirs, &ours, hour(20)).unwrap();
+    assert_eq!([6, 99].map(|number| lookup(&ours, number)), [Lookup::Committed, absent(36)]);
+}
+
+#[test]
+fn no_mix_of_gaps_crashes_damage_and_snapshots_makes_a_chosen_id_absent() {
+    let chain = Chain::through(60);
+    let txns = chain.0.iter().filter_map(Entry::batch).flat_map(Batch::txns);
+    let positions: BTreeMap<_, _> = txns.map(|txn| (txn.id.number, txn.position)).collect();
+    for seed in 0..500 {
+        let (mut random, disks) = (SmallRng::seed_from_u64(seed), [created(seed), created(!seed)]);
+        let mut nodes = disks.each_ref().map(outcomes_of);
+        for now in (0..100).map(hour) {
+            let at = random.random_range(0..2);
+            let (disk, node) = (&disks[at], nodes[at].clone());
+            match random.random_range(0..12) {
+                0..5 => {
+                    let next = node.through().index as usize - 1;
+                    let from = if random.random() { next } else { random.random_range(0..60) };
+                    chain.0.iter().skip(from).take(3).for_each(|entry| node.record(entry));
+                }
+                5..9 => node.save(now, 2 * DAY).unwrap(),
+                9 => transfer(&nodes[1 - at], &node, now).unwrap(),
+                10 => {
+                    let files = disk.files();
+                    let mut ours = files.iter().filter(|(name, _)| name.starts_with("outcomes")).cycle();
+                    ours.nth(random.random_range(0..9)).inspect(|(name, _)| disk.flip_bit(name, 200));
+                }
+                _ => {
+                    disk.fail_after(random.random_range(0..10));
+                    let _ = node.save(now, 2 * DAY);
+                    disk.crash();
+                    nodes[at] = outcomes_of(disk);
+                }
+            }
+            let number = random.random_range(0..130);
+            match (lookup(&nodes[at], number), positions.get(&number)) {
+                (Lookup::Committed, None) => panic!("seed {seed}: {number} was never chosen"),
+                (Lookup::Absent { through }, Some(&position)) => assert!(through < position, "seed {seed}"),
+                _ => {}
+            }
+        }
+        chain.0.iter().for_each(|entry| nodes[0].record(entry));
+        assert_eq!(nodes[0].through(), span_of(&chain.0[58]).through);
+    }
+}

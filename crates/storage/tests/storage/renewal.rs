@@ -1,0 +1,120 @@
+//! Which folders keep their vote, which lose it, and which are refused.
+
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+
+use synod_segments::{RealFolder, SimDisk};
+use synod_storage::{Error, Options, Renewal, Storage};
+use synod_types::*;
+
+use crate::support::*;
+
+fn tail_of(disk: &SimDisk) -> (String, u64) {
+    disk.files().into_iter().find(|(name, _)| name.ends_with(".tail")).unwrap()
+}
+
+#[test]
+fn an_empty_folder_knows_nothing_and_has_no_vote() {
+    let disk = SimDisk::new(0);
+    let opened = open(&disk);
+    assert_eq!(opened.renewal, Some(Renewal::Empty));
+    assert_eq!(opened.recovered.durable, Durable::new(MEMBER, FRESH, Base::default()));
+    drop(opened);
+    assert_eq!(open(&disk).renewal, None);
+}
+
+#[test]
+fn a_copy_loses_its_vote_and_nothing_else() {
+    let chain = Chain::through(40);
+    let disk = chain.on_disk(30);
+    let copy = disk.copy();
+    disk.overwrite_with(&copy);
+    for disk in [copy, disk] {
+        let opened = open(&disk);
+        assert_eq!(opened.renewal, Some(Renewal::Copied));
+        assert_eq!(
+            (opened.recovered.durable.node.incarnation, opened.recovered.durable.promised),
+            (FRESH, Epoch(11))
+        );
+        assert_eq!(opened.recovered.entries, chain.between(30, 40));
+        assert_eq!(missing(&opened.storage.history(), &chain), []);
+    }
+}
+
+#[test]
+fn real_copying_tools_are_caught_and_moving_the_folder_is_not_copying() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = |name: &str| Arc::new(RealFolder::open(root.path().join(name)).unwrap());
+    let renewal = |name| Storage::open(folder(name), &OPTIONS, FRESH).unwrap().renewal;
+    let shell =
+        |line| assert!(Command::new("sh").args(["-c", line]).current_dir(&root).status().unwrap().success());
+    Storage::create(folder("first"), &OPTIONS, founding()).unwrap();
+    fs::rename(root.path().join("first"), root.path().join("log")).unwrap();
+    assert_eq!(renewal("log"), None);
+    // Time stamps tick in milliseconds.
+    for restore in ["cp -a old/* log/", "rm -r log; cp -a old log", "cp old/state-a x; mv x log/state-a"] {
+        shell("rm -rf old; cp -a log old; sleep 0.02");
+        assert_eq!(renewal("log"), None, "being copied from changes nothing");
+        shell(restore);
+        assert_eq!(renewal("log"), Some(Renewal::Copied), "{restore}");
+    }
+}
+
+#[test]
+fn losing_the_last_accepted_entry_costs_the_vote_and_keeps_the_others() {
+    let chain = Chain::through(40);
+    let disk = chain.on_disk(30);
+    let (name, size) = tail_of(&disk);
+    disk.truncate(&name, size - 1);
+    let opened = open(&disk);
+    assert_eq!(opened.renewal, Some(Renewal::EntryLost(Slot(40))));
+    assert_eq!(opened.recovered.entries, chain.between(30, 39));
+}
+
+#[test]
+fn one_lost_state_file_or_damaged_history_does_not_cost_the_vote() {
+    let chain = Chain::through(40);
+    let disk = chain.on_disk(40);
+    for name in ["state-a", "state-b", &tail_of(&disk).0] {
+        disk.delete(name);
+        let opened = open(&disk);
+        assert_eq!((opened.renewal, opened.recovered.durable), (None, *chain.durable_at(40)));
+    }
+}
+
+#[test]
+fn a_folder_that_is_taken_or_another_s_is_refused_and_left_alone() {
+    let disk = Chain::through(9).on_disk(5);
+    let (first, folder) = (open(&disk), Arc::new(disk.clone()));
+    let operations = disk.operations();
+    assert!(matches!(try_open(&disk), Err(Error::InUse { .. })));
+    drop(first);
+    let as_other = |options| Storage::open(folder.clone(), &options, FRESH);
+    assert!(matches!(
+        as_other(Options { cluster: ClusterId(1), ..OPTIONS }),
+        Err(Error::OtherCluster { .. })
+    ));
+    assert!(matches!(
+        as_other(Options { member: MemberId::new(2), ..OPTIONS }),
+        Err(Error::OtherMember { .. })
+    ));
+    assert!(matches!(Storage::create(folder, &OPTIONS, founding()), Err(Error::NotEmpty { .. })));
+    assert_eq!(disk.operations(), operations);
+}
+
+#[test]
+fn a_full_disk_says_so_and_keeps_its_vote_once_mended() {
+    let (chain, disk) = (Chain::through(99), created(0));
+    disk.set_capacity(Some(9000));
+    let mut storage = open(&disk).storage;
+    let mut append =
+        |entry: &Entry| storage.write(&Write::Append(vec![entry.clone()])).and_then(|()| storage.sync());
+    let (synced, error) =
+        chain.0.iter().enumerate().find_map(|(at, entry)| Some((at, append(entry).err()?))).unwrap();
+    assert!(matches!(error, Error::Full(_)));
+    disk.kill();
+    disk.set_capacity(None);
+    let opened = open(&disk);
+    assert_eq!((opened.renewal, &opened.recovered.entries[..]), (None, &chain.0[..synced]));
+}
