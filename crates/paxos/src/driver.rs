@@ -1,0 +1,276 @@
+//! The core's state, and the calls that drive it.
+
+use synod_types::planted::{self, Bug};
+use synod_types::{Durable, Epoch, Mark, MemberId, Recovered, Slot, Witness, Write};
+
+use crate::confirm::Asking;
+use crate::disk::Disk;
+use crate::election::{Candidate, Survey, Turn};
+use crate::follower::Following;
+use crate::leader::Leader;
+use crate::log::Log;
+use crate::loyalty::Loyalty;
+use crate::store::LocalStore;
+use crate::witness::Witnesses;
+use crate::{Config, Envelope, Event, Message, Output, Reason, Retention, Time, WriteId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum State {
+    Surveying(Survey),
+    Follower,
+    Candidate(Candidate),
+    Leader(Box<Leader>),
+}
+
+/// When the chosen point and the witnesses were last saved. Both are saved lazily.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Saved {
+    chosen: Slot,
+    witnesses: Vec<Witness>,
+    /// Chosen since: what a restart would have to read back.
+    bytes_since: usize,
+    due: Time,
+}
+
+/// One log node's share of the protocol.
+///
+/// Make any number of calls, then [`poll`](Self::poll) and carry out what it returns, then sleep
+/// until something happens or [`next_timeout`](Self::next_timeout) comes. Whatever arrives between
+/// two polls shares one write and one message to each follower. `now` must never go back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Core {
+    pub(crate) config: Config,
+    /// This node's identity and boot. For an up-to-date `reached`, see [`Self::account`].
+    pub(crate) me: Witness,
+    /// Until this write is synced the node is deaf and mute: nobody may see an unsaved boot.
+    pub(crate) identity_saved: WriteId,
+    pub(crate) promised: Epoch,
+    /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
+    pub(crate) owed_promise: Option<(MemberId, u64)>,
+    pub(crate) log: Log,
+    pub(crate) disk: Disk,
+    pub(crate) saved: Saved,
+    pub(crate) state: State,
+    pub(crate) following: Following,
+    pub(crate) loyalty: Loyalty,
+    pub(crate) turn: Turn,
+    pub(crate) witnesses: Witnesses,
+    pub(crate) store: LocalStore,
+    pub(crate) asking: Asking,
+    pub(crate) retention: Retention,
+    pub(crate) history_whole: bool,
+    pub(crate) out: Vec<Output>,
+}
+
+impl Core {
+    /// Starts from what was found on disk. `nonce` must be drawn at random for each start.
+    pub fn new(config: Config, Recovered { durable, entries }: Recovered, nonce: u64, now: Time) -> Self {
+        let mut log = Log::new(durable.base);
+        entries.into_iter().for_each(|entry| log.push(entry));
+        let began = Mark { promised: durable.promised.max(log.last_epoch()), slot: log.end() };
+        let promised = if planted::is_on(Bug::ForgetPromise) { log.last_epoch() } else { began.promised };
+        let reached = Mark { promised, slot: Slot(0) };
+        // An empty disk has a new identity, and so nothing that it could have forgotten.
+        let must_survey = config.strict_rejoin && !log.membership().members().is_empty();
+        let mut core = Self {
+            me: Witness { node: durable.node, boot: durable.boots + 1, nonce, began, reached, old: false },
+            identity_saved: WriteId::default(),
+            promised,
+            owed_promise: None,
+            log,
+            disk: Disk::new(reached, now),
+            saved: Saved::default(),
+            state: if must_survey { State::Surveying(Survey::new(now)) } else { State::Follower },
+            following: Following::default(),
+            loyalty: Loyalty::none(now),
+            // Two beats, to hear of a leader before looking for one.
+            turn: Turn::new(now + 2 * config.heartbeat()),
+            witnesses: Witnesses(durable.witnesses),
+            store: LocalStore::default(),
+            asking: Asking::default(),
+            retention: Retention::default(),
+            history_whole: false,
+            out: Vec::new(),
+            config,
+        };
+        core.identity_saved = core.save(now);
+        core
+    }
+
+    /// A peer's message has arrived. The caller has checked that it comes from `envelope.from`.
+    pub fn handle_message(&mut self, now: Time, envelope: Envelope) {
+        let is_mine = envelope.from.node.member == self.member();
+        if is_mine || !self.disk.has_synced(self.identity_saved) || !self.hear_witnesses(now, &envelope) {
+            return;
+        }
+        let Envelope { from, message, .. } = envelope;
+        self.turn.highest_seen = self.turn.highest_seen.max(from.reached.promised);
+        let (peer, my_nonce) = (from.node.member, self.me.nonce);
+        match message {
+            Message::Survey => self.handle_survey(from),
+            Message::Fetch { epoch, held } => self.handle_fetch(from, epoch, held),
+            Message::Surveyed { nonce, promised, summary } if nonce == my_nonce => {
+                self.handle_surveyed(from, promised, summary);
+            }
+            Message::Fetched { epoch, nonce, piece } if nonce == my_nonce => {
+                self.handle_fetched(now, peer, epoch, piece);
+            }
+            // Everything below is a vote of some kind, or leads to one.
+            _ if matches!(self.state, State::Surveying(_)) => {}
+            Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
+            Message::Willing { summary } => self.handle_willing(from, summary),
+            Message::Prepare { epoch, vacant } => self.handle_prepare(now, from, epoch, vacant),
+            Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
+                self.handle_promise(from, epoch, summary);
+            }
+            Message::Accept(accept) => self.handle_accept(now, peer, accept),
+            Message::Beat(beat) => self.handle_beat(now, peer, beat),
+            Message::Ack(ack) => self.handle_ack(now, from, ack),
+            Message::Reject { epoch, attempt, held } => self.handle_reject(now, from, epoch, attempt, held),
+            Message::Outranked { promised } => self.handle_outranked(now, promised),
+            Message::Confirm { ticket } => self.handle_confirm(peer, from.nonce, ticket),
+            Message::Confirmed { nonce, ticket, position } if nonce == my_nonce => {
+                self.handle_confirmed(ticket, position);
+            }
+            // An answer to an earlier boot, or nothing but witnesses.
+            Message::Surveyed { .. }
+            | Message::Fetched { .. }
+            | Message::Promise { .. }
+            | Message::Confirmed { .. }
+            | Message::Testimony => {}
+        }
+    }
+
+    /// That write, and all before it, are durable.
+    pub fn handle_synced(&mut self, now: Time, id: WriteId) {
+        self.disk.handle_synced(now, id);
+    }
+
+    /// That member's log node is known not to be running, so its lease need not be waited out.
+    pub fn handle_peer_down(&mut self, now: Time, member: MemberId) {
+        if self.loyalty.leader == Some(member) {
+            self.loyalty.end(now);
+        }
+    }
+
+    /// Whether this node's history has no hole left to fill. A learner gets no vote until then.
+    pub fn set_history_whole(&mut self, whole: bool) {
+        self.history_whole = whole;
+    }
+
+    /// Acts on the calls since the last poll and on the passing of time, and adds the results to `out`.
+    pub fn poll(&mut self, now: Time, out: &mut Vec<Output>) {
+        if self.disk.has_synced(self.identity_saved) {
+            self.poll_survey(now);
+            self.poll_election(now);
+            self.poll_asking(now);
+            self.poll_leader(now);
+            self.poll_follower(now);
+            self.poll_saved(now);
+        }
+        // Writes first, so that the disk works while the network does.
+        self.disk.poll(now, out);
+        out.append(&mut self.out);
+    }
+
+    /// When to poll again if nothing happens before. Call it right after a poll.
+    pub fn next_timeout(&self, now: Time) -> Time {
+        if !self.disk.has_synced(self.identity_saved) {
+            return now + self.config.lease;
+        }
+        let state = match &self.state {
+            State::Surveying(survey) => Some(survey.deadline()),
+            State::Follower => self.stands_at(now).map(|(at, _)| at),
+            State::Candidate(candidate) => Some(candidate.deadline()),
+            State::Leader(leader) => Some(leader.deadline()),
+        };
+        [state, self.asking.deadline()].into_iter().flatten().fold(self.saved.due, Time::min)
+    }
+
+    pub(crate) fn member(&self) -> MemberId {
+        self.me.node.member
+    }
+
+    /// What this node says of itself.
+    pub(crate) fn account(&self) -> Witness {
+        Witness { reached: self.disk.durable(), ..self.me }
+    }
+
+    pub(crate) fn send(&mut self, to: MemberId, message: Message) {
+        let envelope = Envelope { from: self.account(), witnesses: Vec::new(), message };
+        self.out.push(Output::Send { to, envelope });
+    }
+
+    pub(crate) fn send_with_witnesses(&mut self, to: MemberId, message: Message) {
+        let witnesses = self.witnesses.for_peer(to, self.log.membership());
+        let envelope = Envelope { from: self.account(), witnesses, message };
+        self.out.push(Output::Send { to, envelope });
+    }
+
+    pub(crate) fn tell(&mut self, event: Event) {
+        self.out.push(Output::Event(event));
+    }
+
+    /// From now on, accepts nothing below `epoch`. Nobody is told until that is durable.
+    pub(crate) fn promise(&mut self, now: Time, epoch: Epoch) {
+        self.promised = epoch;
+        self.owed_promise = None;
+        self.following = Following::default();
+        self.save(now);
+        self.disk.vouch(Mark { promised: epoch, slot: Slot(0) });
+    }
+
+    /// Stops leading or standing, if it was.
+    pub(crate) fn stand_down(&mut self, now: Time, reason: Reason) {
+        match self.state {
+            State::Leader(_) => self.resign(now, reason),
+            State::Candidate(_) => self.state = State::Follower,
+            State::Follower | State::Surveying(_) => {}
+        }
+    }
+
+    pub(crate) fn choose_through(&mut self, slot: Slot) {
+        while self.log.chosen() < slot {
+            let entry = self.log.choose_next();
+            self.saved.bytes_since += entry.bytes();
+            self.out.push(Output::Chosen(entry.clone()));
+        }
+    }
+
+    pub(crate) fn save(&mut self, now: Time) -> WriteId {
+        let durable = self.snapshot(now);
+        self.disk.write(Write::Save(durable))
+    }
+
+    /// The state, for a write that is about to save it.
+    pub(crate) fn snapshot(&mut self, now: Time) -> Box<Durable> {
+        let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
+        self.saved = Saved {
+            chosen: base.slot,
+            witnesses: witnesses.clone(),
+            bytes_since: 0,
+            due: now + self.config.lease,
+        };
+        Box::new(Durable {
+            node: self.me.node,
+            boots: self.me.boot,
+            promised: self.promised,
+            base,
+            witnesses,
+        })
+    }
+
+    fn poll_saved(&mut self, now: Time) {
+        let mut window = self.config.window_bytes;
+        if now >= self.saved.due || self.saved.bytes_since > window {
+            if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {
+                self.save(now);
+            } else {
+                // A whole period with nothing new: an idle node gives its memory back.
+                self.saved.due = now + self.config.lease;
+                window = 0;
+            }
+        }
+        self.log.evict(window, self.disk.durable().slot);
+    }
+}

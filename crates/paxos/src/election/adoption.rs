@@ -1,0 +1,73 @@
+//! Fetching a higher log than one's own, a bounded piece at a time.
+
+use synod_types::{Epoch, MemberId, Slot, Witness};
+
+use super::tally::Count;
+use super::{Candidate, Phase, Survey};
+use crate::driver::State;
+use crate::log::Log;
+use crate::{Core, Held, Message, Piece, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Adoption {
+    source: MemberId,
+    height: (Epoch, Slot),
+    matched: Slot,
+}
+
+impl Adoption {
+    pub fn is_done(&self, log: &Log) -> bool {
+        log.height() >= self.height
+    }
+}
+
+impl Core {
+    /// Begins to adopt the highest log of `count`, under the current promise.
+    pub(super) fn adopt(&mut self, count: &Count) -> Adoption {
+        let adoption =
+            Adoption { source: count.holder.member, height: count.best.height(), matched: Slot(0) };
+        self.fetch_next(&adoption);
+        adoption
+    }
+
+    fn fetch_next(&mut self, adoption: &Adoption) {
+        if !adoption.is_done(&self.log) {
+            let held = self.log.held(adoption.matched);
+            self.send(adoption.source, Message::Fetch { epoch: self.promised, held });
+        }
+    }
+
+    pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, held: Held) {
+        // After a higher promise this may no longer be the log that was described.
+        if self.promised <= epoch {
+            let piece = self.log.piece(self.log.common(held), self.config.in_flight_bytes);
+            self.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, piece });
+        }
+    }
+
+    pub(crate) fn handle_fetched(&mut self, now: Time, source: MemberId, epoch: Epoch, piece: Piece) {
+        let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
+        if epoch != self.promised || source != adoption.source || adoption.is_done(&self.log) {
+            return;
+        }
+        // A piece that does not fit ends the attempt, by letting it run out of time.
+        let Ok(matched) = self.take_piece(now, piece) else { return };
+        if matched > adoption.matched {
+            adoption.matched = matched;
+            self.fetch_next(&adoption);
+            let extended = now + self.config.lease;
+            if let Some((current, gives_up_at)) = self.adoption() {
+                (*current, *gives_up_at) = (adoption, extended);
+            }
+        }
+    }
+
+    /// The adoption under way, and when it is given up.
+    fn adoption(&mut self) -> Option<(&mut Adoption, &mut Time)> {
+        match &mut self.state {
+            State::Candidate(Candidate { phase: Phase::Adopting(adoption), gives_up_at, .. })
+            | State::Surveying(Survey::Adopting { adoption, gives_up_at }) => Some((adoption, gives_up_at)),
+            _ => None,
+        }
+    }
+}

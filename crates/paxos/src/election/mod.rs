@@ -1,0 +1,212 @@
+//! Electing a leader: probe, prepare, adopt.
+//!
+//! The candidate need not have the best log, only a ready store. It collects descriptions of
+//! logs, and once it has them from a majority of the voters *of the highest one*, it fetches
+//! that log. From there on all is as if the holder of that log had been elected.
+//!
+//! A candidate promises its own epoch last, when the others have. So a candidacy that fails
+//! leaves it free to go on following, and does not force a new election on a healthy leader.
+
+mod adoption;
+mod survey;
+mod tally;
+mod turn;
+mod voter;
+
+use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Witness};
+
+use self::adoption::Adoption;
+pub(crate) use self::survey::Survey;
+use self::tally::Tally;
+pub(crate) use self::turn::Turn;
+use crate::driver::State;
+use crate::loyalty::Loyalty;
+use crate::{Core, Event, Message, Reason, Summary, Time};
+
+/// A forced epoch leaps this far, beyond any that the members who were given up can have reached.
+const FORCED_LEAP: u64 = 10_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Candidate {
+    vacant: bool,
+    /// The voters named by an operator, who replace the log's.
+    forced: Option<Vec<NodeId>>,
+    gives_up_at: Time,
+    phase: Phase,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Probing { willing: Tally, resend_at: Time },
+    Preparing { epoch: Epoch, promises: Tally },
+    Adopting(Adoption),
+}
+
+impl Candidate {
+    pub fn deadline(&self) -> Time {
+        match self.phase {
+            Phase::Probing { resend_at, .. } => resend_at.min(self.gives_up_at),
+            _ => self.gives_up_at,
+        }
+    }
+
+    /// Whether a leader has turned up that makes this candidacy pointless.
+    pub fn is_needless(&self, now: Time, loyalty: &Loyalty) -> bool {
+        now < loyalty.free_at(self.vacant)
+    }
+}
+
+impl Core {
+    /// Stands at once, without waiting for its turn or probing. Loyal nodes still keep silent.
+    pub fn campaign(&mut self, now: Time) {
+        let vacant = !self.store_is_ready(now, self.log.base().tip.position);
+        self.prepare(now, vacant, None);
+    }
+
+    /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.
+    ///
+    /// This is the operator's way out when no majority can form. It is outside Paxos: a commit
+    /// that none of `voters` holds is lost.
+    pub fn force(&mut self, now: Time, voters: Vec<NodeId>) {
+        if matches!(self.state, State::Surveying(_)) {
+            self.state = State::Follower;
+        }
+        self.prepare(now, true, Some(voters));
+    }
+
+    pub(crate) fn poll_election(&mut self, now: Time) {
+        if matches!(&self.state, State::Candidate(candidate) if now >= candidate.gives_up_at) {
+            self.state = State::Follower;
+        }
+        if let Some((at, vacant)) = self.stands_at(now)
+            && now >= at
+        {
+            self.stand_down(now, Reason::Released);
+            let phase = Phase::Probing { willing: Tally::default(), resend_at: now };
+            // Being willing is not binding, so old answers are thrown away now and then.
+            let gives_up_at = now + self.config.silence();
+            self.state = State::Candidate(Candidate { vacant, forced: None, gives_up_at, phase });
+        }
+        self.poll_probing(now);
+        self.poll_preparing(now);
+        self.poll_adopting(now);
+    }
+
+    fn poll_probing(&mut self, now: Time) {
+        let State::Candidate(Candidate { vacant, phase: Phase::Probing { willing, resend_at }, .. }) =
+            &mut self.state
+        else {
+            return;
+        };
+        let (vacant, resend) = (*vacant, now >= *resend_at);
+        if resend {
+            *resend_at = now + self.config.resend();
+        }
+        let count = willing.count(self.me.node, self.log.summary(), &self.witnesses);
+        if count.elects() {
+            if vacant || self.store_is_ready(now, count.best.chosen) {
+                self.prepare(now, vacant, None);
+            } else {
+                // The others have shown how far behind this store is. One of them will do better.
+                self.state = State::Follower;
+                self.turn.stand_back(count.best.chosen);
+            }
+        } else if resend {
+            self.canvass(&count.best.membership, &Message::Probe { vacant });
+        }
+    }
+
+    fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Vec<NodeId>>) {
+        // A probe may have shown members that this log has not heard of.
+        let membership = match &self.state {
+            State::Surveying(_) => return,
+            State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => {
+                willing.count(self.me.node, self.log.summary(), &self.witnesses).best.membership
+            }
+            _ => self.log.membership().clone(),
+        };
+        if !self.disk.has_synced(self.identity_saved) {
+            return;
+        }
+        self.stand_down(now, Reason::Released);
+        let leap = if forced.is_some() { FORCED_LEAP } else { 0 };
+        let above = self.promised.max(self.turn.highest_seen).0.saturating_add(leap);
+        let epoch = Epoch(above).next_for(self.member());
+        self.turn.highest_seen = epoch;
+        let mut gives_up_at = self.turn.give_way(now, &self.config);
+        if forced.is_some() {
+            gives_up_at += self.config.lease;
+        }
+        self.tell(Event::Standing { epoch, vacant });
+        self.canvass(&membership, &Message::Prepare { epoch, vacant });
+        let phase = Phase::Preparing { epoch, promises: Tally::default() };
+        self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
+    }
+
+    fn poll_preparing(&mut self, now: Time) {
+        let State::Candidate(Candidate { forced, phase: Phase::Preparing { epoch, promises }, .. }) =
+            &self.state
+        else {
+            return;
+        };
+        // This node's own promise is counted here and made below, with no step between.
+        let count = promises.count(self.me.node, self.log.summary(), &self.witnesses);
+        if !forced.as_ref().map_or_else(|| count.elects(), |voters| count.includes(voters)) {
+            return;
+        }
+        let epoch = *epoch;
+        assert!(epoch > self.promised, "any higher promise ends a candidacy");
+        self.promise(now, epoch);
+        let adoption = self.adopt(&count);
+        if let State::Candidate(candidate) = &mut self.state {
+            candidate.phase = Phase::Adopting(adoption);
+            candidate.gives_up_at = now + self.config.lease;
+        }
+    }
+
+    fn poll_adopting(&mut self, now: Time) {
+        let State::Candidate(Candidate { vacant, forced, phase: Phase::Adopting(adoption), .. }) =
+            &self.state
+        else {
+            return;
+        };
+        // Its own promise was part of the majority, so that too must survive a crash.
+        if !adoption.is_done(&self.log) || self.disk.durable().promised != self.promised {
+            return;
+        }
+        let forced = forced.as_ref().map(|voters| with_only_voters(self.log.membership(), voters));
+        let has_primary =
+            !vacant && self.store.progress(now).is_ready(self.log.base().tip.position, u64::MAX);
+        self.open_epoch(now, has_primary, forced);
+    }
+
+    pub(crate) fn handle_willing(&mut self, from: Witness, summary: Summary) {
+        if let State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) = &mut self.state {
+            willing.add(from, summary);
+        }
+    }
+
+    pub(crate) fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: Summary) {
+        if let State::Candidate(Candidate { phase: Phase::Preparing { epoch, promises }, .. }) =
+            &mut self.state
+            && *epoch == promised
+        {
+            promises.add(from, summary);
+        }
+    }
+
+    /// Learners are asked too: a newer log than this one may give them a vote.
+    fn canvass(&mut self, membership: &Membership, message: &Message) {
+        let me = self.member();
+        for to in membership.members().iter().map(|member| member.id).filter(|&id| id != me) {
+            self.send_with_witnesses(to, message.clone());
+        }
+    }
+}
+
+fn with_only_voters(membership: &Membership, voters: &[NodeId]) -> Membership {
+    let vote = |id: MemberId| voters.iter().find(|voter| voter.member == id).map(|voter| voter.incarnation);
+    membership.members().iter().fold(Membership::default(), |forced, member| {
+        forced.with(Member { vote: vote(member.id), ..member.clone() })
+    })
+}

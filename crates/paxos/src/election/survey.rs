@@ -1,0 +1,72 @@
+//! Strict rejoin: trusting a restarted disk no further than the other members bear it out.
+//!
+//! Witnesses cannot expose a disk that went back while everyone who knows better is unreachable.
+//! But whatever this node helped to decide, it decided with others, and any majority of the
+//! *other* voters includes one of them. So before it votes again it takes over the highest
+//! promise and the highest log among such a majority. The price is that it must wait for them.
+
+use synod_types::{Epoch, Witness};
+
+use super::adoption::Adoption;
+use super::tally::Tally;
+use crate::driver::State;
+use crate::{Core, Event, Message, Summary, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Survey {
+    Asking { answers: Tally, promised: Epoch, resend_at: Time },
+    Adopting { adoption: Adoption, gives_up_at: Time },
+}
+
+impl Survey {
+    pub fn new(now: Time) -> Self {
+        Self::Asking { answers: Tally::default(), promised: Epoch(0), resend_at: now }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let (Self::Asking { resend_at: at, .. } | Self::Adopting { gives_up_at: at, .. }) = self;
+        *at
+    }
+}
+
+impl Core {
+    /// Answered in every state, or members that restart together would wait for each other.
+    pub(crate) fn handle_survey(&mut self, from: Witness) {
+        let answer =
+            Message::Surveyed { nonce: from.nonce, promised: self.promised, summary: self.log.summary() };
+        self.send_with_witnesses(from.node.member, answer);
+    }
+
+    pub(crate) fn handle_surveyed(&mut self, from: Witness, theirs: Epoch, summary: Summary) {
+        if let State::Surveying(Survey::Asking { answers, promised, .. }) = &mut self.state {
+            answers.add(from, summary);
+            *promised = theirs.max(*promised);
+        }
+    }
+
+    pub(crate) fn poll_survey(&mut self, now: Time) {
+        if let State::Surveying(Survey::Asking { answers, promised, resend_at }) = &mut self.state {
+            let count = answers.count(self.me.node, self.log.summary(), &self.witnesses);
+            if count.covers_the_others() {
+                let highest = *promised;
+                if highest > self.promised {
+                    self.promise(now, highest);
+                }
+                let (adoption, gives_up_at) = (self.adopt(&count), now + self.config.lease);
+                self.state = State::Surveying(Survey::Adopting { adoption, gives_up_at });
+            } else if now >= *resend_at {
+                *resend_at = now + self.config.heartbeat();
+                self.canvass(&count.best.membership, &Message::Survey);
+            }
+        }
+        if let State::Surveying(Survey::Adopting { adoption, gives_up_at }) = &self.state {
+            // No need to wait for the disk: every vote waits for all writes before it.
+            if adoption.is_done(&self.log) {
+                self.state = State::Follower;
+                self.tell(Event::Rejoined);
+            } else if now >= *gives_up_at {
+                self.state = State::Surveying(Survey::new(now));
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Counting the answers to a probe, a prepare or a survey.
+
+use synod_types::{NodeId, Witness};
+
+use crate::witness::Witnesses;
+use crate::{Summary, quorum};
+
+/// The latest answer of each member that gave one, in order of member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Tally(Vec<(Witness, Summary)>);
+
+/// Who answered, this node included, and the highest log among them.
+pub(crate) struct Count {
+    me: NodeId,
+    others: Vec<NodeId>,
+    pub holder: NodeId,
+    pub best: Summary,
+}
+
+impl Tally {
+    pub fn add(&mut self, from: Witness, summary: Summary) {
+        match self.0.binary_search_by_key(&from.node.member, |(known, _)| known.node.member) {
+            Ok(at) => self.0[at] = (from, summary),
+            Err(at) => self.0.insert(at, (from, summary)),
+        }
+    }
+
+    /// Witnesses are consulted now, not as answers come: a later answer may expose an earlier one.
+    pub fn count(&self, me: NodeId, mine: Summary, witnesses: &Witnesses) -> Count {
+        let mut count = Count { me, others: Vec::new(), holder: me, best: mine };
+        for (from, summary) in self.0.iter().filter(|(from, _)| witnesses.bear_out(from)) {
+            count.others.push(from.node);
+            if summary.height() > count.best.height() {
+                (count.holder, count.best) = (from.node, summary.clone());
+            }
+        }
+        count
+    }
+}
+
+impl Count {
+    /// Whether these answers make this node the leader. The voters are those of the highest log.
+    pub fn elects(&self) -> bool {
+        let membership = &self.best.membership;
+        membership.is_voter(self.me) && quorum::holds(membership, |voter| self.includes(&[voter]))
+    }
+
+    /// Whether a majority of the voters other than this node have answered.
+    pub fn covers_the_others(&self) -> bool {
+        let others = self.best.membership.without(self.me.member);
+        others.voters().next().is_none() || quorum::holds(&others, |voter| self.includes(&[voter]))
+    }
+
+    pub fn includes(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|node| *node == self.me || self.others.contains(node))
+    }
+}

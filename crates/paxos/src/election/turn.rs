@@ -1,0 +1,61 @@
+//! When to stand. Candidates take turns, so that an election is rarely a duel.
+
+use synod_types::{Epoch, MemberId, Position};
+
+use crate::driver::State;
+use crate::{Config, Core, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Turn {
+    /// The highest epoch that anyone is known to have promised or prepared.
+    pub highest_seen: Epoch,
+    not_before: Time,
+    /// Elections seen since the last one that gave a leader.
+    failures: u32,
+    /// The furthest chosen point that a probe has shown.
+    chosen_elsewhere: Position,
+}
+
+impl Turn {
+    pub fn new(not_before: Time) -> Self {
+        Self { highest_seen: Epoch(0), not_before, failures: 0, chosen_elsewhere: Position(0) }
+    }
+
+    /// An election has begun. Returns when it will have had its chance.
+    pub fn give_way(&mut self, now: Time, config: &Config) -> Time {
+        self.not_before = now + config.patience(self.failures);
+        self.failures = self.failures.saturating_add(1);
+        self.not_before
+    }
+
+    /// An election has given a leader.
+    pub fn settle(&mut self, not_before: Time) {
+        *self = Self { highest_seen: self.highest_seen, ..Self::new(not_before) };
+    }
+
+    pub fn stand_back(&mut self, chosen_elsewhere: Position) {
+        self.chosen_elsewhere = self.chosen_elsewhere.max(chosen_elsewhere);
+    }
+}
+
+impl Core {
+    /// When this node will stand unless something changes, and whether for a vacant epoch.
+    pub(crate) fn stands_at(&self, now: Time) -> Option<(Time, bool)> {
+        // A node whose disk is busy may be a node whose disk is stuck; it could only get in the way.
+        let is_free = matches!(self.state, State::Follower | State::Leader(_)) && self.disk.is_idle();
+        if !is_free || self.log.membership().get(self.member()).is_none() {
+            return None;
+        }
+        let vacant = !self.store_is_ready(now, self.log.base().tip.position.max(self.turn.chosen_elsewhere));
+        let free_at = self.loyalty.free_at(vacant);
+        let earliest = if vacant { free_at + self.config.vacancy() } else { free_at };
+        Some((earliest.max(self.turn.not_before) + self.config.stagger() * self.rank(), vacant))
+    }
+
+    /// The heir goes first, then the others by number, and whoever just lost the lease last.
+    fn rank(&self) -> u32 {
+        let order = |id: MemberId| (Some(id) != self.loyalty.heir, Some(id) == self.loyalty.leader, id);
+        let ahead = self.log.membership().voters().filter(|voter| order(voter.member) < order(self.member()));
+        ahead.count() as u32
+    }
+}

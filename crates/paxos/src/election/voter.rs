@@ -1,0 +1,40 @@
+//! Answering candidates.
+//!
+//! A node answers even if its own log says that it has no vote: a newer log may say otherwise,
+//! and it is the candidate who decides whom to count.
+
+use synod_types::{Epoch, MemberId, Witness};
+
+use super::{Candidate, Phase};
+use crate::driver::State;
+use crate::{Core, Message, Reason, Time};
+
+impl Core {
+    pub(crate) fn handle_probe(&mut self, now: Time, candidate: MemberId, vacant: bool) {
+        let is_about_to_lead =
+            matches!(self.state, State::Candidate(Candidate { phase: Phase::Adopting(_), .. }));
+        if !is_about_to_lead && !self.loyalty.shuts_out(now, candidate, vacant) {
+            self.send_with_witnesses(candidate, Message::Willing { summary: self.log.summary() });
+        }
+    }
+
+    pub(crate) fn handle_prepare(&mut self, now: Time, from: Witness, epoch: Epoch, vacant: bool) {
+        let candidate = from.node.member;
+        // Of two that prepare at once the higher goes on, and does not give way to the lower.
+        let own = match self.state {
+            State::Candidate(Candidate { phase: Phase::Preparing { epoch, .. }, .. }) => epoch,
+            _ => self.promised,
+        };
+        // An epoch is promised once only, so it is won once only, even by a proposer that has
+        // lost its disk and thinks of the same number again.
+        if epoch <= own
+            || epoch.proposer() != Some(candidate)
+            || self.loyalty.shuts_out(now, candidate, vacant)
+        {
+            return;
+        }
+        self.stand_down(now, Reason::Outranked);
+        self.promise(now, epoch);
+        self.owed_promise = Some((candidate, from.nonce));
+    }
+}

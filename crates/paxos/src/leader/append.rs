@@ -1,0 +1,45 @@
+//! The append check: the gate between a primary and the log.
+
+use synod_types::planted::{self, Bug};
+use synod_types::{Batch, Record, TurnedAway};
+
+use crate::{Core, Time};
+
+impl Core {
+    /// Offers the log a batch of the local store's.
+    ///
+    /// `Ok` means that all of it is now in the leader's log, once, whether this send or an earlier
+    /// one put it there. It is committed when [`Output::Chosen`](crate::Output::Chosen) says so.
+    pub fn append(&mut self, now: Time, batch: Batch) -> Result<(), TurnedAway> {
+        // The lease comes first: a deposed primary may well name the right previous transaction.
+        self.check_lease(now, batch.epoch())?;
+        if planted::is_on(Bug::NoPreviousIdCheck) {
+            self.propose(Record::Batch(batch));
+            return Ok(());
+        }
+
+        let tip = self.log.tip();
+        if batch.after().position > tip.position {
+            return Err(TurnedAway::OutOfOrder { tip });
+        }
+        // The running checksum ignores batch boundaries, so a resend is known however it is split.
+        // One that reaches back beyond memory cannot be compared, but adds nothing either.
+        let (resent, fresh) = batch.split(tip.position);
+        let contradicts = |resent: &Batch| {
+            self.log.tip_at(resent.through().position).is_some_and(|held| held != resent.through())
+        };
+        if resent.as_ref().is_some_and(contradicts) {
+            return Err(TurnedAway::BrokenChain { tip });
+        }
+        let Some(fresh) = fresh else { return Ok(()) };
+        if fresh.after() != tip {
+            return Err(TurnedAway::BrokenChain { tip });
+        }
+
+        if self.log.unchosen_bytes().max(self.disk.unsynced_bytes()) >= self.config.backlog_bytes {
+            return Err(TurnedAway::Overloaded);
+        }
+        self.propose(Record::Batch(fresh));
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! The lease as its leader keeps it, and who should have it next.
+//!
+//! The epoch record says who the primary is; the lease says whether it still is. It is renewed by
+//! the store, not by the log node, so a frozen store loses it though its log node lives. It is
+//! never written down and never revived: a store that wants it back needs a new epoch.
+
+use std::cmp::Reverse;
+
+use synod_types::{Epoch, MemberId, Position, TurnedAway};
+
+use super::progress::Progress;
+use crate::driver::State;
+use crate::{Config, Core, LeaseState, Output, Reason, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Lease {
+    Vacant,
+    /// The epoch record names the local store, and is not chosen yet.
+    Promised,
+    Held {
+        until: Time,
+    },
+    Released,
+}
+
+impl Lease {
+    pub fn state(self, now: Time, config: &Config) -> LeaseState {
+        match self {
+            Self::Vacant => LeaseState::Vacant,
+            Self::Promised => LeaseState::Held(config.loyalty()),
+            Self::Held { until } => LeaseState::Held(until.saturating_sub(now)),
+            Self::Released => LeaseState::Released,
+        }
+    }
+}
+
+impl Core {
+    /// The primary of `epoch` is alive and making progress.
+    pub fn renew(&mut self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
+        self.check_lease(now, epoch)?;
+        if let State::Leader(leader) = &mut self.state {
+            leader.lease = Lease::Held { until: now + self.config.loyalty() };
+            self.loyalty.primary_until = now + self.config.loyalty();
+        }
+        Ok(())
+    }
+
+    /// The primary of `epoch` gives up its lease. What it has appended is still replicated.
+    pub fn release(&mut self, now: Time, epoch: Epoch) {
+        if epoch == self.promised {
+            self.end_lease(now, Reason::Released);
+        }
+    }
+
+    /// Makes `member` the heir for the rest of this epoch. False unless its store is ready.
+    pub fn prefer(&mut self, now: Time, member: MemberId) -> bool {
+        let is_ready = self.ready_peers(now).any(|peer| peer.member == member);
+        if is_ready && let State::Leader(leader) = &mut self.state {
+            leader.preferred = Some(member);
+        }
+        is_ready
+    }
+
+    /// Who would stand first if the lease ended now. Only a leader knows.
+    pub fn heir(&self, now: Time) -> Option<MemberId> {
+        let State::Leader(leader) = &self.state else { return None };
+        let merit = |peer: &&Progress| {
+            (Some(peer.member) == leader.preferred, peer.store.report.applied, Reverse(peer.member))
+        };
+        self.ready_peers(now).max_by_key(merit).map(|peer| peer.member)
+    }
+
+    /// How far the best successor's store has applied. A primary slows down rather than leave it
+    /// far behind. `None` if every other store is silent or far behind already.
+    pub fn successor(&self, now: Time) -> Option<Position> {
+        self.ready_peers(now).map(|peer| peer.store.report.applied).max()
+    }
+
+    fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
+        let peers = if let State::Leader(leader) = &self.state { &leader.peers[..] } else { &[] };
+        peers.iter().filter(move |peer| {
+            peer.is_live(now)
+                && peer.store.is_ready(self.log.base().tip.position, self.config.ready_lag)
+                && peer.node().is_some_and(|node| self.log.membership().is_voter(node))
+        })
+    }
+
+    pub(super) fn check_lease(&self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
+        match &self.state {
+            State::Leader(leader) if epoch == self.promised => match leader.lease {
+                Lease::Held { until } if now < until => Ok(()),
+                Lease::Held { .. } | Lease::Released => Err(TurnedAway::LeaseLapsed),
+                Lease::Vacant | Lease::Promised => Err(TurnedAway::NotPrimary { primary: None }),
+            },
+            _ => Err(TurnedAway::NotPrimary { primary: self.primary(now).map(|(_, member)| member) }),
+        }
+    }
+
+    pub(super) fn poll_lease(&mut self, now: Time) {
+        let State::Leader(leader) = &mut self.state else { return };
+        match leader.lease {
+            Lease::Promised if self.log.chosen() >= leader.opened_at => {
+                leader.lease = Lease::Held { until: now + self.config.loyalty() };
+                self.out.push(Output::Granted { epoch: self.promised, tip: self.log.tip() });
+            }
+            Lease::Held { until } if now >= until => self.end_lease(now, Reason::NotRenewed),
+            _ => {}
+        }
+    }
+
+    /// Tells the followers at once, so that they need not wait the lease out.
+    pub(crate) fn end_lease(&mut self, now: Time, reason: Reason) {
+        let State::Leader(leader) = &mut self.state else { return };
+        match leader.lease {
+            Lease::Vacant | Lease::Released => return,
+            Lease::Held { .. } => self.out.push(Output::LeaseEnded { epoch: self.promised, reason }),
+            Lease::Promised => {}
+        }
+        leader.lease = Lease::Released;
+        self.beat(now, Core::send);
+    }
+}

@@ -1,0 +1,175 @@
+//! Leading an epoch, from its epoch record to resignation.
+
+mod append;
+mod lease;
+mod membership;
+mod progress;
+mod replication;
+
+use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot};
+
+use self::lease::Lease;
+pub use self::membership::{Change, ChangeRefused};
+use self::progress::Progress;
+use crate::confirm::Question;
+use crate::driver::State;
+use crate::{Beat, Config, Core, Event, Message, Reason, Retention, Time, quorum};
+
+/// The state of a node that leads the epoch it has promised.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Leader {
+    /// The slot of the epoch record.
+    pub opened_at: Slot,
+    pub peers: Vec<Progress>,
+    /// The number of beats sent.
+    pub round: u64,
+    pub questions: Vec<Question>,
+    lease: Lease,
+    /// The heir that an operator asked for.
+    preferred: Option<MemberId>,
+    beat_at: Time,
+    /// When followers are told the chosen point, if no entries have carried it by then.
+    notice_at: Option<Time>,
+    /// The chosen point at the last heartbeat. A learner that has reached it has caught up.
+    recently_chosen: Slot,
+}
+
+impl Leader {
+    pub fn deadline(&self) -> Time {
+        self.notice_at.map_or(self.beat_at, |at| at.min(self.beat_at))
+    }
+
+    /// What is known of that very identity; nothing, if another disk answers for its member.
+    pub fn progress_of(&self, node: NodeId) -> Option<&Progress> {
+        self.peers.iter().find(|peer| peer.node() == Some(node))
+    }
+}
+
+impl Core {
+    pub(crate) fn open_epoch(&mut self, now: Time, has_primary: bool, forced: Option<Membership>) {
+        let (epoch, after) = (self.promised, self.log.tip().position);
+        self.state = State::Leader(Box::new(Leader {
+            opened_at: self.log.end().next(),
+            peers: Vec::new(),
+            round: 0,
+            questions: Vec::new(),
+            lease: if has_primary { Lease::Promised } else { Lease::Vacant },
+            preferred: None,
+            beat_at: now,
+            notice_at: None,
+            recently_chosen: self.log.end().next(),
+        }));
+        self.tell(Event::Leading { epoch, vacant: !has_primary, after });
+        self.turn.settle(now);
+        self.track_members(now);
+        self.propose(Record::Epoch { primary: has_primary.then_some(self.member()) });
+        if let Some(membership) = forced {
+            self.propose_membership(now, membership);
+        }
+    }
+
+    /// Adds a record to the leader's own log. The next poll writes it and sends it, both at once.
+    fn propose(&mut self, record: Record) -> Slot {
+        let (slot, epoch) = (self.log.end().next(), self.promised);
+        let position = match &record {
+            Record::Batch(batch) => batch.through().position,
+            _ => self.log.tip().position,
+        };
+        let entry = Entry { slot, epoch, position, record };
+        self.log.push(entry.clone());
+        self.disk.append(entry);
+        self.disk.vouch(Mark { promised: epoch, slot });
+        slot
+    }
+
+    pub(crate) fn poll_leader(&mut self, now: Time) {
+        self.advance_chosen(now);
+        self.poll_lease(now);
+        let State::Leader(leader) = &self.state else { return };
+        if now >= leader.beat_at {
+            match self.trouble(leader, now) {
+                Some(reason) => return self.resign(now, reason),
+                None => self.heartbeat(now),
+            }
+        }
+        // A sole voter's round is over as soon as it begins.
+        while self.answer_questions() {
+            self.beat(now, Core::send);
+        }
+        self.poll_votes(now);
+        self.replicate(now);
+    }
+
+    /// Why this node should let another lead. It must notice by itself: if it can send but not
+    /// hear, its beats would keep everyone loyal to a primary that commits nothing.
+    fn trouble(&self, leader: &Leader, now: Time) -> Option<Reason> {
+        let is_live = |voter: NodeId| {
+            let answers = |peer: &Progress| peer.is_live(now) && peer.node().is_none_or(|node| node == voter);
+            voter == self.me.node
+                || leader.peers.iter().any(|peer| peer.member == voter.member && answers(peer))
+        };
+        let backlog = self.disk.unsynced_bytes();
+        let disk_is_stuck = backlog >= self.config.backlog_bytes
+            && now > self.disk.moved_at() + self.config.silence() + Config::transfer(backlog);
+        if !quorum::holds(self.log.membership(), is_live) {
+            Some(Reason::NoMajority)
+        } else {
+            disk_is_stuck.then_some(Reason::DiskStalled)
+        }
+    }
+
+    pub(crate) fn handle_outranked(&mut self, now: Time, promised: Epoch) {
+        // Even if that epoch has no leader: its voter is of no use until someone goes above it.
+        self.turn.highest_seen = self.turn.highest_seen.max(promised);
+        if matches!(self.state, State::Leader(_)) && promised > self.promised {
+            self.resign(now, Reason::Outranked);
+        }
+    }
+
+    pub(crate) fn resign(&mut self, now: Time, reason: Reason) {
+        self.end_lease(now, reason);
+        self.loyalty.end(now);
+        self.state = State::Follower;
+        self.tell(Event::Resigned { epoch: self.promised, reason });
+    }
+
+    fn heartbeat(&mut self, now: Time) {
+        let State::Leader(leader) = &mut self.state else { return };
+        leader.beat_at = now + self.config.heartbeat();
+        leader.recently_chosen = leader.recently_chosen.max(self.log.chosen());
+        let own = self.store.progress(now).report;
+        let report = |member| match leader.peers.iter().find(|peer| peer.member == member) {
+            Some(peer) => peer.store.report,
+            None => own,
+        };
+        let membership = self.log.membership();
+        let flushed =
+            quorum::reached(membership, |voter| Some(report(voter.member).flushed)).unwrap_or_default();
+        let needed =
+            membership.members().iter().map(|member| report(member.id).needed).fold(flushed, Ord::min);
+        self.retention = Retention { flushed, needed };
+        self.beat(now, Core::send_with_witnesses);
+        self.probe_for_loss();
+    }
+
+    /// Starts a new round, and takes the beat to heart as a follower would.
+    fn beat(&mut self, now: Time, send: fn(&mut Core, MemberId, Message)) {
+        let heir = self.heir(now);
+        let State::Leader(leader) = &mut self.state else { return };
+        leader.round += 1;
+        let beat = Beat {
+            epoch: self.promised,
+            round: leader.round,
+            chosen: self.log.chosen(),
+            lease: leader.lease.state(now, &self.config),
+            heir,
+            retention: self.retention,
+        };
+        let followers: Vec<_> = leader.peers.iter().map(|peer| peer.member).collect();
+        self.loyalty.hear(now, &self.config, self.me.node.member, beat.lease);
+        self.loyalty.heir = heir;
+        for to in followers {
+            send(self, to, Message::Beat(beat.clone()));
+        }
+    }
+}

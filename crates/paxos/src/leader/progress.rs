@@ -1,0 +1,113 @@
+//! What the leader knows of one follower.
+
+use std::collections::VecDeque;
+
+use synod_types::{MemberId, NodeId, Slot, Witness};
+
+use crate::{Ack, Config, PeerStatus, StoreProgress, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Progress {
+    pub member: MemberId,
+    /// The disk and the boot that all of the rest is about.
+    answering: Option<(NodeId, u64)>,
+    /// `accepted <= matched`, and `matched <= sent` unless the leader has just backed up.
+    pub sent: Slot,
+    pub matched: Slot,
+    pub accepted: Slot,
+    /// The chosen point that it was last sent.
+    pub told: Slot,
+    pub attempt: u32,
+    pub round: u64,
+    pub whole: bool,
+    pub store: StoreProgress,
+    /// The last slot and the size of each piece that is sent and not yet accepted.
+    in_flight: VecDeque<(Slot, usize)>,
+    in_flight_bytes: usize,
+    live_until: Time,
+}
+
+impl Progress {
+    /// Hopes that the follower holds everything up to `sent`; it will say if it does not.
+    pub fn new(member: MemberId, sent: Slot, live_until: Time) -> Self {
+        Self {
+            member,
+            answering: None,
+            sent,
+            matched: Slot(0),
+            accepted: Slot(0),
+            told: Slot(0),
+            attempt: 0,
+            round: 0,
+            whole: false,
+            store: StoreProgress::default(),
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            live_until,
+        }
+    }
+
+    pub fn node(&self) -> Option<NodeId> {
+        self.answering.map(|(node, _)| node)
+    }
+
+    /// Whether it answers, and what is sent to it arrives. A large piece is given longer.
+    pub fn is_live(&self, now: Time) -> bool {
+        let awaited = self.in_flight.iter().find(|(end, _)| *end > self.matched);
+        now < self.live_until + Config::transfer(awaited.map_or(0, |&(_, bytes)| bytes))
+    }
+
+    pub fn status(&self, now: Time) -> PeerStatus {
+        PeerStatus {
+            member: self.member,
+            live: self.is_live(now),
+            accepted: self.accepted,
+            store: self.store,
+        }
+    }
+
+    /// Forgets what another disk, or an earlier boot, had said.
+    pub fn identify(&mut self, from: &Witness) {
+        let answering = (from.node, from.nonce);
+        if self.answering.is_some_and(|known| known != answering) {
+            *self = Self { attempt: self.attempt, ..Self::new(self.member, self.sent, self.live_until) };
+        }
+        self.answering = Some(answering);
+    }
+
+    pub fn has_room(&self, config: &Config) -> bool {
+        self.in_flight_bytes < config.in_flight_bytes
+    }
+
+    pub fn record_sent(&mut self, end: Slot, bytes: usize) {
+        self.sent = end;
+        self.in_flight.push_back((end, bytes));
+        self.in_flight_bytes += bytes;
+    }
+
+    pub fn record_ack(&mut self, ack: &Ack, live_until: Time) {
+        // Answering beats is not enough, for entries travel on another connection. But a slow
+        // disk does not count against it: no other leader would find that disk any faster.
+        if ack.matched > self.matched || ack.matched >= self.sent {
+            self.live_until = live_until;
+        }
+        self.matched = self.matched.max(ack.matched);
+        self.accepted = self.accepted.max(ack.accepted);
+        self.sent = self.sent.max(self.matched);
+        self.round = self.round.max(ack.round);
+        (self.whole, self.store) = (ack.whole, ack.store);
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= self.accepted) {
+            self.in_flight_bytes -= bytes;
+        }
+    }
+
+    /// Goes back to send everything after `common` again.
+    pub fn back_up(&mut self, common: Slot, live_until: Time) {
+        self.sent = common.max(self.matched);
+        self.attempt = self.attempt.wrapping_add(1);
+        self.live_until = live_until;
+        while let Some((_, bytes)) = self.in_flight.pop_back_if(|(end, _)| *end > self.sent) {
+            self.in_flight_bytes -= bytes;
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The part of the log that is in memory.
+//!
+//! ```text
+//!   on disk only |   window of chosen entries   | unchosen entries
+//! ---------------+------------------------------+-----------------+
+//!              floor                          chosen             end
+//! ```
+//!
+//! The base's epoch table gives the epoch of every slot, even below the floor, so two logs can
+//! be compared anywhere without reading either.
+
+use std::collections::VecDeque;
+
+use synod_types::planted::{self, Bug};
+use synod_types::{Base, Entry, Epoch, Membership, Position, Record, Slot, Tip};
+
+use crate::{Held, Piece, Summary};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Log {
+    base: Base,
+    floor: Slot,
+    entries: VecDeque<Entry>,
+    window_bytes: usize,
+    unchosen_bytes: usize,
+    tip: Tip,
+    /// The newest membership record, while it is unchosen.
+    change: Option<(Slot, Membership)>,
+}
+
+impl Log {
+    pub fn new(base: Base) -> Self {
+        let (floor, tip) = (base.slot, base.tip);
+        Self { base, floor, entries: VecDeque::new(), window_bytes: 0, unchosen_bytes: 0, tip, change: None }
+    }
+
+    pub fn base(&self) -> &Base {
+        &self.base
+    }
+
+    pub fn chosen(&self) -> Slot {
+        self.base.slot
+    }
+
+    pub fn end(&self) -> Slot {
+        Slot(self.floor.0 + self.entries.len() as u64)
+    }
+
+    pub fn last_epoch(&self) -> Epoch {
+        self.entries.back().map_or_else(|| self.base.epoch(), |entry| entry.epoch)
+    }
+
+    pub fn height(&self) -> (Epoch, Slot) {
+        (self.last_epoch(), self.end())
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    pub fn unchosen_bytes(&self) -> usize {
+        self.unchosen_bytes
+    }
+
+    /// The membership that governs: the newest, chosen or not.
+    pub fn membership(&self) -> &Membership {
+        self.change.as_ref().map_or(&self.base.membership, |(_, membership)| membership)
+    }
+
+    pub fn is_changing_membership(&self) -> bool {
+        self.change.is_some()
+    }
+
+    pub fn summary(&self) -> Summary {
+        let (last_epoch, end) = self.height();
+        Summary { last_epoch, end, chosen: self.base.tip.position, membership: self.membership().clone() }
+    }
+
+    pub fn held(&self, matched: Slot) -> Held {
+        Held { agreed: matched.max(self.chosen()), end: self.end(), last_epoch: self.last_epoch() }
+    }
+
+    pub fn epoch_at(&self, slot: Slot) -> Option<Epoch> {
+        if slot <= self.chosen() {
+            return Some(self.base.epoch_at(slot));
+        }
+        self.entries.get(self.index_after(slot.previous())).map(|entry| entry.epoch)
+    }
+
+    /// Where the chain stood at `position`, if that is still in memory.
+    pub fn tip_at(&self, position: Position) -> Option<Tip> {
+        if position == self.tip.position {
+            return Some(self.tip);
+        }
+        let at = self.entries.partition_point(|entry| entry.position < position);
+        Some(self.entries.get(at)?.batch()?.split(position).0?.through())
+    }
+
+    /// The chosen entries with transactions beyond `position`, unless some have left memory.
+    pub fn chosen_since(&self, position: Position) -> Option<impl Iterator<Item = &Entry>> {
+        let chosen = self.index_after(self.chosen());
+        let first = self.entries.partition_point(|entry| entry.position <= position).min(chosen);
+        let starts_after = match self.entries.range(first..chosen).next() {
+            Some(entry) => entry.batch().map_or(entry.position, |batch| batch.after().position),
+            None => self.base.tip.position,
+        };
+        (starts_after <= position).then(|| self.entries.range(first..chosen))
+    }
+
+    /// The last slot that a node which holds `held` surely has in common with this log.
+    pub fn common(&self, held: Held) -> Slot {
+        if self.epoch_at(held.end) == Some(held.last_epoch) { held.end } else { held.agreed.min(self.end()) }
+    }
+
+    /// Up to about `bytes` of entries after a slot, or after the base if that slot has left memory.
+    pub fn piece(&self, after: Slot, bytes: usize) -> Piece {
+        let base = (after < self.floor).then(|| Box::new(self.base.clone()));
+        let mut piece = self.marker(base.as_ref().map_or(after, |base| base.slot));
+        piece.base = base;
+        let mut taken = 0;
+        for entry in self.entries.range(self.index_after(piece.after)..) {
+            taken += entry.bytes();
+            if taken > bytes && !piece.entries.is_empty() {
+                break;
+            }
+            piece.entries.push(entry.clone());
+        }
+        piece
+    }
+
+    /// A piece without entries: it only asks "do you have this slot?".
+    pub fn marker(&self, after: Slot) -> Piece {
+        let after_epoch = self.epoch_at(after).expect("a piece starts within the log");
+        Piece { base: None, after, after_epoch, entries: Vec::new() }
+    }
+
+    /// Whether `entry` continues the slots, the epochs and the chain of transactions.
+    pub fn is_continued_by(&self, entry: &Entry) -> bool {
+        let same_epoch = entry.epoch == self.last_epoch();
+        entry.slot == self.end().next()
+            && match &entry.record {
+                Record::Epoch { .. } => {
+                    entry.epoch > self.last_epoch() && entry.position == self.tip.position
+                }
+                Record::Membership(_) => same_epoch && entry.position == self.tip.position,
+                Record::Batch(batch) => {
+                    same_epoch
+                        && batch.epoch() == entry.epoch
+                        && batch.through().position == entry.position
+                        && (batch.after() == self.tip || planted::is_on(Bug::NoPreviousIdCheck))
+                }
+            }
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        assert!(self.is_continued_by(&entry), "slot {} does not continue the log", entry.slot);
+        match &entry.record {
+            Record::Epoch { .. } => {}
+            Record::Membership(membership) => self.change = Some((entry.slot, membership.clone())),
+            Record::Batch(batch) => self.tip = batch.through(),
+        }
+        self.unchosen_bytes += entry.bytes();
+        self.entries.push_back(entry);
+    }
+
+    pub fn cut(&mut self, after: Slot) {
+        assert!(after >= self.chosen(), "a chosen entry is never cut");
+        self.entries.truncate(self.index_after(after));
+        // What is derived from the unchosen entries is worked out again from those that stay.
+        let kept = self.entries.split_off(self.index_after(self.chosen()));
+        (self.tip, self.change, self.unchosen_bytes) = (self.base.tip, None, 0);
+        kept.into_iter().for_each(|entry| self.push(entry));
+    }
+
+    /// Marks the first unchosen entry as chosen.
+    pub fn choose_next(&mut self) -> &Entry {
+        let entry = &self.entries[self.index_after(self.chosen())];
+        self.base.advance(entry);
+        self.unchosen_bytes -= entry.bytes();
+        self.window_bytes += entry.bytes();
+        self.change.take_if(|(slot, _)| *slot == entry.slot);
+        entry
+    }
+
+    /// Shrinks the window to `bytes`, but keeps what the disk could not give back yet.
+    pub fn evict(&mut self, bytes: usize, durable: Slot) {
+        while self.window_bytes > bytes && self.floor < durable {
+            let entry = self.entries.pop_front().expect("a window with bytes has entries");
+            self.window_bytes -= entry.bytes();
+            self.floor = entry.slot;
+        }
+        if self.entries.is_empty() {
+            self.entries.shrink_to(1024);
+        }
+    }
+
+    fn index_after(&self, slot: Slot) -> usize {
+        slot.since(self.floor) as usize
+    }
+}

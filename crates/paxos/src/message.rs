@@ -1,0 +1,173 @@
+//! What log nodes say to each other.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use synod_types::{Base, Entry, Epoch, MemberId, Membership, Position, Slot, Witness};
+
+use crate::{Retention, StoreProgress, Ticket};
+
+/// A message and its sender.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Envelope {
+    /// Who sends it, in which boot, and how far its disk has got.
+    pub from: Witness,
+    /// What the sender has seen of others. Rides on elections and periodic beats.
+    pub witnesses: Vec<Witness>,
+    /// The message.
+    pub message: Message,
+}
+
+/// One step of the protocol. A `nonce` echoes the asker's, so no answer outlives the asker's boot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's line covers its fields")]
+pub enum Message {
+    /// Would you promise, if asked? `vacant` if the sender has no ready store.
+    Probe { vacant: bool },
+    /// I would. Those who would not keep silent.
+    Willing { summary: Summary },
+    /// Promise to accept nothing below `epoch`.
+    Prepare { epoch: Epoch, vacant: bool },
+    /// Promised, durably.
+    Promise { epoch: Epoch, nonce: u64, summary: Summary },
+    /// Send the next piece of your log, unless you have promised above `epoch`.
+    Fetch { epoch: Epoch, held: Held },
+    /// That piece.
+    Fetched { epoch: Epoch, nonce: u64, piece: Piece },
+    /// I have restarted and trust my disk no further than a majority of you bear it out.
+    Survey,
+    /// My promise and my log, in answer to a survey.
+    Surveyed { nonce: u64, promised: Epoch, summary: Summary },
+    /// Leader to follower: entries.
+    Accept(Accept),
+    /// Leader to follower: the lease, and a round of confirmation.
+    Beat(Beat),
+    /// Follower to leader: how far it has got.
+    Ack(Ack),
+    /// Follower to leader: that `Accept` does not join my log.
+    Reject { epoch: Epoch, attempt: u32, held: Held },
+    /// You lead an epoch below my promise.
+    Outranked { promised: Epoch },
+    /// Follower to leader: which position covers every commit acknowledged so far?
+    Confirm { ticket: Ticket },
+    /// This one.
+    Confirmed { nonce: u64, ticket: Ticket, position: Position },
+    /// Nothing but the envelope's witnesses, for a node whose disk seems to have gone back.
+    Testimony,
+}
+
+impl Message {
+    /// Whether it may be large. Such messages get a connection of their own, so that beats never
+    /// wait behind them.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Accept(_) | Self::Fetched { .. })
+    }
+}
+
+/// A log, described for an election.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Summary {
+    /// The epoch of its last entry.
+    pub last_epoch: Epoch,
+    /// Its last slot.
+    pub end: Slot,
+    /// The last position known to be chosen.
+    pub chosen: Position,
+    /// The newest membership in it.
+    pub membership: Membership,
+}
+
+impl Summary {
+    /// Of the logs of any majority, the one that is highest by this holds every chosen entry.
+    pub(crate) fn height(&self) -> (Epoch, Slot) {
+        (self.last_epoch, self.end)
+    }
+}
+
+/// What a node holds, so that another can tell where to go on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Held {
+    /// The two logs are known to be the same up to here.
+    pub agreed: Slot,
+    /// Its last slot.
+    pub end: Slot,
+    /// The epoch of that slot.
+    pub last_epoch: Epoch,
+}
+
+/// A bounded run of a log, with the entry it follows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Piece {
+    /// Sent when the receiver needs entries that have left memory. The piece then follows it.
+    pub base: Option<Box<Base>>,
+    /// The slot before the first entry.
+    pub after: Slot,
+    /// The epoch of that slot.
+    pub after_epoch: Epoch,
+    /// Consecutive entries, or none.
+    pub entries: Vec<Entry>,
+}
+
+impl Piece {
+    pub(crate) fn end(&self) -> Slot {
+        self.entries.last().map_or(self.after, |entry| entry.slot)
+    }
+}
+
+/// Paxos's second phase, for a run of slots.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Accept {
+    /// The leader's epoch.
+    pub epoch: Epoch,
+    /// Rises each time the leader backs up, so that one loss causes one resend and not many.
+    pub attempt: u32,
+    /// The leader's chosen point.
+    pub chosen: Slot,
+    /// The entries.
+    pub piece: Piece,
+}
+
+/// The lease as its leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeaseState {
+    /// The primary renewed it, and is owed loyalty for this much longer.
+    Held(Duration),
+    /// The epoch has no primary. Any ready store may stand.
+    Vacant,
+    /// The primary has gone. Somebody has to close its epoch.
+    Released,
+}
+
+/// The leader's heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Beat {
+    /// The leader's epoch.
+    pub epoch: Epoch,
+    /// Counts the epoch's beats.
+    pub round: u64,
+    /// The leader's chosen point.
+    pub chosen: Slot,
+    /// Whether there is a primary.
+    pub lease: LeaseState,
+    /// Who should stand first when there is none.
+    pub heir: Option<MemberId>,
+    /// How far the log may be trimmed.
+    pub retention: Retention,
+}
+
+/// A follower's standing in one epoch. It has promised no higher.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ack {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The newest beat it has heard.
+    pub round: u64,
+    /// Its log is the leader's up to here...
+    pub matched: Slot,
+    /// ...and fsynced up to here.
+    pub accepted: Slot,
+    /// Its history has no hole left to fill.
+    pub whole: bool,
+    /// How its store is doing.
+    pub store: StoreProgress,
+}

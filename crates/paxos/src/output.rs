@@ -1,0 +1,103 @@
+//! What the core asks of whoever drives it.
+
+use std::fmt;
+
+use synod_types::{Entry, Epoch, MemberId, NodeId, Position, Slot, Tip, Write};
+
+use crate::{Envelope, Ticket, WriteId};
+
+/// One thing to do or to know, from [`Core::poll`](crate::Core::poll). Handle them in order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "each variant's line covers its fields")]
+pub enum Output {
+    /// Send this, or drop it if the link is down or full: the core sends again what matters.
+    Send { to: MemberId, envelope: Envelope },
+    /// Carry this out, and call [`handle_synced`](crate::Core::handle_synced) once it is durable.
+    Write { id: WriteId, write: Write },
+    /// The next entry is chosen. It may not be on this node's disk yet.
+    Chosen(Entry),
+    /// The chosen point jumped from `after` to `through`; the entries between are a hole.
+    Skipped { after: Slot, through: Slot },
+    /// The local store is the primary of `epoch`. Everything up to `tip` is chosen.
+    Granted { epoch: Epoch, tip: Tip },
+    /// The local store's lease is over, for good. What it sequenced may still be chosen.
+    LeaseEnded { epoch: Epoch, reason: Reason },
+    /// `position` covers every commit acknowledged before tickets up to `through` were drawn.
+    Confirmed { through: Ticket, position: Position },
+    /// Something worth a line in the log.
+    Event(Event),
+    /// This node must stop.
+    Halt(Halt),
+}
+
+/// Why a lease ended, or a leader resigned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Reason {
+    #[error("the store released it")]
+    Released,
+    #[error("the store stopped renewing")]
+    NotRenewed,
+    #[error("the store went away")]
+    StoreGone,
+    #[error("no majority answers")]
+    NoMajority,
+    #[error("the local disk has stalled")]
+    DiskStalled,
+    #[error("a higher epoch was promised")]
+    Outranked,
+    #[error("the local disk is old")]
+    OldDisk,
+}
+
+/// A turn in the cluster's story. `Display` tells it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Event {
+    Standing { epoch: Epoch, vacant: bool },
+    Leading { epoch: Epoch, vacant: bool, after: Position },
+    Following { epoch: Epoch, leader: MemberId },
+    Resigned { epoch: Epoch, reason: Reason },
+    Cut { after: Slot, entries: u64 },
+    VoteGiven { node: NodeId },
+    VoteTaken { node: NodeId },
+    Renounced { old: NodeId, new: NodeId },
+    Rejoined,
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = |vacant: &bool| if *vacant { "vacant epoch" } else { "epoch" };
+        match self {
+            Self::Standing { epoch, vacant } => write!(f, "standing for {} {epoch}", kind(vacant)),
+            Self::Leading { epoch, vacant, after } => {
+                write!(f, "leading {} {epoch}, after position {after}", kind(vacant))
+            }
+            Self::Following { epoch, leader } => write!(f, "following member {leader} in epoch {epoch}"),
+            Self::Resigned { epoch, reason } => write!(f, "no longer leading epoch {epoch}: {reason}"),
+            Self::Cut { after, entries } => write!(f, "cut {entries} unchosen entries after slot {after}"),
+            Self::VoteGiven { node } => write!(f, "member {} has caught up and gets a vote", node.member),
+            Self::VoteTaken { node } => write!(f, "member {}'s former disk loses its vote", node.member),
+            Self::Renounced { old, new } => write!(
+                f,
+                "peers have seen this disk further on than it is: it was {old} and is now {new}, \
+                 without a vote until it has caught up"
+            ),
+            Self::Rejoined => write!(f, "level with a majority of the other members; voting again"),
+        }
+    }
+}
+
+/// Why a node cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Halt {
+    /// Only a forced change of membership can bring this about.
+    #[error(
+        "this log holds chosen entries (up to slot {chosen}) that the cluster gave up in `synod member \
+         force`; move this member's log and store folders aside, keep them, and start it again"
+    )]
+    Diverged {
+        /// This node's chosen point.
+        chosen: Slot,
+    },
+}

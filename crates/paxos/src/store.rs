@@ -1,0 +1,73 @@
+//! What the core knows of the store beside it.
+
+use serde::{Deserialize, Serialize};
+use synod_types::Position;
+
+use crate::{Core, Reason, Time};
+
+/// A store's account of itself. It sends one at least every [`heartbeat`](crate::Config::heartbeat).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// It has rejoined, and would take the lease.
+    pub stands: bool,
+    /// The last transaction it shows.
+    pub applied: Position,
+    /// The last one it would still have after a power cut.
+    pub flushed: Position,
+    /// It, or a checkpoint that it is sending, may yet need the transactions after this one.
+    pub needed: Position,
+}
+
+/// What a log node tells the leader of its store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoreProgress {
+    /// The store's last report; all zeros if it has made none.
+    pub report: StoreReport,
+    /// Whether that report is recent.
+    pub live: bool,
+}
+
+/// How far the log may be trimmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retention {
+    /// The stores of a majority of voters have flushed this. Never trim beyond it.
+    pub flushed: Position,
+    /// No member needs anything up to here. Trim beyond it only when short of space.
+    pub needed: Position,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct LocalStore {
+    report: StoreReport,
+    live_until: Time,
+}
+
+impl LocalStore {
+    pub fn progress(&self, now: Time) -> StoreProgress {
+        StoreProgress { report: self.report, live: now < self.live_until }
+    }
+}
+
+impl StoreProgress {
+    /// Whether the store could take over a log that is chosen up to `chosen` without a long wait.
+    pub(crate) fn is_ready(&self, chosen: Position, ready_lag: u64) -> bool {
+        self.live && self.report.stands && chosen.since(self.report.applied) <= ready_lag
+    }
+}
+
+impl Core {
+    /// The local store has reported, or (`None`) its connection has closed.
+    pub fn handle_store(&mut self, now: Time, report: Option<StoreReport>) {
+        match report {
+            Some(report) => self.store = LocalStore { report, live_until: now + self.config.silence() },
+            None => {
+                self.store.live_until = now;
+                self.end_lease(now, Reason::StoreGone);
+            }
+        }
+    }
+
+    pub(crate) fn store_is_ready(&self, now: Time, chosen: Position) -> bool {
+        self.store.progress(now).is_ready(chosen, self.config.ready_lag)
+    }
+}

@@ -1,0 +1,89 @@
+//! Catching a disk that has gone back in time.
+//!
+//! Paxos is safe only while no acceptor forgets. A disk restored from a snapshot has forgotten,
+//! and looks perfectly healthy. But its peers remember how far it had got, and tell each other.
+//! Each boot announces what it began with; if that is less than an earlier boot reached, the
+//! disk is old. Nobody listens to an old disk, and it gives up its identity when it hears so.
+
+use synod_types::{Incarnation, MemberId, Membership, NodeId, Witness};
+
+use crate::{Core, Envelope, Event, Message, Output, Reason, Time};
+
+/// Room for every member's disk and a few former ones each. Non-voters are forgotten first.
+const MAX_WITNESSES: usize = 32;
+
+/// What two accounts of one node say together.
+fn merge(a: Witness, b: Witness) -> Witness {
+    let (earlier, later) = if a.boot <= b.boot { (a, b) } else { (b, a) };
+    let old = a.old || b.old;
+    if earlier.boot < later.boot {
+        Witness { old: old || earlier.reached > later.began, ..later }
+    } else {
+        Witness { old: old || a.nonce != b.nonce, reached: a.reached.max(b.reached), ..a }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Witnesses(pub Vec<Witness>);
+
+impl Witnesses {
+    fn record(&mut self, seen: Witness, membership: &Membership) {
+        if let Some(known) = self.0.iter_mut().find(|known| known.node == seen.node) {
+            *known = merge(*known, seen);
+            return;
+        }
+        if self.0.len() >= MAX_WITNESSES {
+            self.0.remove(self.0.iter().position(|known| !membership.is_voter(known.node)).unwrap_or(0));
+        }
+        self.0.push(seen);
+    }
+
+    /// Whether a node that gave this account of itself is to be believed. An account from an
+    /// earlier boot is not: it is either a late message or an old disk.
+    pub fn bear_out(&self, claim: &Witness) -> bool {
+        !self.0.iter().any(|known| known.node == claim.node && (known.old || known.boot > claim.boot))
+    }
+
+    /// Those worth telling `to` about.
+    pub fn for_peer(&self, to: MemberId, membership: &Membership) -> Vec<Witness> {
+        let matters = |known: &&Witness| known.node.member == to || membership.is_voter(known.node);
+        self.0.iter().filter(matters).copied().collect()
+    }
+}
+
+impl Core {
+    /// Takes in what an envelope shows of its sender and others. False if it must go no further.
+    pub(crate) fn hear_witnesses(&mut self, now: Time, envelope: &Envelope) -> bool {
+        let me = self.account();
+        let mut exposed = false;
+        for &seen in envelope.witnesses.iter().chain([&envelope.from]) {
+            if seen.node == me.node {
+                exposed |= seen.boot > me.boot || merge(me, seen).old;
+            } else {
+                self.witnesses.record(seen, self.log.membership());
+            }
+        }
+        if exposed {
+            self.renounce(now);
+            return false;
+        }
+        let believed = self.witnesses.bear_out(&envelope.from);
+        // Never in answer to a testimony, or two old disks would accuse each other for ever.
+        if !believed && envelope.message != Message::Testimony {
+            self.send_with_witnesses(envelope.from.node.member, Message::Testimony);
+        }
+        believed
+    }
+
+    /// Goes on under a new identity, which has promised and accepted nothing that it could have
+    /// forgotten. The entries stay: the leader keeps those that are right.
+    fn renounce(&mut self, now: Time) {
+        self.stand_down(now, Reason::OldDisk);
+        let old = self.me.node;
+        let incarnation = Incarnation(old.incarnation.0.rotate_left(1) ^ self.me.nonce);
+        self.me.node = NodeId { incarnation, ..old };
+        self.owed_promise = None;
+        self.identity_saved = self.save(now);
+        self.out.push(Output::Event(Event::Renounced { old, new: self.me.node }));
+    }
+}
