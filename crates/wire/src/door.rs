@@ -7,13 +7,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Places in the lobby, and in the kernel's queue before it: enough for every pool of a busy
 /// cluster to reconnect at once after a failover.
@@ -48,14 +49,17 @@ pub struct Door {
 
 /// One connection's place in the lobby.
 #[derive(Debug)]
-pub struct Visit(oneshot::Receiver<()>);
+pub struct Visit {
+    deadline: Instant,
+    put_out: oneshot::Receiver<()>,
+}
 
 impl Visit {
-    /// Runs `login`, unless it takes too long or its place is needed.
-    pub async fn lasting<T>(self, login: impl Future<Output = T>) -> Option<T> {
+    /// Runs a step of the login. `None` means that the visit took too long or its place is needed.
+    pub async fn lasting<T>(&mut self, login: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
-            outcome = timeout(LOGIN_TIMEOUT, login) => outcome.ok(),
-            _ = self.0 => None,
+            outcome = timeout_at(self.deadline, login) => outcome.ok(),
+            _ = &mut self.put_out => None,
         }
     }
 }
@@ -66,9 +70,8 @@ impl Door {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        // Accepted sockets inherit both.
-        socket.set_nodelay(true)?;
-        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+        // Accepted sockets inherit it.
+        tune(&socket)?;
         Ok(Self { listener: socket.listen(LOBBY as u32)?, places: LOBBY, lobby: VecDeque::new() })
     }
 
@@ -87,9 +90,9 @@ impl Door {
             }
             match self.listener.accept().await {
                 Ok((socket, peer)) => {
-                    let (place, visit) = oneshot::channel();
-                    self.lobby.push_back((Instant::now(), place));
-                    return (socket, peer, Visit(visit));
+                    let (now, (place, put_out)) = (Instant::now(), oneshot::channel());
+                    self.lobby.push_back((now, place));
+                    return (socket, peer, Visit { deadline: now + LOGIN_TIMEOUT, put_out });
                 }
                 // Most likely out of file descriptors, which the lobby must not hoard.
                 Err(_) => self.make_room(0).await,
@@ -105,6 +108,13 @@ impl Door {
             sleep(RETRY).await;
         }
     }
+}
+
+/// Makes a socket send at once, and notice when the machine at its other end has vanished.
+pub fn tune(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)
 }
 
 /// Closes a connection in a way that lets the client read all that was sent to it.
@@ -135,6 +145,6 @@ mod tests {
         let (_socket, peer, _second) = door.accept().await;
 
         assert_eq!(peer, newcomer.local_addr().unwrap());
-        assert_eq!(first.0.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+        assert_eq!(first.put_out.try_recv(), Err(oneshot::error::TryRecvError::Closed));
     }
 }

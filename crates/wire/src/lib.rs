@@ -20,7 +20,7 @@ mod stream;
 mod value;
 
 pub use codes::{capability, column_flag, column_type, command, status};
-pub use door::{Door, Visit, hang_up};
+pub use door::{Door, Visit, hang_up, tune};
 pub use execute::{Execute, ParameterType, Prepared};
 pub use field::{Malformed, PutField, Reader};
 pub use handshake::{AuthSwitch, Greeting, Login, NATIVE_PASSWORD};

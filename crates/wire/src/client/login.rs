@@ -83,7 +83,7 @@ impl Connection {
     /// Connects and logs in.
     pub async fn open(options: &Options) -> Result<Self, Error> {
         let socket = TcpStream::connect(&options.address).await?;
-        socket.set_nodelay(true)?;
+        crate::tune(&socket)?;
         let mut stream = Stream::Plain(socket);
         let (mut inbox, mut outbox) = (Inbox::new(MAX_ROW_BYTES), Outbox::default());
 
