@@ -1,0 +1,72 @@
+//! Finding a store that greets as the primary. The client has been sent nothing yet, so any number
+//! of attempts may fail without its noticing.
+
+use std::future::pending;
+use std::time::Duration;
+
+use synod_types::{Epoch, MemberId};
+use synod_wire::{Greeting, Inbox, Stream};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use crate::Router;
+use crate::route::Route;
+
+/// How often a primary that is not ready yet is tried. Small beside a switchover's pause.
+const RETRY: Duration = Duration::from_millis(2);
+
+/// A greeting has about a hundred bytes.
+const MAX_GREETING_BYTES: usize = 1024;
+
+/// A connection to the primary, on which only the greeting has been read.
+pub struct Upstream {
+    pub socket: TcpStream,
+    pub greeting: Vec<u8>,
+    pub member: MemberId,
+    pub epoch: Epoch,
+}
+
+impl Router {
+    /// Waits for as long as it takes. A store that is frozen is left as soon as the route changes.
+    pub(crate) async fn dial(&self) -> Upstream {
+        let mut routes = self.route.clone();
+        loop {
+            let route = routes.borrow_and_update().clone();
+            tokio::select! {
+                upstream = self.dial_by(&route) => return upstream,
+                Ok(()) = routes.changed() => {}
+            }
+        }
+    }
+
+    /// One connection keeps trying while the rest wait, so that a store which is still applying its
+    /// backlog is not slowed by thousands of attempts.
+    async fn dial_by(&self, route: &Route) -> Upstream {
+        let Some((member, address)) = &route.primary else { return pending().await };
+        let mut probing = None;
+        loop {
+            if let Some((socket, greeting)) = greeted_by_primary(address).await {
+                return Upstream { socket, greeting, member: *member, epoch: route.epoch };
+            }
+            sleep(RETRY).await;
+            probing = probing.or_else(|| self.probe.try_write().ok());
+            if probing.is_none() {
+                drop(self.probe.read().await);
+            }
+        }
+    }
+}
+
+async fn greeted_by_primary(address: &str) -> Option<(TcpStream, Vec<u8>)> {
+    let socket = TcpStream::connect(address).await.ok()?;
+    synod_wire::tune(&socket).ok()?;
+    let (mut stream, mut inbox) = (Stream::Plain(socket), Inbox::new(MAX_GREETING_BYTES));
+    let greeting = loop {
+        match inbox.next_packet().ok()? {
+            Some(packet) => break packet.payload,
+            None => stream.receive(&mut inbox).await.ok()?,
+        }
+    };
+    let Stream::Plain(socket) = stream else { return None };
+    Greeting::decode(&greeting).ok()?.version.ends_with(Greeting::PRIMARY).then(|| (socket, greeting.into()))
+}

@@ -1,0 +1,101 @@
+//! `synod router`: a MySQL address that always leads to the primary.
+//!
+//! - A client is joined only to a store whose greeting says that the session will be a primary's.
+//!   Until there is one, the client is held for a while, and then told so.
+//! - After the greeting, bytes pass both ways unread, so logins and TLS are end to end.
+//! - A session is never moved. Once another epoch has deposed its primary, it is closed.
+//!
+//! The router keeps no state and is trusted with nothing: the log refuses a deposed primary
+//! whatever the router believes. Run as many as you like.
+
+mod dial;
+mod relay;
+mod route;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use synod_client::{Credentials, Identity};
+use synod_config::RouterConfig;
+use synod_telemetry::{Counter, Endpoints, Metrics};
+use synod_wire::Door;
+use tokio::sync::{RwLock, Semaphore, watch};
+
+use crate::route::Route;
+
+/// What all connections share.
+struct Router {
+    route: watch::Receiver<Route>,
+    lease: Duration,
+    /// One permit for each session that may still be relayed.
+    sessions: Arc<Semaphore>,
+    /// Held by the one connection that keeps trying a primary which is not ready.
+    probe: RwLock<()>,
+    refused_without_primary: Counter,
+    refused_when_full: Counter,
+    closed: Counter,
+}
+
+/// Routes until `shutdown`.
+pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let credentials = match &config.tls {
+        Some(tls) => Credentials::from_files(config.cluster, Identity::Router, &tls.ca, &tls.cert, &tls.key)?,
+        None => Credentials::plaintext(config.cluster, Identity::Router),
+    };
+    let door = Door::bind(config.listen).with_context(|| {
+        format!("cannot listen on {}; stop whatever uses that port, or change `listen`", config.listen)
+    })?;
+    let (publish, route) = watch::channel(Route::default());
+    let metrics = Metrics::new();
+    let router = Router::new(route.clone(), config.lease, config.max_connections, &metrics);
+    if let Some(address) = config.metrics {
+        let endpoints = Endpoints::new(metrics).check("/health", move || route.borrow().health());
+        tokio::spawn(endpoints.bind(address)?.serve());
+    }
+
+    tracing::info!("routing {} to the primary", config.listen);
+    tokio::select! {
+        () = route::follow(credentials, &config.peers, publish) => {}
+        () = router.serve(door) => {}
+        () = shutdown => {}
+    }
+    Ok(())
+}
+
+impl Router {
+    fn new(route: watch::Receiver<Route>, lease: Duration, limit: usize, metrics: &Metrics) -> Arc<Self> {
+        let limit = limit.min(Semaphore::MAX_PERMITS);
+        let sessions = Arc::new(Semaphore::new(limit));
+        let (free, current) = (sessions.clone(), route.clone());
+        metrics.computed("synod_router_connections", "Sessions being relayed", move || {
+            (limit - free.available_permits()) as f64
+        });
+        metrics.computed("synod_router_has_primary", "1 if a primary is known", move || {
+            current.borrow().primary.is_some().into()
+        });
+        let refused = |reason| {
+            let name = format!("synod_router_refusals_total{{reason=\"{reason}\"}}");
+            metrics.counter(&name, "Connections turned away")
+        };
+        Arc::new(Self {
+            route,
+            lease,
+            sessions,
+            probe: RwLock::default(),
+            refused_without_primary: refused("no_primary"),
+            refused_when_full: refused("full"),
+            closed: metrics
+                .counter("synod_router_closed_total", "Sessions closed for a former primary's silence"),
+        })
+    }
+
+    async fn serve(self: Arc<Self>, mut door: Door) {
+        loop {
+            let (client, _, visit) = door.accept().await;
+            tokio::spawn(self.clone().relay(client, visit));
+        }
+    }
+}

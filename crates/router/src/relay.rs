@@ -1,0 +1,161 @@
+//! One client's session: joined to the primary, relayed byte for byte, and closed.
+
+use std::future::pending;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_wire::{Outbox, ServerError, Visit, hang_up};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::Router;
+use crate::dial::Upstream;
+
+/// A new connection waits this many lease periods for a primary: a failover and two that fail.
+const HOLD_PERIODS: u32 = 3;
+
+/// Well within the time that the door allows a login, so that the client gets the error.
+const MAX_HOLD: Duration = Duration::from_secs(8);
+
+/// A deposed primary's session is closed after silence for this fraction of a lease period. A live
+/// one learns its outcomes when we learn of its successor, and answers at once. A frozen one's
+/// clients lose this much of the quarter period that a failover leaves them.
+const GRACE_DIVISOR: u32 = 20;
+
+/// However much a deposed primary still has to say. Its own longest wait, by default.
+const MAX_FAREWELL: Duration = Duration::from_secs(5);
+
+/// A buffer starts at a size that holds a payment, and doubles while reads fill it.
+const FIRST_BUFFER_BYTES: usize = 2 << 10;
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+impl Router {
+    pub(crate) async fn relay(self: Arc<Self>, mut client: TcpStream, mut visit: Visit) {
+        let Some(reached) = visit.lasting(self.reach_primary()).await else { return };
+        let mut first = Outbox::default();
+        match &reached {
+            Ok(upstream) => first.packet(|out| out.extend(&upstream.greeting)),
+            Err(refusal) => first.packet(|out| refusal.encode_as_greeting(out)),
+        }
+        if client.write_all(first.bytes()).await.is_err() {
+            return;
+        }
+        match reached {
+            Ok(upstream) => {
+                if self.pass_bytes(&mut client, upstream, visit).await.is_some() {
+                    hang_up(client).await;
+                }
+            }
+            Err(_) => drop(visit.lasting(hang_up(client)).await),
+        }
+    }
+
+    async fn reach_primary(&self) -> Result<Upstream, ServerError> {
+        let refusal = |message| ServerError::new(1040, "08004", message);
+        if self.sessions.available_permits() == 0 {
+            self.refused_when_full.inc();
+            return Err(refusal("Too many connections; close some, or raise the router's max_connections"));
+        }
+        timeout((self.lease * HOLD_PERIODS).min(MAX_HOLD), self.dial()).await.map_err(|_| {
+            self.refused_without_primary.inc();
+            refusal("The cluster has no primary that this router can reach; retry, and see `synod status`")
+        })
+    }
+
+    /// Returns `Some` once the client has been sent all that it will get.
+    async fn pass_bytes(
+        &self,
+        client: &mut TcpStream,
+        mut upstream: Upstream,
+        mut visit: Visit,
+    ) -> Option<()> {
+        let mut deposed = self.when_deposed(&upstream);
+        let (from_client, to_client) = client.split();
+        let (from_store, to_store) = upstream.socket.split();
+        let (mut requests, mut answers) =
+            (Pipe::new(from_client, to_store), Pipe::new(from_store, to_client));
+
+        // The end of the requests is not the end of the session: their answers are still due.
+        let requests = async {
+            while requests.read().await && requests.write().await.is_ok() {}
+            let _ = requests.to.shutdown().await;
+            pending().await
+        };
+        let answers = async {
+            // The store speaks again only to a client that has tried to log in.
+            let mut more = tokio::select! {
+                more = visit.lasting(answers.read()) => more?,
+                _ = &mut deposed => return Some(()),
+            };
+            drop(visit);
+            let _place = self.sessions.try_acquire().inspect_err(|_| self.refused_when_full.inc()).ok()?;
+            while more {
+                answers.write().await.ok()?;
+                tokio::select! {
+                    biased;
+                    _ = &mut deposed => return timeout(MAX_FAREWELL, self.last_words(&mut answers)).await.ok()?,
+                    read = answers.read() => more = read,
+                }
+            }
+            Some(())
+        };
+        let (requests, answers) = (pin!(requests), pin!(answers));
+        tokio::select! {
+            biased;
+            done = answers => done,
+            done = requests => done,
+        }
+    }
+
+    async fn last_words(&self, answers: &mut Pipe<'_>) -> Option<()> {
+        let grace = self.lease / GRACE_DIVISOR;
+        while timeout(grace, answers.read()).await.inspect_err(|_| self.closed.inc()).unwrap_or(false) {
+            answers.write().await.ok()?;
+        }
+        Some(())
+    }
+
+    /// A task of its own watches the route, so that relaying touches nothing that sessions share.
+    fn when_deposed(&self, &Upstream { member, epoch, .. }: &Upstream) -> oneshot::Receiver<()> {
+        let (mut session, deposed) = oneshot::channel();
+        let mut routes = self.route.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = routes.wait_for(|route| route.deposes(member, epoch)) => {}
+                () = session.closed() => {}
+            }
+        });
+        deposed
+    }
+}
+
+/// One direction of a session.
+struct Pipe<'a> {
+    from: ReadHalf<'a>,
+    to: WriteHalf<'a>,
+    buffer: Vec<u8>,
+}
+
+impl<'a> Pipe<'a> {
+    fn new(from: ReadHalf<'a>, to: WriteHalf<'a>) -> Self {
+        Self { from, to, buffer: Vec::with_capacity(FIRST_BUFFER_BYTES) }
+    }
+
+    /// Whether bytes came, rather than the end. Safe to cancel.
+    async fn read(&mut self) -> bool {
+        self.from.read_buf(&mut self.buffer).await.is_ok_and(|bytes| bytes > 0)
+    }
+
+    async fn write(&mut self) -> io::Result<()> {
+        self.to.write_all(&self.buffer).await?;
+        let wanted = (2 * self.buffer.len()).min(MAX_BUFFER_BYTES);
+        self.buffer.clear();
+        self.buffer.reserve_exact(wanted);
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! The router against stand-in stores, with the route set by hand.
+
+use std::net::SocketAddr;
+
+use synod_client::View;
+use synod_config::{Peer, Ports};
+use synod_types::{Epoch, MemberId, Membership};
+use synod_wire::client::{Connection, Options};
+use synod_wire::{Challenge, Greeting, Outbox, capability};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::*;
+use crate::route::Directory;
+
+const A: MemberId = MemberId::new(1);
+const B: MemberId = MemberId::new(2);
+
+struct Scene {
+    address: SocketAddr,
+    route: watch::Sender<Route>,
+}
+
+impl Scene {
+    fn with_lease(lease: Duration) -> Self {
+        let door = Door::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (address, (route, routes)) = (door.address().unwrap(), watch::channel(Route::default()));
+        tokio::spawn(Router::new(routes, lease, 10, &Metrics::new()).serve(door));
+        Self { address, route }
+    }
+
+    async fn elect(&self, member: MemberId, epoch: u64) -> TcpListener {
+        let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let primary = Some((member, store.local_addr().unwrap().to_string()));
+        self.route.send_replace(Route { epoch: Epoch(epoch), primary });
+        store
+    }
+
+    /// The client's end and the store's end of a session that has logged in.
+    async fn session(&self, store: &TcpListener) -> (TcpStream, TcpStream) {
+        let mut client = TcpStream::connect(self.address).await.unwrap();
+        let (mut server, greeting) = greet(store, Greeting::PRIMARY).await;
+        expect(&mut client, &greeting).await;
+        say(&mut client, &mut server, b"login").await;
+        say(&mut server, &mut client, b"ok").await;
+        (client, server)
+    }
+}
+
+async fn greet(store: &TcpListener, role: &str) -> (TcpStream, Vec<u8>) {
+    let (version, challenge) = (format!("8.0.0{role}"), Challenge::random());
+    let mut outbox = Outbox::default();
+    outbox.packet(|out| {
+        Greeting { version, connection_id: 1, capabilities: capability::USUAL, challenge }.encode(out)
+    });
+    let (mut server, _) = store.accept().await.unwrap();
+    server.write_all(outbox.bytes()).await.unwrap();
+    (server, outbox.bytes().to_vec())
+}
+
+async fn expect(socket: &mut TcpStream, bytes: &[u8]) {
+    let mut heard = vec![0; bytes.len()];
+    socket.read_exact(&mut heard).await.unwrap();
+    assert!(heard == bytes);
+}
+
+async fn say(from: &mut TcpStream, to: &mut TcpStream, bytes: &[u8]) {
+    tokio::join!(async { from.write_all(bytes).await.unwrap() }, expect(to, bytes));
+}
+
+async fn rest(mut socket: TcpStream) -> Vec<u8> {
+    let mut rest = Vec::new();
+    socket.read_to_end(&mut rest).await.unwrap();
+    rest
+}
+
+#[tokio::test]
+async fn bytes_pass_unchanged_and_a_client_that_leaves_is_seen_to() {
+    let scene = Scene::with_lease(Duration::from_secs(60));
+    let (mut client, mut server) = scene.session(&scene.elect(A, 11).await).await;
+    let bulk: Vec<u8> = (0..10_000_000).map(|at| (at % 251) as u8).collect();
+    say(&mut client, &mut server, &bulk).await;
+    say(&mut server, &mut client, &bulk).await;
+
+    drop(client);
+    assert_eq!(rest(server).await, b"");
+}
+
+#[tokio::test]
+async fn a_client_is_held_past_a_frozen_store_and_a_replica() {
+    let scene = Scene::with_lease(Duration::from_secs(60));
+    let frozen = scene.elect(A, 11).await;
+    let mut client = TcpStream::connect(scene.address).await.unwrap();
+    let _never_greeted = frozen.accept().await.unwrap();
+
+    let successor = scene.elect(B, 22).await;
+    let _still_a_replica = greet(&successor, "").await;
+    let (_server, greeting) = greet(&successor, Greeting::PRIMARY).await;
+
+    expect(&mut client, &greeting).await;
+}
+
+#[tokio::test]
+async fn without_a_primary_a_client_gets_a_mysql_error() {
+    let scene = Scene::with_lease(Duration::from_millis(100));
+    let refusal = Connection::open(&Options::new(scene.address, "root", "")).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(1040), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_deposed_primary_may_answer_before_its_silence_ends_the_session() {
+    let scene = Scene::with_lease(Duration::from_secs(40));
+    let (mut client, mut server) = scene.session(&scene.elect(A, 11).await).await;
+    say(&mut client, &mut server, b"COMMIT").await;
+
+    scene.elect(B, 22).await;
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    server.write_all(b"1290").await.unwrap();
+
+    assert_eq!(rest(client).await, b"1290");
+}
+
+#[test]
+fn only_a_later_epoch_with_another_primary_deposes() {
+    let route = |epoch, member: Option<_>| Route {
+        epoch: Epoch(epoch),
+        primary: member.map(|id| (id, String::new())),
+    };
+    assert!(route(22, Some(B)).deposes(A, Epoch(11)));
+    assert!(route(22, None).deposes(A, Epoch(11)));
+    assert!(!route(21, Some(A)).deposes(A, Epoch(11)));
+    assert!(!Route::default().deposes(A, Epoch(11)));
+}
+
+#[test]
+fn the_highest_epoch_wins_and_the_file_holds_until_a_member_moves() {
+    let view = |epoch, primary, port| {
+        let members = [A, B].map(|id| (id, Peer::local(id, Ports(port)).addresses()));
+        let (membership, lease) = (Membership::founding(members), Duration::from_secs(1));
+        View { epoch: Epoch(epoch), primary: Some(primary), membership, lease }
+    };
+    let mut directory = Directory::new(&[Peer::local(A, Ports(1000))]);
+    let mut leads_to = |views| directory.route(views).primary.unwrap().1;
+
+    assert_eq!(leads_to(vec![view(11, A, 2000)]), "127.0.0.1:1001");
+    assert_eq!(leads_to(vec![view(22, B, 2000), view(11, A, 2000)]), "127.0.0.1:2002");
+    assert_eq!(leads_to(vec![view(31, A, 3000)]), "127.0.0.1:3001");
+}
