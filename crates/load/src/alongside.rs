@@ -1,0 +1,73 @@
+//! Heavy work beside the payments: large transactions and long scans, each once a second.
+
+use std::time::Duration;
+
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::drive::Run;
+use crate::servers::Errand;
+use crate::workload::OPENING_BALANCE;
+use crate::{Args, Report};
+
+const EVERY: Duration = Duration::from_secs(1);
+
+/// How each kind of work went: how often it was done, and what went wrong.
+#[derive(Default)]
+pub struct Alongside {
+    large_transactions: (u64, Option<String>),
+    scans: (u64, Option<String>),
+}
+
+impl Alongside {
+    pub async fn run(run: &Run, args: &Args) -> Self {
+        let mut this = Self::default();
+        let (tables, rows) = (&run.workload.tables, run.workload.large_transaction_rows);
+        let change_all = async |errand: &mut Errand<'_>| {
+            let changed = errand.query(&format!("UPDATE {} SET balance = balance + 1", tables.bulk)).await?;
+            anyhow::ensure!(
+                changed.affected_rows == rows,
+                "it changed {} rows of {rows}",
+                changed.affected_rows
+            );
+            Ok(())
+        };
+        // Payments only move money, so any one snapshot holds the opening total.
+        let add_up = async |errand: &mut Errand<'_>| {
+            let sum =
+                errand.query(&format!("SELECT SUM(balance) FROM {}", tables.accounts)).await?.text().concat();
+            let total = args.accounts as i64 * OPENING_BALANCE;
+            anyhow::ensure!(sum == [total.to_string()], "the balances added up to {sum:?}, not {total}");
+            Ok(())
+        };
+        if run.started().await {
+            let large = repeat(run, rows > 0, change_all, &mut this.large_transactions);
+            let scans = repeat(run, args.scans, add_up, &mut this.scans);
+            tokio::select! { _ = async { tokio::join!(large, scans) } => {}, () = run.ended() => {} }
+        }
+        this
+    }
+
+    pub fn conclude(self, report: &mut Report) {
+        (report.large_transactions, report.scans) = (self.large_transactions.0, self.scans.0);
+        for (what, fault) in [("a large transaction", self.large_transactions.1), ("a scan", self.scans.1)] {
+            fault.into_iter().for_each(|fault| report.check.fault(format!("{what} failed: {fault}")));
+        }
+    }
+}
+
+async fn repeat(
+    run: &Run,
+    wanted: bool,
+    work: impl AsyncFn(&mut Errand<'_>) -> anyhow::Result<()>,
+    (done, fault): &mut (u64, Option<String>),
+) {
+    let (mut errand, mut ticks) = (Errand::new(&run.servers), interval(EVERY));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while wanted && fault.is_none() {
+        ticks.tick().await;
+        match work(&mut errand).await {
+            Ok(()) => *done += 1,
+            Err(error) => *fault = Some(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! What to run, and against what.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::{ValueEnum, value_parser};
+use serde::Serialize;
+
+/// Where the payments go.
+#[derive(Clone)]
+pub struct Target {
+    /// One `host:port`, or several, of which the one that takes writes is used.
+    pub addresses: Vec<String>,
+    /// Who logs in.
+    pub user: String,
+    /// That user's password.
+    pub password: String,
+    /// Where the tables are made. Without one, a database `synod_load` is created.
+    pub database: Option<String>,
+}
+
+/// The options of `synod load`.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "load")]
+pub struct Args {
+    /// Payments due each second, or `max` for each connection to pay again as soon as it is answered
+    #[arg(long, default_value = "1000")]
+    pub rate: Rate,
+
+    /// How long to measure
+    #[arg(long, default_value = "10s", value_parser = span)]
+    pub duration: Duration,
+
+    /// Pay for this long first, and leave it out of the figures
+    #[arg(long, default_value = "0s", value_parser = span)]
+    pub warmup: Duration,
+
+    /// Connections, each with one payment in flight at most
+    #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub connections: u32,
+
+    /// How many accounts to make
+    #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u64).range(3..=1 << 32))]
+    pub accounts: u64,
+
+    /// How accounts are chosen
+    #[arg(long, value_enum, default_value_t = Skew::Zipf)]
+    pub skew: Skew,
+
+    /// What a payment writes
+    #[arg(long, value_enum, default_value_t = PaymentKind::Transfer)]
+    pub payment: PaymentKind,
+
+    /// How a payment is sent
+    #[arg(long, value_enum, default_value_t = Style::Oneshot)]
+    pub style: Style,
+
+    /// Random letters in each payment's row; raise it to fill the log quickly
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(1..=1 << 23))]
+    pub memo_bytes: u32,
+
+    /// Alongside, once a second, change this many rows of another table in one transaction
+    #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(1..=100_000))]
+    pub large_transactions: Option<u64>,
+
+    /// Alongside, once a second, add up all accounts in one statement and check the total
+    #[arg(long)]
+    pub scans: bool,
+
+    /// Give up on a connection that has not answered for this long
+    #[arg(long, default_value = "10s", value_parser = span)]
+    pub timeout: Duration,
+
+    /// Use TLS, and trust the authority in this PEM file
+    #[arg(long, value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+
+    /// Threads that send [default: by the rate and the connections]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+
+    /// Repeat the payments of an earlier run, in new tables [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+
+    /// Drop the run's tables once they have passed the check
+    #[arg(long)]
+    pub drop: bool,
+
+    /// Print the report as JSON, with figures for each second
+    #[arg(long)]
+    pub json: bool,
+
+    /// Show no progress
+    #[arg(long)]
+    pub quiet: bool,
+}
+
+impl Args {
+    /// A thread is kept well under what it can send, so that its own queue does not show as latency.
+    pub(crate) fn thread_count(&self) -> u32 {
+        let round_trips = if self.style == Style::Oneshot { 1 } else { 5 };
+        let wanted = match self.rate {
+            Rate::PerSecond(rate) => (rate * round_trips).div_ceil(15_000) as u32,
+            Rate::Max => self.connections.div_ceil(64),
+        };
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        self.threads.unwrap_or(wanted.min(cores.div_ceil(2)).min(8)).min(self.connections)
+    }
+}
+
+fn span(text: &str) -> Result<Duration, &'static str> {
+    let span = humantime::parse_duration(text).ok().or_else(|| text.parse().ok().map(Duration::from_secs));
+    span.filter(|span| span.as_secs() <= 7 * 24 * 3600)
+        .ok_or("write a time of up to a week, such as 30s or 5m")
+}
+
+/// When payments are due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rate {
+    /// Evenly spaced, whatever the server does: an open loop.
+    PerSecond(u64),
+    /// Whenever a connection is free: a closed loop.
+    Max,
+}
+
+impl Rate {
+    pub(crate) fn per_second(self) -> Option<u64> {
+        match self {
+            Self::PerSecond(rate) => Some(rate),
+            Self::Max => None,
+        }
+    }
+}
+
+impl FromStr for Rate {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.parse() {
+            Ok(rate @ 1..=100_000_000) => Ok(Self::PerSecond(rate)),
+            _ if text == "max" => Ok(Self::Max),
+            _ => Err("give payments a second, such as 30000, or `max`"),
+        }
+    }
+}
+
+/// How accounts are chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Skew {
+    /// All alike
+    Uniform,
+    /// By Zipf's law with exponent 0.99
+    Zipf,
+    /// Every payment credits account 1
+    Hot,
+}
+
+/// What a payment writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PaymentKind {
+    /// Two balances and a payment row
+    Transfer,
+    /// Three balances (payer, payee, and an agent who takes a fee), a payment row and three entries
+    DoubleEntry,
+}
+
+/// How a payment is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Style {
+    /// All its statements in one round trip
+    Oneshot,
+    /// One round trip for each statement
+    Interactive,
+}
+
+/// An option's value as it is typed.
+pub(crate) fn spelled(value: impl ValueEnum) -> impl fmt::Display {
+    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}

@@ -1,0 +1,173 @@
+//! One sending thread: it releases its share of the payments as they fall due, to whichever of its
+//! connections is free, and keeps those connections pointed at the server that takes writes.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::{sleep, timeout};
+
+use super::pace::{Alarm, Share};
+use super::payer::Payer;
+use super::{GLANCE, Run};
+use crate::tally::{Fate, Fates, Tally};
+
+/// Payments due within this long of each other share one wake-up. The delay counts against them.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+
+/// How long after the end a backlog is still sent.
+const BACKLOG_GRACE: Duration = Duration::from_secs(1);
+
+/// How long after that the payments in flight are tried, before they are left unknown.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(30);
+
+/// When nothing has been acknowledged for this long, the other servers are asked if they take writes.
+const SUSPICIOUS: Duration = Duration::from_millis(30);
+
+/// An overloaded run's unsent payments go into the histogram in about this many groups.
+const UNSENT_GROUPS: u64 = 10_000;
+
+pub struct Worker {
+    pub run: Arc<Run>,
+    pub share: Share,
+    pub fates: RefCell<Fates>,
+    /// The index of the server to use.
+    pub server: watch::Sender<usize>,
+    /// One permit for each payment that is due and not yet taken. Closed at the end.
+    backlog: Semaphore,
+    taken: Cell<u64>,
+}
+
+/// A payment that a connection has taken on.
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub index: u64,
+    pub at: Duration,
+}
+
+/// Returns the fates of this thread's payments, and how many were due but never sent.
+pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Fates, u64)> {
+    let alarm = Alarm::new()?;
+    let (fates, server, taken) = (RefCell::default(), watch::Sender::new(0), Cell::new(0));
+    let worker = Rc::new(Worker { run, share, fates, server, backlog: Semaphore::new(0), taken });
+    for server in 0..worker.run.servers.all.len() {
+        spawn_local(worker.clone().scout(server));
+    }
+    let mut payers = JoinSet::new();
+    for _ in (share.thread..worker.run.args.connections.into()).step_by(share.threads as usize) {
+        payers.spawn_local(Payer::new(worker.clone()).run());
+    }
+    if !worker.run.started().await {
+        return Ok((Fates::default(), 0));
+    }
+
+    let unsent = match worker.run.args.rate.per_second() {
+        Some(rate) => worker.release_on_schedule(rate, &alarm).await?,
+        None => worker.release_freely().await,
+    };
+    // Whatever is still in flight after this stays unknown in the ledger.
+    let _ = timeout(SETTLE_PATIENCE, payers.join_all()).await;
+    Ok((worker.fates.take(), unsent))
+}
+
+impl Worker {
+    pub fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.run.tallies[self.share.thread as usize].lock()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.backlog.is_closed()
+    }
+
+    /// The oldest payment that is due, or `None` after the end. Safe to cancel.
+    pub async fn take(&self) -> Option<Due> {
+        let permit = self.backlog.acquire().await.ok()?;
+        let index = self.taken.replace(self.taken.get() + 1);
+        let Some(rate) = self.run.args.rate.per_second() else {
+            return Some(Due { index, at: self.run.now() });
+        };
+        permit.forget();
+        Some(Due { index, at: self.share.due(index, rate) })
+    }
+
+    /// Notes that a payment was acknowledged just now.
+    pub fn acknowledge(&self, due: Due) {
+        let now = self.run.now();
+        let before = self.run.last_acknowledged.fetch_max(now.as_nanos() as u64, Relaxed);
+        let mut tally = self.tally();
+        tally.committed += 1;
+        tally.record_latency(now.saturating_sub(due.at), 1);
+        tally.record_gap(Duration::from_nanos(before), now);
+    }
+
+    /// Notes that a payment turned out to be there already. That is no sign that writes are flowing.
+    pub fn recover(&self, due: Due, believed: Fate) {
+        self.run.resurrected.fetch_add((believed == Fate::Absent).into(), Relaxed);
+        let mut tally = self.tally();
+        tally.committed += 1;
+        tally.recovered += 1;
+        tally.record_latency(self.run.now().saturating_sub(due.at), 1);
+    }
+
+    async fn release_on_schedule(&self, rate: u64, alarm: &Alarm) -> io::Result<u64> {
+        let start = *self.run.start.wait();
+        alarm.sleep(start.saturating_duration_since(std::time::Instant::now()).max(SHORTEST_SLEEP)).await?;
+        let mut released = 0;
+        loop {
+            let (now, end) = (self.run.now(), self.run.end());
+            let due =
+                self.share.due_by(now.min(end.saturating_sub(Duration::from_nanos(1))), rate).max(released);
+            self.backlog.add_permits((due - released) as usize);
+            released = due;
+            if now >= end {
+                break;
+            }
+            alarm
+                .sleep(self.share.due(released, rate).saturating_sub(now).clamp(SHORTEST_SLEEP, GLANCE))
+                .await?;
+        }
+        while self.taken.get() < released && self.run.now() < self.run.end() + BACKLOG_GRACE {
+            sleep(GLANCE).await;
+        }
+        self.backlog.close();
+        Ok(self.abandon(released, rate))
+    }
+
+    /// Charges each payment that was never sent with its wait so far, or overload would look fast.
+    fn abandon(&self, released: u64, rate: u64) -> u64 {
+        let (now, unsent) = (self.run.now(), self.taken.get()..released);
+        let group = (unsent.end - unsent.start).div_ceil(UNSENT_GROUPS).max(1);
+        for first in unsent.clone().step_by(group as usize) {
+            self.tally()
+                .record_latency(now.saturating_sub(self.share.due(first, rate)), group.min(released - first));
+        }
+        unsent.end - unsent.start
+    }
+
+    async fn release_freely(&self) -> u64 {
+        tokio::time::sleep_until((*self.run.start.wait()).into()).await;
+        self.backlog.add_permits(self.run.args.connections as usize);
+        self.run.ended().await;
+        self.backlog.close();
+        0
+    }
+
+    /// Moves all connections to `server` if it takes writes while the current one is silent. That
+    /// is how a frozen primary is left long before any request to it times out.
+    async fn scout(self: Rc<Self>, server: usize) {
+        loop {
+            sleep(GLANCE).await;
+            let silent =
+                self.run.start.get().is_none() || self.run.now() > self.run.last_acknowledged() + SUSPICIOUS;
+            if silent && *self.server.borrow() != server && self.run.servers.connect(server).await.is_ok() {
+                self.server.send_replace(server);
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Reaching whichever server takes writes, and running errands there that outlast a failover.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use synod_wire::ServerError;
+use synod_wire::client::{Connection, Error, Options, Reply, Tls};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Args, Target, block_on};
+
+const OWN_DATABASE: &str = "synod_load";
+
+/// How long a wrong address takes to be reported.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long making or checking the tables waits for a cluster that is in trouble.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const RETRY: Duration = Duration::from_millis(50);
+
+/// Connections that make and check the tables.
+const ERRANDS: usize = 8;
+
+/// The error numbers that a run tells apart.
+pub mod code {
+    pub const CHANGED_SINCE_READ: u16 = 1020;
+    pub const BUSY: u16 = 1040;
+    pub const DUPLICATE_KEY: u16 = 1062;
+    pub const OUTCOME_UNKNOWN: u16 = 1180;
+    pub const WAIT_RAN_OUT: u16 = 1205;
+    pub const DEADLOCK: u16 = 1213;
+    pub const NOT_PRIMARY: u16 = 1290;
+}
+
+/// The servers that might take writes.
+#[derive(Clone)]
+pub struct Servers {
+    pub all: Vec<Options>,
+    /// How long any one answer may take.
+    pub timeout: Duration,
+}
+
+impl Servers {
+    /// Makes sure that one of them takes writes, and that there is a database to work in.
+    pub async fn find(args: &Args, target: &Target) -> anyhow::Result<Self> {
+        let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
+        let tls = args.tls_ca.as_ref().map(trust).transpose().context("cannot use the file in --tls-ca")?;
+        let options = |address| Options {
+            database: target.database.clone(),
+            tls: tls.clone(),
+            ..Options::new(address, &target.user, &target.password)
+        };
+        let mut servers = Self { all: target.addresses.iter().map(options).collect(), timeout: args.timeout };
+        let (first, connection) = servers.primary(FIRST_PATIENCE).await.with_context(|| {
+            format!(
+                "cannot write at {}; is the cluster up, and the login right?",
+                target.addresses.join(" or ")
+            )
+        })?;
+        servers.all.swap(0, first);
+        if target.database.is_none() {
+            let mut errand = Errand { servers: &servers, connection: Some(connection) };
+            errand.query(&format!("CREATE DATABASE IF NOT EXISTS {OWN_DATABASE}")).await?;
+            servers.all.iter_mut().for_each(|options| options.database = Some(OWN_DATABASE.into()));
+        }
+        Ok(servers)
+    }
+
+    /// Connects to the server with this index, if it takes writes.
+    pub async fn connect(&self, index: usize) -> Result<Connection, Error> {
+        within(self.timeout, async {
+            let mut connection = Connection::open(&self.all[index]).await?;
+            match connection.scalar("SELECT @@read_only").await?.as_i64() {
+                Some(0) => Ok(connection),
+                _ => Err(ServerError::new(code::NOT_PRIMARY, "HY000", "this server is read-only").into()),
+            }
+        })
+        .await
+    }
+
+    /// Tries all at once, so that a frozen server delays nothing.
+    async fn primary(&self, patience: Duration) -> anyhow::Result<(usize, Connection)> {
+        let (deadline, mut attempts) = (Instant::now() + patience, JoinSet::new());
+        for index in 0..self.all.len() {
+            let servers = self.clone();
+            attempts.spawn(async move {
+                loop {
+                    match servers.connect(index).await {
+                        Err(error) if may_pass(&error) && Instant::now() < deadline => sleep(RETRY).await,
+                        outcome => return outcome.map(|connection| (index, connection)),
+                    }
+                }
+            });
+        }
+        let mut last_error = anyhow!("no address was given");
+        while let Some(outcome) = attempts.join_next().await {
+            match outcome? {
+                Ok(found) => return Ok(found),
+                Err(error) => last_error = error.into(),
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Cuts `all` into pieces of `step`, and has several errands do `work` on them.
+    pub fn in_parallel(
+        &self,
+        all: Range<u64>,
+        step: u64,
+        work: impl AsyncFn(&mut Errand<'_>, Range<u64>) -> anyhow::Result<()> + Sync,
+    ) -> anyhow::Result<()> {
+        let next = AtomicU64::new(all.start);
+        let take_pieces = async || {
+            let mut errand = Errand::new(self);
+            while let Some(start) = Some(next.fetch_add(step, Ordering::Relaxed)).filter(|&at| at < all.end) {
+                work(&mut errand, start..all.end.min(start + step)).await?;
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..ERRANDS).map(|_| scope.spawn(|| block_on(take_pieces()))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("an errand panicked"))
+        })
+    }
+}
+
+/// Runs statements that are harmless to repeat, on whichever server takes writes.
+pub struct Errand<'a> {
+    servers: &'a Servers,
+    connection: Option<Connection>,
+}
+
+impl<'a> Errand<'a> {
+    pub fn new(servers: &'a Servers) -> Self {
+        Self { servers, connection: None }
+    }
+
+    pub async fn query(&mut self, sql: &str) -> anyhow::Result<Reply> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let mut connection = match self.connection.take() {
+                Some(connection) => connection,
+                None => self.servers.primary(PATIENCE).await?.1,
+            };
+            match within(PATIENCE, connection.query(sql)).await {
+                Ok(reply) => {
+                    self.connection = Some(connection);
+                    return Ok(reply);
+                }
+                Err(error) if may_pass(&error) && Instant::now() < deadline => sleep(RETRY).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// A duplicate key means that an attempt whose answer was lost got in.
+    pub async fn insert(&mut self, sql: &str) -> anyhow::Result<()> {
+        match self.query(sql).await {
+            Err(error) if error.downcast_ref().and_then(Error::code) != Some(code::DUPLICATE_KEY) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Treats silence as a broken connection.
+pub async fn within<T>(limit: Duration, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(limit, request).await.map_err(|_| Error::Io(std::io::ErrorKind::TimedOut.into()))?
+}
+
+fn may_pass(error: &Error) -> bool {
+    use code::*;
+    matches!(
+        error.code(),
+        None | Some(CHANGED_SINCE_READ | BUSY | OUTCOME_UNKNOWN | WAIT_RAN_OUT | DEADLOCK | NOT_PRIMARY)
+    )
+}

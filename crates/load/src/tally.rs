@@ -1,0 +1,117 @@
+//! What is counted while payments run: figures for the report, and the ledger for the check.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+
+use crate::{Gap, Latency};
+
+/// Pauses at least this long are listed one by one. There can be twenty a second at most.
+const NOTABLE_GAP: Duration = Duration::from_millis(50);
+
+/// The figures of some stretch of time.
+#[derive(Clone)]
+pub struct Tally {
+    pub committed: u64,
+    /// Of those, how many had lost their answer and were found committed by a retry.
+    pub recovered: u64,
+    /// Attempts that failed, by error number; `None` stands for a lost connection.
+    pub errors: BTreeMap<Option<u16>, u64>,
+    pub longest_gap: Duration,
+    pub gaps: Vec<Gap>,
+    microseconds: Histogram<u64>,
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        let microseconds = Histogram::new(3).expect("three digits are allowed");
+        Self {
+            committed: 0,
+            recovered: 0,
+            errors: BTreeMap::new(),
+            longest_gap: Duration::ZERO,
+            gaps: Vec::new(),
+            microseconds,
+        }
+    }
+}
+
+impl Tally {
+    pub fn record_latency(&mut self, latency: Duration, payments: u64) {
+        self.microseconds.record_n(latency.as_micros() as u64, payments).expect("the histogram grows");
+    }
+
+    /// No payment was acknowledged between these two times.
+    pub fn record_gap(&mut self, from: Duration, to: Duration) {
+        let gap = to.saturating_sub(from);
+        self.longest_gap = self.longest_gap.max(gap);
+        if gap >= NOTABLE_GAP {
+            self.gaps.push(Gap { at_s: from.as_millis() as f64 / 1e3, ms: milliseconds(gap) });
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.committed += other.committed;
+        self.recovered += other.recovered;
+        other.errors.iter().for_each(|(&code, count)| *self.errors.entry(code).or_default() += count);
+        self.longest_gap = self.longest_gap.max(other.longest_gap);
+        self.gaps.extend(&other.gaps);
+        self.microseconds.add(&other.microseconds).expect("the histogram grows");
+    }
+
+    pub fn latency(&self) -> Latency {
+        let at = |quantile| self.microseconds.value_at_quantile(quantile) as f64 / 1e3;
+        Latency { p50_ms: at(0.5), p99_ms: at(0.99), p999_ms: at(0.999), max_ms: at(1.0) }
+    }
+}
+
+pub fn milliseconds(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1e3
+}
+
+/// What the servers have said about a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It was never sent, or refused every time: it must not be there.
+    Absent,
+    /// An answer was lost: it may be there or not.
+    Unknown,
+    /// It must be there.
+    Committed,
+}
+
+/// The fates of one thread's payments, in two bits each.
+#[derive(Default)]
+pub struct Fates(Vec<u8>);
+
+impl Fates {
+    pub fn get(&self, index: u64) -> Fate {
+        match self.0.get((index / 4) as usize).map_or(0, |four| four >> (index % 4 * 2) & 3) {
+            0 => Fate::Absent,
+            1 => Fate::Unknown,
+            _ => Fate::Committed,
+        }
+    }
+
+    pub fn set(&mut self, index: u64, fate: Fate) {
+        let (at, shift) = ((index / 4) as usize, index % 4 * 2);
+        self.0.resize(self.0.len().max(at + 1), 0);
+        self.0[at] = self.0[at] & !(3 << shift) | (fate as u8) << shift;
+    }
+}
+
+/// The fate of every payment. Of `n` threads, thread `t` made payments `t`, `t + n` and so on.
+pub struct Ledger(pub Vec<Fates>);
+
+impl Ledger {
+    pub fn fate(&self, id: u64) -> Fate {
+        let threads = self.0.len() as u64;
+        self.0[(id % threads) as usize].get(id / threads)
+    }
+
+    /// Every payment from here on is absent.
+    pub fn end(&self) -> u64 {
+        (self.0.iter().map(|fates| fates.0.len()).max().unwrap_or(0) * 4 * self.0.len()) as u64
+    }
+}
