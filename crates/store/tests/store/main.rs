@@ -1,0 +1,11 @@
+//! The store's promises, tested through its public interface.
+
+mod bank;
+mod disk;
+mod isolation;
+mod limits;
+mod model;
+mod records;
+mod replica;
+mod schema;
+mod verdicts;
