@@ -1,0 +1,139 @@
+//! The binlog: the store's own record of what it sequenced as primary.
+//!
+//! A thread of its own writes it, so a commit waits for neither its write nor its fsync: the log's
+//! majority is what makes a commit durable. Rows are never taken from it, so damage to it can cost
+//! nothing but the binlog itself.
+
+mod files;
+
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use synod_types::{Batch, Epoch, Position};
+use tokio::sync::oneshot;
+
+pub(crate) use self::files::Files;
+
+/// Some seconds of commits at peak, to ride out a slow fsync. Beyond it commits wait.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// Often enough that one fsync is too small to hold up the log node's, on a disk that they share.
+const SYNC_EVERY: Duration = Duration::from_millis(100);
+
+/// The writer rests this long between writes. A thread that is not waiting on its queue needs no
+/// waking, which saves the commit path a system call a batch.
+const WRITE_EVERY: Duration = Duration::from_millis(2);
+
+type Errand = Box<dyn FnOnce(&mut Files) -> io::Result<()> + Send>;
+
+enum Command {
+    Append { batch: Batch, chosen: Position },
+    Run(Errand),
+}
+
+/// The way to the binlog's thread. Commands take effect in order.
+pub(crate) struct Binlog {
+    commands: mpsc::Sender<Command>,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Binlog {
+    /// Starts the thread. After an error it calls `failed` and does nothing more.
+    pub fn start(files: Files, failed: impl FnOnce(io::Error) + Send + 'static) -> io::Result<Self> {
+        let (commands, inbox) = mpsc::channel();
+        let queued_bytes = Arc::<AtomicUsize>::default();
+        let writer = Writer { files, inbox, queued_bytes: queued_bytes.clone(), unsynced_since: None };
+        std::thread::Builder::new()
+            .name("binlog".into())
+            .spawn(move || writer.run().unwrap_or_else(failed))?;
+        Ok(Self { commands, queued_bytes })
+    }
+
+    /// Whether another batch may be appended.
+    pub fn has_room(&self) -> bool {
+        self.queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES
+    }
+
+    /// Records a batch, without waiting. What lies at or below `chosen` may be trimmed.
+    pub fn append(&self, batch: Batch, chosen: Position) {
+        self.queued_bytes.fetch_add(batch.body().len(), Relaxed);
+        self.send(Command::Append { batch, chosen });
+    }
+
+    /// See [`Files::audit`].
+    pub async fn audit(&self) -> Option<Epoch> {
+        self.ask(Files::audit).await
+    }
+
+    /// See [`Files::cut`].
+    pub async fn cut(&self, after: Position) -> u64 {
+        self.ask(move |files| files.cut(after)).await
+    }
+
+    /// Makes all that was appended durable.
+    pub async fn sync(&self) {
+        self.ask(Files::sync).await;
+    }
+
+    /// Never returns if the disk fails: the process is stopping then.
+    async fn ask<T: Send + 'static>(
+        &self,
+        errand: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
+    ) -> T {
+        let (reply, answer) = oneshot::channel();
+        self.send(Command::Run(Box::new(|files| errand(files).map(|done| drop(reply.send(done))))));
+        match answer.await {
+            Ok(done) => done,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    fn send(&self, command: Command) {
+        // The thread has reported why, if it is gone.
+        let _ = self.commands.send(command);
+    }
+}
+
+struct Writer {
+    files: Files,
+    inbox: mpsc::Receiver<Command>,
+    queued_bytes: Arc<AtomicUsize>,
+    unsynced_since: Option<Instant>,
+}
+
+impl Writer {
+    fn run(mut self) -> io::Result<()> {
+        loop {
+            let first = match self.unsynced_since {
+                None => self.inbox.recv().map_err(Into::into),
+                Some(since) => self.inbox.recv_timeout(SYNC_EVERY.saturating_sub(since.elapsed())),
+            };
+            if matches!(first, Err(mpsc::RecvTimeoutError::Disconnected)) {
+                return self.files.sync();
+            }
+            for command in first.into_iter().chain(self.inbox.try_iter()).collect::<Vec<_>>() {
+                self.obey(command)?;
+            }
+            self.files.flush()?;
+            match self.unsynced_since.take_if(|since| since.elapsed() >= SYNC_EVERY) {
+                Some(_) => self.files.sync()?,
+                None if self.unsynced_since.is_some() => std::thread::sleep(WRITE_EVERY),
+                None => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) -> io::Result<()> {
+        match command {
+            Command::Append { batch, chosen } => {
+                self.unsynced_since.get_or_insert_with(Instant::now);
+                self.queued_bytes.fetch_sub(batch.body().len(), Relaxed);
+                self.files.append(&batch, chosen)
+            }
+            Command::Run(errand) => errand(&mut self.files),
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The borrowing end. A file takes its real name only once it is whole, checked and durable.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::SliceRandom;
+use serde::de::DeserializeOwned;
+use synod_net::{Connection, Credentials, dial};
+use synod_types::{MemberId, Position};
+use tokio::time::{sleep, timeout};
+
+use super::{Manifest, Piece, Request, Shelf, hash_prefix};
+use crate::error::blocking;
+use crate::port::protocol::Call;
+use crate::progress::Meter;
+use crate::state::{Rebuild, State};
+use crate::{Error, folder};
+
+/// A lender that says nothing for this long is given up on. Its longest step is one flush.
+const SILENCE: Duration = Duration::from_secs(15);
+
+/// What was fetched from a lender that is away is worth waiting for about as long as it would take
+/// to fetch again, at a gigabit; but a restart is always waited for, and a funeral never.
+const BYTES_PER_SECOND: u64 = 100_000_000;
+const MIN_PATIENCE: Duration = Duration::from_secs(3);
+const MAX_PATIENCE: Duration = Duration::from_secs(10 * 60);
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+
+/// Written between fsyncs, so that none is long enough to hold up a log node on the same disk.
+const SYNC_EVERY_BYTES: u64 = 8 << 20;
+
+/// One attempt to get a checkpoint.
+pub(crate) struct Borrower<'a> {
+    pub credentials: &'a Credentials,
+    pub state: &'a State,
+    pub incoming: PathBuf,
+    /// A checkpoint below this is of no use: the log cannot go on from it.
+    pub oldest: Position,
+}
+
+enum Failure {
+    /// The lender may be back soon, with the same checkpoint.
+    Away(String),
+    /// This lender is of no use for now.
+    Declined(String),
+    /// Our own.
+    Disk(io::Error),
+}
+
+impl From<synod_net::Error> for Failure {
+    fn from(error: synod_net::Error) -> Self {
+        Self::Away(error.to_string())
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl Borrower<'_> {
+    /// Tries each of `lenders` in turn, and gives the folder of a complete checkpoint.
+    pub async fn fetch(&self, mut lenders: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
+        let begun_with = folder::load::<MemberId>(&self.incoming.join("lender"))?;
+        let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
+        // By chance among equals, so that one lender with damaged files cannot be asked for ever.
+        lenders.shuffle(&mut rand::rng());
+        lenders.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
+        for (lender, address) in lenders {
+            match self.fetch_patiently(lender, &address).await {
+                Ok(()) => return Ok(Some(self.shelf().files())),
+                Err(Failure::Disk(error)) => return Err(error.into()),
+                Err(Failure::Away(why) | Failure::Declined(why)) => {
+                    tracing::warn!("no checkpoint from member {lender}: {why}");
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn fetch_patiently(&self, lender: MemberId, address: &str) -> Result<(), Failure> {
+        let (mut done, mut advanced) = (0, Instant::now());
+        loop {
+            let why = match self.fetch_from(lender, address).await {
+                Err(Failure::Away(why)) => why,
+                settled => return settled,
+            };
+            let Some(manifest) = self.begun_with(lender)? else { return Err(Failure::Away(why)) };
+            let held = self.bytes_held(&manifest);
+            if std::mem::replace(&mut done, held) < held {
+                advanced = Instant::now();
+            }
+            let patience = Duration::from_secs(done / BYTES_PER_SECOND).clamp(MIN_PATIENCE, MAX_PATIENCE);
+            if advanced.elapsed() > patience {
+                return Err(Failure::Away(why));
+            }
+            sleep(REDIAL_AFTER).await;
+        }
+    }
+
+    async fn fetch_from(&self, lender: MemberId, address: &str) -> Result<(), Failure> {
+        let begun = self.begun_with(lender)?;
+        let mut connection = dial(self.credentials, address, Some(lender), &Call::Borrow, None).await?;
+        connection.sender.post(&Request::Open { resume: begun.as_ref().map(|manifest| manifest.id) });
+        let manifest: Manifest = receive(&mut connection).await?;
+        if manifest.position < self.oldest || !manifest.has_plain_names() {
+            connection.sender.post(&Request::Return);
+            return Err(Failure::Declined(format!(
+                "the log cannot go on from position {}",
+                manifest.position
+            )));
+        }
+        if begun.as_ref() != Some(&manifest) {
+            self.begin(lender, manifest.clone()).await?;
+        }
+        let (total, held) = (manifest.bytes(), self.bytes_held(&manifest));
+        tracing::info!(
+            "behind the log, which starts after position {}: fetching a checkpoint at position {} from \
+             member {lender}, with {held} of {total} bytes here already",
+            self.oldest,
+            manifest.position,
+        );
+        let mut meter = Meter::of(total);
+        meter.set_left(total.saturating_sub(held));
+        *self.state.rebuild.lock() = Some(Rebuild { position: manifest.position, meter });
+        for (index, (name, size)) in manifest.files.iter().enumerate() {
+            let path = self.shelf().files().join(name);
+            if !path.exists() {
+                self.fetch_file(&mut connection, index, path, *size).await?;
+            }
+        }
+        connection.sender.post(&Request::Return);
+        Ok(())
+    }
+
+    async fn fetch_file(
+        &self,
+        from: &mut Connection,
+        index: usize,
+        path: PathBuf,
+        size: u64,
+    ) -> Result<(), Failure> {
+        let part = part_of(&path);
+        let file = Arc::new(File::options().create(true).read(true).append(true).open(&part)?);
+        let (mut offset, reading) = (file.metadata()?.len(), file.clone());
+        let mut hash = blocking(move || hash_prefix(&reading, offset)).await?;
+        from.sender.post(&Request::Read { index, offset });
+        let checksum = loop {
+            let chunk = match receive(from).await? {
+                Piece::Chunk(chunk) => chunk,
+                Piece::End(checksum) => break checksum,
+            };
+            hash.update(&chunk);
+            let (file, length) = (file.clone(), chunk.len() as u64);
+            let must_sync = offset / SYNC_EVERY_BYTES != (offset + length) / SYNC_EVERY_BYTES;
+            blocking(move || {
+                (&*file).write_all(&chunk).and_then(|()| if must_sync { file.sync_data() } else { Ok(()) })
+            })
+            .await?;
+            offset += length;
+            if let Some(Rebuild { meter, .. }) = &mut *self.state.rebuild.lock() {
+                meter.set_left(meter.left().saturating_sub(length));
+            }
+        };
+        if (checksum, size) != (hash.digest(), offset) {
+            // Most likely a part that a power cut left torn.
+            fs::remove_file(&part)?;
+            return Err(Failure::Away(format!("{} arrived damaged", path.display())));
+        }
+        Ok(blocking(move || file.sync_all().and_then(|()| folder::rename(&part, &path))).await?)
+    }
+
+    /// Makes room for a new checkpoint.
+    async fn begin(&self, lender: MemberId, manifest: Manifest) -> io::Result<()> {
+        let shelf = self.shelf();
+        blocking(move || {
+            shelf.clear()?;
+            fs::create_dir_all(shelf.files())?;
+            folder::save(&shelf.0.join("lender"), &lender)?;
+            shelf.save(&manifest)
+        })
+        .await
+    }
+
+    /// The checkpoint that was begun with `lender`, if it is still worth finishing.
+    fn begun_with(&self, lender: MemberId) -> io::Result<Option<Manifest>> {
+        let is_theirs = folder::load(&self.incoming.join("lender"))? == Some(lender);
+        let is_open = is_theirs && self.shelf().files().is_dir();
+        Ok(self.shelf().manifest()?.filter(|manifest| is_open && manifest.position >= self.oldest))
+    }
+
+    fn bytes_held(&self, manifest: &Manifest) -> u64 {
+        let paths = manifest.files.iter().map(|(name, _)| self.shelf().files().join(name));
+        paths
+            .filter_map(|path| path.metadata().or_else(|_| part_of(&path).metadata()).ok())
+            .map(|file| file.len())
+            .sum()
+    }
+
+    fn shelf(&self) -> Shelf {
+        Shelf(self.incoming.clone())
+    }
+}
+
+fn part_of(path: &Path) -> PathBuf {
+    path.with_added_extension("part")
+}
+
+async fn receive<T: DeserializeOwned>(from: &mut Connection) -> Result<T, Failure> {
+    let answer = timeout(SILENCE, from.receiver.recv::<Result<T, String>>()).await;
+    answer.unwrap_or(Err(synod_net::Error::TimedOut))?.map_err(Failure::Declined)
+}

@@ -1,0 +1,107 @@
+//! Copying one store's rows to another that the log can no longer bring up to date.
+//!
+//! A checkpoint is a folder of hard links to the engine's files, so lending one costs no copy. Both
+//! ends keep it, with its manifest, on disk under one ID: after the death of either, the transfer
+//! goes on from the byte that it had reached. Each file is checksummed from one disk to the other.
+//! Both ends report the checkpoint's position as needed, so the log after it is kept meanwhile.
+
+mod borrow;
+mod lend;
+
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use synod_types::Position;
+use xxhash_rust::xxh3::Xxh3;
+
+pub(crate) use self::borrow::Borrower;
+pub(crate) use self::lend::Lender;
+use crate::folder;
+
+/// The version of a stored manifest. One of another version is ignored, which costs a fresh start.
+const VERSION: u32 = 1;
+
+/// One message's worth of a file, and so about all that a transfer holds in memory.
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// What a checkpoint consists of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Manifest {
+    /// Drawn at random: two checkpoints may have files of the same name and different content.
+    id: u64,
+    /// It holds at least this.
+    position: Position,
+    /// Each with its size.
+    files: Vec<(String, u64)>,
+}
+
+/// From the borrower.
+#[derive(Debug, Serialize, Deserialize)]
+enum Request {
+    /// Asks for the [`Manifest`] of checkpoint `resume` if it still exists, or else of a new one.
+    Open { resume: Option<u64> },
+    /// Asks for the [`Piece`]s of the manifest's file number `index`.
+    Read { index: usize, offset: u64 },
+    /// The checkpoint is needed no more.
+    Return,
+}
+
+/// From the lender, which sends a `Result<_, String>` of these and of manifests.
+#[derive(Debug, Serialize, Deserialize)]
+enum Piece {
+    Chunk(Bytes),
+    /// With the checksum of the whole file, whatever the offset was.
+    End(u64),
+}
+
+/// A folder that holds a manifest and, below it, the files.
+#[derive(Clone)]
+struct Shelf(PathBuf);
+
+impl Shelf {
+    fn files(&self) -> PathBuf {
+        self.0.join("files")
+    }
+
+    fn manifest(&self) -> io::Result<Option<Manifest>> {
+        let stored = folder::load::<(u32, Manifest)>(&self.0.join("manifest"))?;
+        Ok(stored.filter(|(version, _)| *version == VERSION).map(|(_, manifest)| manifest))
+    }
+
+    fn save(&self, manifest: &Manifest) -> io::Result<()> {
+        folder::save(&self.0.join("manifest"), &(VERSION, manifest))
+    }
+
+    /// Removes the manifest first, so that a crash cannot leave it with half of its files.
+    fn clear(&self) -> io::Result<()> {
+        match folder::rename(&self.0.join("manifest"), &self.0.join("void")) {
+            Err(error) if !folder::is_missing(&error) => Err(error),
+            _ => folder::remove(&self.0),
+        }
+    }
+}
+
+impl Manifest {
+    fn bytes(&self) -> u64 {
+        self.files.iter().fold(0, |sum, (_, size)| sum.saturating_add(*size))
+    }
+
+    /// Whether every name stays inside the folder that it is joined to.
+    fn has_plain_names(&self) -> bool {
+        self.files.iter().all(|(name, _)| Path::new(name).file_name() == Some(name.as_ref()))
+    }
+}
+
+/// Reads and hashes the first `length` bytes of `file`, or all of it if it is shorter.
+fn hash_prefix(file: &std::fs::File, length: u64) -> io::Result<Xxh3> {
+    let mut hash = Xxh3::new();
+    let (mut prefix, mut buffer) = (file.take(length), vec![0; CHUNK_BYTES]);
+    loop {
+        match prefix.read(&mut buffer)? {
+            0 => return Ok(hash),
+            read => hash.update(&buffer[..read]),
+        }
+    }
+}

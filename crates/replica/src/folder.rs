@@ -1,0 +1,172 @@
+//! The store's folder: whose it is, and what lies where.
+//!
+//! ```text
+//! identity      the format's version and the cluster's ID
+//! engine/       the rows
+//! binlog/       what this store sequenced as primary
+//! incoming/     a checkpoint being fetched
+//! outgoing/N/   a checkpoint lent to member N
+//! retired/      rows that were replaced; removed once the store has caught up
+//! diverged-T/   rows that the log contradicts; kept for the operator
+//! ```
+//!
+//! Rows are replaced by renaming folders. A crash between two renames leaves no `engine/`, which
+//! is an empty store and is rebuilt like any other.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use synod_segments::{Folder as _, Lock, RealFolder};
+use synod_types::ClusterId;
+
+use crate::Error;
+
+const VERSION: u32 = 1;
+
+/// The folder, which no other process can take while this lives.
+pub(crate) struct Folder {
+    path: PathBuf,
+    _lock: Lock,
+}
+
+impl Folder {
+    /// Takes the folder at `path`, creating it if need be.
+    pub fn take(path: &Path, cluster: ClusterId) -> Result<Self, Error> {
+        let lock = RealFolder::open(path)?.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => Error::InUse(path.into()),
+            _ => error.into(),
+        })?;
+        let folder = Self { path: path.into(), _lock: lock };
+        folder.claim(cluster)?;
+        Ok(folder)
+    }
+
+    /// An identity that is missing or damaged is simply written anew: it is there to explain a
+    /// mix-up, while the chain check is what keeps foreign rows from being served.
+    fn claim(&self, expected: ClusterId) -> Result<(), Error> {
+        let path = self.path.join("identity");
+        match load::<(u32, ClusterId)>(&path)? {
+            Some((VERSION, found)) if found == expected => Ok(()),
+            Some((VERSION, found)) => Err(Error::Foreign { folder: self.path.clone(), found, expected }),
+            Some((version, _)) => {
+                Err(Error::Incompatible(format!("{} has format version {version}", self.path.display())))
+            }
+            None => Ok(save(&path, &(VERSION, expected))?),
+        }
+    }
+
+    pub fn engine(&self) -> PathBuf {
+        self.path.join("engine")
+    }
+
+    pub fn binlog(&self) -> PathBuf {
+        self.path.join("binlog")
+    }
+
+    pub fn incoming(&self) -> PathBuf {
+        self.path.join("incoming")
+    }
+
+    pub fn outgoing(&self) -> PathBuf {
+        self.path.join("outgoing")
+    }
+
+    /// Moves the rows out of the way. They stay until [`tidy`](Self::tidy), in case no peer has any.
+    pub fn retire_engine(&self) -> io::Result<()> {
+        let retired = self.path.join("retired");
+        fs::create_dir_all(&retired)?;
+        rename(&self.engine(), &retired.join(timestamp()))
+    }
+
+    /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.
+    pub fn keep_diverged_engine(&self) -> io::Result<PathBuf> {
+        let kept = self.path.join(format!("diverged-{}", timestamp()));
+        rename(&self.engine(), &kept)?;
+        Ok(kept)
+    }
+
+    /// Makes a complete checkpoint the store's rows.
+    pub fn install(&self, checkpoint: &Path) -> io::Result<()> {
+        self.retire_engine()?;
+        rename(checkpoint, &self.engine())?;
+        remove(&self.incoming())
+    }
+
+    /// Removes what a store that has caught up no longer needs.
+    pub fn tidy(&self) -> io::Result<()> {
+        remove(&self.path.join("retired"))
+    }
+}
+
+fn timestamp() -> String {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string()
+}
+
+/// Renames durably.
+pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    fs::File::open(to.parent().expect("it lies in a folder"))?.sync_all()
+}
+
+/// Removes a folder with all that it holds, if it exists.
+pub(crate) fn remove(folder: &Path) -> io::Result<()> {
+    fs::remove_dir_all(folder).or_else(|error| if is_missing(&error) { Ok(()) } else { Err(error) })
+}
+
+pub(crate) fn is_missing(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound
+}
+
+/// Replaces a small file with a checksummed value, atomically and durably.
+pub(crate) fn save(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+    let body = postcard::to_stdvec(value).expect("encoding into memory cannot fail");
+    let draft = path.with_extension("draft");
+    let mut file = fs::File::create(&draft)?;
+    file.write_all(&[&xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body[..]].concat())?;
+    file.sync_all()?;
+    rename(&draft, path)
+}
+
+/// Undoes [`save`]. A file that is missing or damaged gives `None`.
+pub(crate) fn load<T: serde::de::DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    let bytes = match fs::read(path) {
+        Err(error) if is_missing(&error) => return Ok(None),
+        read => read?,
+    };
+    Ok(bytes
+        .split_first_chunk()
+        .filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxhash_rust::xxh3::xxh3_64(body))
+        .and_then(|(_, body)| postcard::from_bytes(body).ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_serves_one_process_and_one_cluster() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = Folder::take(dir.path(), ClusterId(7)).unwrap();
+        assert!(matches!(Folder::take(dir.path(), ClusterId(7)), Err(Error::InUse(_))));
+        drop(first);
+        assert!(matches!(Folder::take(dir.path(), ClusterId(8)), Err(Error::Foreign { .. })));
+        assert!(Folder::take(dir.path(), ClusterId(7)).is_ok());
+    }
+
+    #[test]
+    fn a_damaged_identity_is_not_mistaken_for_another_clusters() {
+        let dir = tempfile::tempdir().unwrap();
+        drop(Folder::take(dir.path(), ClusterId(7)).unwrap());
+        let path = dir.path().join("identity");
+        let whole = fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[at] ^= 2;
+            fs::write(&path, damaged).unwrap();
+            drop(Folder::take(dir.path(), ClusterId(7)).unwrap());
+            assert_eq!(fs::read(&path).unwrap(), whole);
+        }
+    }
+}

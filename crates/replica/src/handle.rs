@@ -1,0 +1,168 @@
+//! What the SQL layer asks of a member, beyond its rows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_client::Client;
+use synod_types::{MemberId, Outcome, Position, TxnId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::state::State;
+use crate::{Error, Role, Seat};
+
+/// The pause before a log node that could not be reached is called again.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(25);
+
+/// The log node has the whole wait to settle an outcome; its answer gets this long to arrive.
+const ANSWER_SLACK: Duration = Duration::from_millis(250);
+
+/// A running store. Cheap to clone.
+#[derive(Clone)]
+pub struct Replica {
+    pub(crate) member: MemberId,
+    pub(crate) state: Arc<State>,
+    pub(crate) log: Log,
+}
+
+/// Who answers the questions that only the log can.
+#[derive(Clone)]
+pub(crate) enum Log {
+    Node(Client),
+    #[cfg(feature = "solo")]
+    Solo(crate::solo::Log),
+}
+
+/// Who is primary, and where clients find it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Whereabouts {
+    /// Its number.
+    pub member: MemberId,
+    /// Its MySQL address.
+    pub sql: String,
+}
+
+/// The store takes no sessions for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this member is still recovering; try again, or use another member")]
+pub struct Recovering;
+
+/// Why a position was not reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WaitError {
+    /// The wait ran out.
+    #[error("the wait for a log position ran out")]
+    TimedOut,
+    /// The store is stopping or being rebuilt, and the session's seat is over.
+    #[error("the store has stopped serving")]
+    Stopped,
+}
+
+impl Replica {
+    /// This member's number.
+    pub fn member(&self) -> MemberId {
+        self.member
+    }
+
+    /// The role now.
+    pub fn role(&self) -> Role {
+        self.state.role()
+    }
+
+    /// The role, as it changes.
+    pub fn watch_role(&self) -> watch::Receiver<Role> {
+        self.state.watch_role()
+    }
+
+    /// The primary as the local log node knows it: a hint for clients, which proves nothing.
+    pub fn primary(&self) -> Option<Whereabouts> {
+        let view = self.state.view.borrow();
+        let view = view.as_ref()?;
+        let member = view.primary.filter(|&member| member != self.member || self.role() == Role::Primary)?;
+        Some(Whereabouts { member, sql: view.primary_addresses()?.sql.clone() })
+    }
+
+    /// Lets a session in.
+    pub fn admit(&self) -> Result<Seat, Recovering> {
+        self.state.seat().ok_or(Recovering)
+    }
+
+    /// Waits until this store shows every commit that was acknowledged, anywhere, before the call.
+    /// Returns the position that covers them. A majority vouches for it; no clock does.
+    pub async fn wait_latest(&self, wait: Duration) -> Result<Position, WaitError> {
+        let store = self.state.store();
+        let latest = async {
+            let position = self.confirm().await;
+            store.wait_applied(position).await.map(|()| position).map_err(|_| WaitError::Stopped)
+        };
+        timeout(wait, latest).await.map_err(|_| WaitError::TimedOut)?
+    }
+
+    /// Waits until this store has applied `position`. Returns how far it has applied.
+    pub async fn wait_position(&self, position: Position, wait: Duration) -> Result<Position, WaitError> {
+        let store = self.state.store();
+        if store.position() < position {
+            let applied = timeout(wait, store.wait_applied(position)).await;
+            applied.map_err(|_| WaitError::TimedOut)?.map_err(|_| WaitError::Stopped)?;
+        }
+        Ok(store.position())
+    }
+
+    /// Whether the transaction committed, or `Pending` if that is not settled within `wait`.
+    /// Asking about one that is not yet sequenced aborts it.
+    pub async fn outcome(&self, id: TxnId, wait: Duration) -> Outcome {
+        let began = Instant::now();
+        let settled = async {
+            loop {
+                match self.log.outcome(id, wait.saturating_sub(began.elapsed())).await {
+                    Ok(outcome) => return outcome,
+                    Err(_) => sleep(RETRY_AFTER).await,
+                }
+            }
+        };
+        timeout(wait.saturating_add(ANSWER_SLACK), settled).await.unwrap_or(Outcome::Pending)
+    }
+
+    /// Waits for a failure that the store cannot mend. The process should then exit.
+    pub async fn failed(&self) -> Error {
+        match self.state.finished().await {
+            Err(error) => error,
+            Ok(()) => std::future::pending().await,
+        }
+    }
+
+    /// Hands the lease over, if this store has it, then flushes the rows and stops.
+    /// Keep SQL connections open until it returns, so that commits in flight get their answers.
+    pub async fn shut_down(&self) -> Result<(), Error> {
+        self.state.stopping.send_replace(true);
+        self.state.finished().await
+    }
+
+    async fn confirm(&self) -> Position {
+        match &self.log {
+            Log::Node(client) => confirm(client).await,
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => self.state.store().position(),
+        }
+    }
+}
+
+impl Log {
+    async fn outcome(&self, id: TxnId, wait: Duration) -> Result<Outcome, synod_client::Error> {
+        match self {
+            Self::Node(client) => client.outcome(id, wait).await,
+            #[cfg(feature = "solo")]
+            Self::Solo(log) => Ok(log.outcome(id, wait).await),
+        }
+    }
+}
+
+/// A confirmed position, however long the log node is away.
+pub(crate) async fn confirm(log: &Client) -> Position {
+    loop {
+        match log.confirm().await {
+            Ok(position) => return position,
+            Err(_) => sleep(RETRY_AFTER).await,
+        }
+    }
+}

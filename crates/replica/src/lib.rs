@@ -1,0 +1,40 @@
+//! A store's life beside its log node.
+//!
+//! ```text
+//!             rejoin, catch up            grant, apply up to it
+//! Recovering ------------------> Replica -----------------------> Primary
+//!     ^  ^                          |                                |
+//!     |  +---- behind or damaged ---+                                |
+//!     +------------- lease ended, switchover, log node lost ---------+
+//! ```
+//!
+//! - A store serves nothing until it has discarded its unagreed transactions and applied up to a
+//!   confirmed position, so the positions that it reports never go backward, whatever its disk lost.
+//! - Only chosen transactions reach the rows: they come from the log, or from a peer's checkpoint.
+//! - A session holds a [`Seat`], which belongs to one spell in one role and ends with it.
+//!
+//! [`Replica`] is the handle for the layers above. `life` is the role machine, `port` is what peers
+//! and operators call, and [`verify()`] compares the rows of all stores.
+
+mod binlog;
+mod checkpoint;
+mod error;
+mod folder;
+mod handle;
+mod life;
+mod metrics;
+mod port;
+mod process;
+mod progress;
+mod scrub;
+#[cfg(feature = "solo")]
+mod solo;
+mod state;
+mod verify;
+
+pub use error::Error;
+pub use handle::{Recovering, Replica, WaitError, Whereabouts};
+pub use port::admin;
+pub use progress::Progress;
+pub use state::{Role, Seat};
+pub use verify::{Difference, Verdict, VerifyError, verify};

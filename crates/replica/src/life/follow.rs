@@ -1,0 +1,170 @@
+//! Following the log: applying what is chosen, catching up, and standing for primary.
+//!
+//! One batch is in memory at a time. A store that applies slowly reads slowly, and that is all.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use synod_client::{Attachment, Event, Lease, Subscription};
+use synod_store::{Fault, Store};
+use synod_types::{Position, Tip};
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+
+use super::{Life, Memory, Setback};
+use crate::handle::confirm;
+
+/// Follows the log until this store is granted the lease and has applied everything before it.
+pub(super) async fn until_granted(
+    life: &Life,
+    memory: &mut Memory,
+    attachment: &mut Attachment,
+) -> Result<Lease, Setback> {
+    let store = life.state.store();
+    let follower = Follower {
+        life,
+        chain_checked: SetOnce::new_with(memory.is_chain_checked.then_some(())),
+        may_stand: Cell::new(memory.may_stand),
+        store,
+    };
+    let end = tokio::select! {
+        Err(setback) = follower.apply_chosen() => Err(setback),
+        granted = follower.acquire(attachment) => granted,
+    };
+    memory.is_chain_checked = follower.chain_checked.initialized();
+    memory.may_stand = follower.may_stand.get();
+    end
+}
+
+struct Follower<'a> {
+    life: &'a Life,
+    store: Store,
+    chain_checked: SetOnce<()>,
+    may_stand: Cell<bool>,
+}
+
+impl Follower<'_> {
+    async fn apply_chosen(&self) -> Result<Infallible, Setback> {
+        if !self.chain_checked.initialized() {
+            self.check_chain().await?;
+            let _ = self.chain_checked.set(());
+        }
+        let mut subscription = self.life.log.subscribe(self.store.position()).await?;
+        loop {
+            self.store.apply(subscription.next().await?).await?;
+            // Batches that have already arrived never make this wait, and renewals share the thread.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Fetches the last transaction that the rows hold, and compares running checksums. Applying
+    /// the next would show a mismatch too, but on an idle cluster there is no next.
+    async fn check_chain(&self) -> Result<(), Setback> {
+        let ours = self.store.applied();
+        if ours.position == Position(0) {
+            return Ok(());
+        }
+        let mut subscription = self.life.log.subscribe(ours.position.previous()).await?;
+        match first_tip(&mut subscription).await {
+            Ok(theirs) => expect_same(ours, theirs),
+            // The log starts right after the rows, so it is left to the first batch.
+            Err(synod_client::Error::Trimmed { oldest }) if oldest <= ours.position => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn acquire(&self, attachment: &mut Attachment) -> Result<Lease, Setback> {
+        let (reporter, period) = (attachment.reporter(), attachment.period());
+        if !self.may_stand.get() {
+            tokio::select! {
+                caught_up = self.catch_up(period) => caught_up?,
+                // No grant can come before it stands, but the connection can end.
+                granted = next_grant(attachment) => return granted.and(Err(Setback::LeaseEnded)),
+            }
+            self.life.become_replica();
+            self.may_stand.set(true);
+        }
+        reporter.stand(true);
+        let lease = next_grant(attachment).await?;
+        self.may_stand.set(false);
+        tokio::select! {
+            reached = self.reach(&lease, period) => reached.map(|()| lease),
+            ended = lease_end(attachment) => {
+                tracing::warn!("lost the lease of epoch {} before catching up with it", lease.epoch());
+                Err(ended)
+            }
+        }
+    }
+
+    /// Waits until the rows cover a position that was confirmed less than a period ago. Whatever
+    /// this member showed before, on whatever disk, lies at or below that.
+    async fn catch_up(&self, period: Duration) -> Result<(), Setback> {
+        loop {
+            let applied = self.store.position();
+            let confirmed = confirm(&self.life.log).await;
+            if applied > confirmed {
+                let why = format!("they reach position {applied}, the log only {confirmed}");
+                return Err(Setback::Fault(Fault::Diverged(why)));
+            }
+            let confirmed_at = Instant::now();
+            self.chain_checked.wait().await;
+            self.store.wait_applied(confirmed).await?;
+            if confirmed_at.elapsed() < period {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits until all before the lease is applied, renewing it only while that makes headway.
+    async fn reach(&self, lease: &Lease, period: Duration) -> Result<(), Setback> {
+        let mut renewed_at = None;
+        loop {
+            let applied = Some(self.store.position());
+            if std::mem::replace(&mut renewed_at, applied) != applied {
+                lease.renew();
+            }
+            let reached = self.store.wait_applied(lease.tip().position);
+            if let Ok(reached) = timeout(period / Lease::RENEWALS_PER_PERIOD, reached).await {
+                reached?;
+                return expect_same(self.store.applied(), lease.tip());
+            }
+        }
+    }
+}
+
+async fn first_tip(subscription: &mut Subscription) -> Result<Tip, synod_client::Error> {
+    let batch = subscription.next().await?;
+    let first = batch.txns().next().expect("no batch is empty");
+    Ok(batch.after().then(first.id, first.payload))
+}
+
+fn expect_same(rows: Tip, log: Tip) -> Result<(), Setback> {
+    if rows == log {
+        return Ok(());
+    }
+    let [rows, log] = [rows, log].map(|tip| format!("{} at {} ({})", tip.id, tip.position, tip.checksum));
+    Err(Setback::Fault(Fault::Diverged(format!("they end with {rows} where the log has {log}"))))
+}
+
+async fn next_grant(attachment: &mut Attachment) -> Result<Lease, Setback> {
+    loop {
+        if let Event::Granted(lease) = attachment.next().await? {
+            return Ok(lease);
+        }
+    }
+}
+
+/// Waits for the end of a lease under which nothing has been sequenced yet.
+async fn lease_end(attachment: &mut Attachment) -> Setback {
+    loop {
+        match attachment.next().await {
+            Ok(Event::LeaseEnded { .. } | Event::Closed { .. } | Event::HandOver { .. }) => {
+                return Setback::LeaseEnded;
+            }
+            // A fence that goes unanswered leaves its asker with "pending", which is true.
+            Ok(_) => {}
+            Err(error) => return error.into(),
+        }
+    }
+}

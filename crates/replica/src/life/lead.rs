@@ -1,0 +1,286 @@
+//! Leading: the pump that carries sequenced transactions to the log, and their answers back.
+//!
+//! A batch is taken whenever the pipeline has room, so batches are as small as one transaction when
+//! the log keeps up and grow by themselves when it does not. The same loop renews the lease: if it
+//! is stuck on the store, no renewal goes out. However the tenure ends, every commit in flight is
+//! answered from where the log closed the epoch, never from a guess.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use synod_client::{Attachment, Event, Lease};
+use synod_store::Tenure;
+use synod_types::{Batch, Position};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::pacing::Pacer;
+use super::{Life, Memory, Setback, rejoin};
+
+/// Batches on their way at once. A commit waits about this fraction of a round for its turn; more
+/// would buy little time, and cost system calls on every member.
+const PIPELINE_DEPTH: usize = 4;
+
+/// The most that is sent and not yet chosen, apart from one last batch. Beyond it commits wait in
+/// the store, which refuses them in the end.
+const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
+
+/// A disk that takes nothing for this many periods is stuck, not slow. The engine's own write
+/// stalls under overload must stay below it, since overload may never cost the lease.
+const STUCK_AFTER_PERIODS: u32 = 5;
+
+/// Serves as the primary for as long as the lease lasts, and settles every commit afterwards.
+pub(super) async fn tenure(
+    life: &Life,
+    memory: &mut Memory,
+    attachment: Attachment,
+    lease: Lease,
+) -> Setback {
+    let (store, epoch, period) = (life.state.store(), lease.epoch(), attachment.period());
+    let tenure = store.promote(epoch);
+    life.state.serve(Some(tenure.primary()));
+    life.counts.promotions.inc();
+    life.peers(memory);
+    tracing::info!("primary of epoch {epoch}, taking writes after position {}", lease.tip().position);
+
+    let mut pump = Pump::new(life, &tenure, attachment, lease);
+    let (setback, why) = match pump.run().await {
+        Ok(Ending::Planned(setback, why)) => {
+            pump.drain().await;
+            (setback, why)
+        }
+        Ok(Ending::Forced(why)) => (Setback::LeaseEnded, why),
+        Err(setback @ Setback::LogLost(_)) => (setback, "the log node is gone"),
+        Err(setback) => (setback, "the store has failed"),
+    };
+    let chosen = pump.finish();
+    tracing::info!("no longer primary of epoch {epoch}: {why}");
+
+    let closed = if chosen == tenure.sequenced() {
+        Some(chosen)
+    } else {
+        // Unless it is asked to stop. Then the clients that still wait hear "unknown".
+        let give_up = async {
+            life.state.told_to_stop().await;
+            sleep(period).await
+        };
+        tokio::select! {
+            closed = rejoin::closed_at(life, memory, epoch) => Some(closed),
+            () = give_up => None,
+        }
+    };
+    match closed.map(|closed| tenure.settle(closed)) {
+        Some(Ok(refused)) => life.counts.refused.add(refused),
+        Some(Err(error)) if !matches!(setback, Setback::Fault(_)) => return error.into(),
+        Some(Err(_)) => {}
+        None => return Setback::Stop,
+    }
+    setback
+}
+
+/// How a tenure ends while the store and its log node both work.
+enum Ending {
+    /// The lease is still held, so what is in flight can be seen through.
+    Planned(Setback, &'static str),
+    Forced(&'static str),
+}
+
+struct Sent {
+    through: Position,
+    count: u64,
+    bytes: usize,
+    at: Instant,
+}
+
+struct Pump<'a> {
+    life: &'a Life,
+    tenure: &'a Tenure,
+    attachment: Attachment,
+    lease: Lease,
+    in_flight: VecDeque<Sent>,
+    in_flight_bytes: usize,
+    chosen: Position,
+    pacer: Pacer,
+    is_paced: bool,
+    log_node: Watchdog,
+    disk: Watchdog,
+    /// What the engine had taken at the last tick.
+    written: Position,
+}
+
+impl<'a> Pump<'a> {
+    fn new(life: &'a Life, tenure: &'a Tenure, attachment: Attachment, lease: Lease) -> Self {
+        let (period, start) = (attachment.period(), lease.tip().position);
+        Self {
+            life,
+            tenure,
+            attachment,
+            lease,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            chosen: start,
+            pacer: Pacer::new(period, start),
+            is_paced: false,
+            log_node: Watchdog::new(Lease::RENEWALS_PER_PERIOD / 2),
+            disk: Watchdog::new(Lease::RENEWALS_PER_PERIOD * STUCK_AFTER_PERIODS),
+            written: start,
+        }
+    }
+
+    async fn run(&mut self) -> Result<Ending, Setback> {
+        let (life, tenure, store) = (self.life, self.tenure, self.life.state.store());
+        let mut ticks = interval(self.attachment.period() / Lease::RENEWALS_PER_PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (stop, failed) = (life.state.told_to_stop(), store.failed());
+        tokio::pin!(stop, failed);
+        loop {
+            let has_room = self.in_flight.len() < PIPELINE_DEPTH && self.may_send();
+            let ending = tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tick(),
+                fault = &mut failed => return Err(Setback::Fault(fault)),
+                () = &mut stop => Some(Ending::Planned(Setback::Stop, "the process is stopping")),
+                event = self.attachment.next() => self.handle(event?)?,
+                Some(batch) = tenure.next_batch(), if has_room => {
+                    self.send(batch);
+                    None
+                }
+            };
+            if let Some(ending) = ending {
+                return Ok(ending);
+            }
+        }
+    }
+
+    fn may_send(&self) -> bool {
+        !self.is_paced && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES && self.life.binlog.has_room()
+    }
+
+    fn send(&mut self, batch: Batch) {
+        let (through, count, bytes) = (batch.through().position, batch.count(), batch.body().len());
+        self.in_flight.push_back(Sent { through, count, bytes, at: Instant::now() });
+        self.in_flight_bytes += bytes;
+        self.lease.append(batch.clone());
+        self.life.binlog.append(batch, self.chosen);
+        self.life.counts.batch_size.observe(count);
+    }
+
+    fn tick(&mut self) -> Option<Ending> {
+        // The view goes blank when a log node that is frozen or cut off has said nothing for two
+        // periods. The lease is long gone then, and clients should not be kept waiting on it.
+        if self.log_node.has_run_out(self.life.state.view.borrow().is_some()) {
+            return Some(Ending::Forced("the log node has fallen silent"));
+        }
+        let written = self.life.state.store().stats().written;
+        let engine_moves = written >= self.chosen || written > std::mem::replace(&mut self.written, written);
+        if self.disk.has_run_out(engine_moves && self.life.binlog.has_room()) {
+            return Some(Ending::Planned(Setback::LeaseEnded, "the store's disk is stuck"));
+        }
+        self.pace(Instant::now());
+        // This takes the store's commit lock, which is the proof of life that a renewal stands for.
+        // It also goes past the pipeline's depth, so that all that is sequenced reaches the binlog.
+        self.tenure.sequenced();
+        self.lease.renew();
+        while let Some(batch) = self.may_send().then(|| self.tenure.take_batch()).flatten() {
+            self.send(batch);
+        }
+        None
+    }
+
+    fn handle(&mut self, event: Event) -> Result<Option<Ending>, Setback> {
+        match event {
+            Event::Chosen { epoch, through, successor } if epoch == self.lease.epoch() => {
+                self.handle_chosen(through, successor)?;
+            }
+            Event::Fence(fence) => {
+                if let Some(position) = self.tenure.primary().fence(fence.id()) {
+                    fence.answer(position);
+                }
+            }
+            Event::HandOver { .. } => return Ok(Some(Ending::Planned(Setback::LeaseEnded, "a switchover"))),
+            Event::TurnedAway { reason, .. } => {
+                // Nothing is resent on an ordered connection, so no later batch could follow either.
+                tracing::info!("a batch was turned away: {reason}");
+                return Ok(Some(Ending::Forced("the log takes no more appends")));
+            }
+            Event::LeaseEnded { .. } | Event::Closed { .. } => {
+                return Ok(Some(Ending::Forced("the lease ended")));
+            }
+            Event::Chosen { .. } | Event::Granted(_) => {}
+        }
+        Ok(None)
+    }
+
+    fn handle_chosen(&mut self, through: Position, successor: Option<Position>) -> Result<(), Setback> {
+        if through > self.chosen {
+            self.tenure.chosen(through)?;
+            self.chosen = through;
+        }
+        let now = Instant::now();
+        while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.through <= through) {
+            self.in_flight_bytes -= sent.bytes;
+            self.life.counts.commit_time.observe_durations(now - sent.at, sent.count);
+        }
+        self.pacer.observe(now, self.chosen, successor);
+        self.pace(now);
+        Ok(())
+    }
+
+    fn pace(&mut self, now: Instant) {
+        let was_paced = std::mem::replace(&mut self.is_paced, self.pacer.must_wait(now));
+        if self.is_paced && !was_paced {
+            self.life.counts.paced.inc();
+        }
+    }
+
+    /// Sequences nothing more, and waits until all that was sequenced is chosen. If that takes
+    /// half a period the log is in trouble anyway, and the epoch's closing decides as usual.
+    async fn drain(&mut self) {
+        self.depose();
+        while let Some(batch) = self.tenure.take_batch() {
+            self.send(batch);
+        }
+        self.lease.renew();
+        let limit: Duration = self.attachment.period() / 2;
+        let drained = async {
+            while !self.in_flight.is_empty() {
+                let Ok(event) = self.attachment.next().await else { return };
+                if matches!(self.handle(event), Ok(Some(Ending::Forced(_))) | Err(_)) {
+                    return;
+                }
+            }
+        };
+        let _ = timeout(limit, drained).await;
+    }
+
+    /// Gives the lease up, and says how far the log is known to be chosen.
+    fn finish(self) -> Position {
+        self.depose();
+        self.lease.release();
+        while let Some(batch) = self.tenure.take_batch() {
+            self.life.binlog.append(batch, self.chosen);
+        }
+        self.chosen
+    }
+
+    fn depose(&self) {
+        self.tenure.depose();
+        self.life.state.withdraw();
+    }
+}
+
+/// Counts ticks, not time, so that a pause of this process is not blamed on what it watches.
+struct Watchdog {
+    limit: u32,
+    bad_ticks: u32,
+}
+
+impl Watchdog {
+    fn new(limit: u32) -> Self {
+        Self { limit, bad_ticks: 0 }
+    }
+
+    fn has_run_out(&mut self, is_well: bool) -> bool {
+        self.bad_ticks = if is_well { 0 } else { self.bad_ticks + 1 };
+        self.bad_ticks > self.limit
+    }
+}

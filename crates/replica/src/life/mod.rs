@@ -1,0 +1,240 @@
+//! The role machine. One round of it is: rejoin, attach to the log node, follow, perhaps lead.
+//!
+//! Whatever ends a round, the next starts from the top, so a restart, a lost lease, a switchover
+//! and a lost log node all take the same path. Each round has an attachment of its own; dropping it
+//! releases any lease, and no event of an earlier epoch can reach a later round.
+
+mod follow;
+mod lead;
+mod pacing;
+mod rejoin;
+mod report;
+mod rows;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_client::{Attachment, Client, Credentials};
+use synod_config::Config;
+use synod_store::Fault;
+use synod_types::{Addresses, MemberId, Membership, Position};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+pub(crate) use self::rows::Rows;
+use crate::binlog::Binlog;
+use crate::checkpoint::{Borrower, Lender};
+use crate::error::blocking;
+use crate::handle::RETRY_AFTER;
+use crate::metrics::Counts;
+use crate::state::State;
+use crate::{Error, Role, scrub};
+
+/// The pause after no peer could lend a checkpoint, before the log and then they are asked again.
+const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// What a store works with.
+pub(crate) struct Life {
+    pub config: Arc<Config>,
+    pub credentials: Credentials,
+    pub log: Client,
+    pub state: Arc<State>,
+    pub rows: Rows,
+    pub binlog: Binlog,
+    pub lender: Arc<Lender>,
+    pub counts: Counts,
+}
+
+/// What one round leaves for the next.
+#[derive(Default)]
+struct Memory {
+    /// The binlog has been cut since the store last led.
+    has_rejoined: bool,
+    /// The log has shown that it holds the very chain that the rows were made from.
+    is_chain_checked: bool,
+    /// It has caught up, and has not let a lease go to waste since.
+    may_stand: bool,
+    /// Set when that is beyond the rows, so that the next round rebuilds them.
+    log_starts_after: Option<Position>,
+    /// The last one that the log node told of.
+    membership: Membership,
+    /// Scrubs the present rows. Dropping it stops that.
+    scrubber: JoinSet<()>,
+}
+
+/// Why a round ended.
+enum Setback {
+    /// The connection to the local log node failed.
+    LogLost(synod_client::Error),
+    /// The lease is gone, for whatever reason.
+    LeaseEnded,
+    /// The log no longer holds what the store needs next.
+    Behind { oldest: Position },
+    /// The rows cannot be used any more.
+    Fault(Fault),
+    /// The process is stopping.
+    Stop,
+    /// The process must.
+    Fatal(Error),
+}
+
+impl From<synod_client::Error> for Setback {
+    fn from(error: synod_client::Error) -> Self {
+        match error {
+            synod_client::Error::Trimmed { oldest } => Self::Behind { oldest },
+            other => Self::LogLost(other),
+        }
+    }
+}
+
+impl From<synod_store::Error> for Setback {
+    fn from(error: synod_store::Error) -> Self {
+        match error {
+            synod_store::Error::Fault(fault) => Self::Fault(fault),
+            other => Self::Fatal(other.into()),
+        }
+    }
+}
+
+impl Life {
+    /// Runs until the store is told to stop, or cannot go on.
+    pub async fn run(self) -> Result<(), Error> {
+        let end = tokio::select! {
+            end = self.rounds() => end,
+            end = self.state.finished() => end,
+            never = report::watch_lag(&self) => match never {},
+        };
+        self.state.withdraw();
+        end
+    }
+
+    async fn rounds(&self) -> Result<(), Error> {
+        let mut memory = Memory::default();
+        loop {
+            if memory.scrubber.is_empty() {
+                let (interval, passes) = (self.config.store.scrub_interval, self.counts.scrubs.clone());
+                memory.scrubber.spawn(scrub::run(self.state.store(), interval, passes));
+            }
+            match self.round(&mut memory).await {
+                Ok(()) | Err(Setback::LeaseEnded) => {}
+                Err(Setback::LogLost(error)) => {
+                    tracing::warn!("lost the log node: {error}");
+                    sleep(RETRY_AFTER).await;
+                }
+                Err(Setback::Behind { oldest }) => {
+                    self.state.withdraw();
+                    (memory.log_starts_after, memory.may_stand) = (Some(oldest), false);
+                }
+                Err(Setback::Fault(fault)) => {
+                    self.state.withdraw();
+                    memory.forget_rows();
+                    self.state.replace_store(self.rows.give_up(self.state.store(), fault).await?);
+                }
+                Err(Setback::Stop) => return self.stop(memory).await,
+                Err(Setback::Fatal(error)) => return Err(error),
+            }
+        }
+    }
+
+    async fn round(&self, memory: &mut Memory) -> Result<(), Setback> {
+        let mut attachment = self.unless_upset(self.rejoin_and_attach(memory)).await?;
+        let mut reports = JoinSet::new();
+        reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
+        if let Some(oldest) = memory.log_starts_after.take() {
+            return self.rebuild(memory, oldest).await;
+        }
+        let lease = self.unless_upset(follow::until_granted(self, memory, &mut attachment)).await??;
+        memory.has_rejoined = false;
+        Err(lead::tenure(self, memory, attachment, lease).await)
+    }
+
+    /// Runs `step`, unless the rows fail or the process is told to stop first.
+    async fn unless_upset<T>(&self, step: impl Future<Output = T>) -> Result<T, Setback> {
+        let store = self.state.store();
+        tokio::select! {
+            biased;
+            () = self.state.told_to_stop() => Err(Setback::Stop),
+            fault = store.failed() => Err(Setback::Fault(fault)),
+            done = step => Ok(done),
+        }
+    }
+
+    async fn rejoin_and_attach(&self, memory: &mut Memory) -> Attachment {
+        if !memory.has_rejoined {
+            rejoin::discard_unagreed(self, memory).await;
+            memory.has_rejoined = true;
+        }
+        let mut complaint = None;
+        loop {
+            match self.log.attach().await {
+                Ok(attachment) => return attachment,
+                Err(error) if complaint.as_ref() == Some(&error) => {}
+                Err(error) => {
+                    tracing::warn!("waiting for the log node at {}: {error}", self.log.address());
+                    complaint = Some(error);
+                }
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Replaces the rows with a peer's checkpoint, if one can be had. The store stays attached
+    /// meanwhile, so that its reports keep the log after that checkpoint from being trimmed.
+    async fn rebuild(&self, memory: &mut Memory, oldest: Position) -> Result<(), Setback> {
+        let borrower = Borrower {
+            credentials: &self.credentials,
+            state: &self.state,
+            incoming: self.rows.folder().incoming(),
+            oldest,
+        };
+        let lenders = self.peers(memory).into_iter().map(|(id, at)| (id, at.store)).collect();
+        let Some(checkpoint) = self.unless_upset(borrower.fetch(lenders)).await?.map_err(Setback::Fatal)?
+        else {
+            return self.unless_upset(sleep(REBUILD_RETRY_AFTER)).await;
+        };
+        memory.forget_rows();
+        let store = self.rows.replace(self.state.store(), checkpoint).await.map_err(Setback::Fatal)?;
+        self.state.replace_store(store);
+        *self.state.rebuild.lock() = None;
+        Ok(())
+    }
+
+    /// Starts serving reads, unless it does already.
+    fn become_replica(&self) {
+        if self.state.role() == Role::Recovering {
+            self.state.serve(None);
+            tracing::info!("caught up at position {}; serving as a replica", self.state.store().position());
+            *self.state.rebuild.lock() = None;
+            self.rows.tidy();
+        }
+    }
+
+    /// The other members: those that the log last told of, or else those in the configuration.
+    fn peers(&self, memory: &mut Memory) -> Vec<(MemberId, Addresses)> {
+        if let Some(view) = &*self.state.view.borrow() {
+            memory.membership = view.membership.clone();
+        }
+        let ids: Vec<_> = match memory.membership.members() {
+            [] => self.config.peers.iter().map(|peer| peer.id).collect(),
+            members => members.iter().map(|member| member.id).collect(),
+        };
+        let others = ids.into_iter().filter(|&id| id != self.config.member);
+        others.filter_map(|id| Some((id, self.config.addresses_of(id, &memory.membership)?))).collect()
+    }
+
+    async fn stop(&self, memory: Memory) -> Result<(), Error> {
+        drop(memory);
+        self.state.withdraw();
+        self.binlog.sync().await;
+        let store = self.state.store();
+        Ok(blocking(move || store.close()).await?)
+    }
+}
+
+impl Memory {
+    /// The rows are about to be replaced: nothing known of them holds for the next.
+    fn forget_rows(&mut self) {
+        (self.is_chain_checked, self.may_stand) = (false, false);
+        self.scrubber = JoinSet::new();
+    }
+}

@@ -1,0 +1,44 @@
+//! Rejoining: the first thing that a store does after a start, and after each spell as primary.
+
+use synod_client::Client;
+use synod_types::{Epoch, Position};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{Life, Memory};
+use crate::handle::RETRY_AFTER;
+
+/// Asks which of the binlog's transactions were never agreed, and cuts them off.
+///
+/// The answer never changes and the cut is one atomic step, so a store that is killed at any point
+/// of this does the same again at its next start.
+pub(super) async fn discard_unagreed(life: &Life, memory: &mut Memory) {
+    let Some(epoch) = life.binlog.audit().await else { return };
+    let closed = closed_at(life, memory, epoch).await;
+    let discarded = life.binlog.cut(closed).await;
+    life.counts.discarded.add(discarded);
+    tracing::info!(
+        "rejoined: discarded {discarded} unagreed transactions of epoch {epoch}, closed at position {closed}"
+    );
+}
+
+/// Waits until `epoch` is closed, and says where.
+///
+/// Any log node that knows gives the same answer, so all are asked: the local one may be the very
+/// reason why the lease was lost, and clients are waiting to hear what became of their commits.
+pub(super) async fn closed_at(life: &Life, memory: &mut Memory, epoch: Epoch) -> Position {
+    let peers = life.peers(memory).into_iter();
+    let peers = peers.map(|(id, at)| Client::of_member(life.credentials.clone(), at.log, id));
+    let mut asking = JoinSet::new();
+    for log in [life.log.clone()].into_iter().chain(peers) {
+        asking.spawn(async move {
+            loop {
+                match log.closed_at(epoch).await {
+                    Ok(position) => return position,
+                    Err(_) => sleep(4 * RETRY_AFTER).await,
+                }
+            }
+        });
+    }
+    asking.join_next().await.expect("the local node is asked").expect("asking does not panic")
+}

@@ -1,0 +1,64 @@
+//! Telling the log node how far the store has got, and learning how far behind that is.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use synod_client::{Report, Reporter};
+use synod_types::Position;
+use tokio::time::{sleep, timeout};
+
+use super::Life;
+use crate::Role;
+use crate::checkpoint::Lender;
+use crate::state::State;
+
+/// The most reports in a lease period, while the store advances. Pacing is only as exact as these.
+const MAX_REPORTS_PER_PERIOD: u32 = 100;
+
+/// Reports for ever: often while a replica advances, and seldom otherwise.
+pub(super) fn run(reporter: Reporter, period: Duration, life: &Life) -> impl Future<Output = ()> + use<> {
+    let (state, lender) = (life.state.clone(), life.lender.clone());
+    let (shortest, longest) = (period / MAX_REPORTS_PER_PERIOD, period / Reporter::REPORTS_PER_PERIOD);
+    reporter.report(current(&state, &lender));
+    async move {
+        loop {
+            let report = current(&state, &lender);
+            reporter.report(report);
+            if state.role() == Role::Replica {
+                let store = state.store();
+                if timeout(longest, store.wait_applied(report.applied.next())).await.is_ok() {
+                    sleep(shortest).await;
+                }
+            } else {
+                sleep(longest).await;
+            }
+        }
+    }
+}
+
+fn current(state: &State, lender: &Lender) -> Report {
+    let store = state.store();
+    let flushed = store.flushed();
+    // While a checkpoint is on its way here, the log is needed from there on, not from the old rows.
+    let own = state.rebuild.lock().as_ref().map_or(flushed, |rebuild| rebuild.position);
+    Report { applied: store.position(), flushed, needed: lender.oldest().map_or(own, |lent| lent.min(own)) }
+}
+
+/// Compares the store with its log node once a lease period, for status and health.
+pub(super) async fn watch_lag(life: &Life) -> Infallible {
+    let period = life.config.lease;
+    let mut chosen_before = Position(0);
+    loop {
+        let status = timeout(period, life.log.status()).await.ok().and_then(Result::ok);
+        let applied = life.state.store().position();
+        {
+            let mut lag = life.state.lag.lock();
+            lag.is_fresh = status.as_ref().is_some_and(|it| it.leader.is_some()) && applied >= chosen_before;
+            if let Some(status) = status {
+                lag.meter.set_left(status.chosen.since(applied));
+                chosen_before = status.chosen;
+            }
+        }
+        sleep(period).await;
+    }
+}

@@ -1,0 +1,106 @@
+//! Opening the rows, and replacing them when they are damaged, diverged or too old.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use synod_config::Config;
+use synod_store::{Fault, Options, Store};
+
+use crate::Error;
+use crate::error::blocking;
+use crate::folder::{self, Folder};
+use crate::metrics::Counts;
+
+#[derive(Clone)]
+pub(crate) struct Rows {
+    folder: Arc<Folder>,
+    options: Options,
+    counts: Counts,
+}
+
+impl Rows {
+    pub fn new(folder: Arc<Folder>, config: &Config, counts: Counts) -> Self {
+        let options = Options {
+            memory_bytes: config.store.memory as _,
+            flush_every: config.store.flush_interval,
+            ..Options::default()
+        };
+        Self { folder, options, counts }
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    /// Opens the rows; or an empty store, if they are too damaged for that.
+    pub async fn open(&self) -> Result<Store, Error> {
+        let this = self.clone();
+        blocking(move || this.open_now()).await
+    }
+
+    /// Sets failed rows aside and opens an empty store, which the log or a peer then fills.
+    pub async fn give_up(&self, failed: Store, fault: Fault) -> Result<Store, Error> {
+        let this = self.clone();
+        blocking(move || {
+            // It cannot be expected to flush, and nothing in it is wanted.
+            let _ = failed.close();
+            this.set_aside(fault)?;
+            this.open_now()
+        })
+        .await
+    }
+
+    /// Opens a complete checkpoint in the place of `old`.
+    pub async fn replace(&self, old: Store, checkpoint: PathBuf) -> Result<Store, Error> {
+        let this = self.clone();
+        blocking(move || {
+            let _ = old.close();
+            this.folder.install(&checkpoint)?;
+            let store = this.open_now()?;
+            tracing::info!("rebuilt from a checkpoint at position {}", store.position());
+            this.counts.rebuilds.inc();
+            Ok(store)
+        })
+        .await
+    }
+
+    /// Frees, in the background, the space that a store no longer needs once it has caught up.
+    pub fn tidy(&self) {
+        let folder = Arc::downgrade(&self.folder);
+        tokio::task::spawn_blocking(move || {
+            let Some(folder) = folder.upgrade() else { return };
+            if let Err(error) = folder::remove(&folder.incoming()).and_then(|()| folder.tidy()) {
+                tracing::warn!("cannot remove rows that were replaced: {error}");
+            }
+        });
+    }
+
+    fn open_now(&self) -> Result<Store, Error> {
+        let open = || Store::open(&self.folder.engine(), self.options.clone());
+        match open() {
+            Err(synod_store::Error::Fault(fault)) => self.set_aside(fault).and_then(|()| Ok(open()?)),
+            opened => Ok(opened?),
+        }
+    }
+
+    fn set_aside(&self, fault: Fault) -> Result<(), Error> {
+        match fault {
+            Fault::Corrupt(why) => {
+                tracing::warn!("the rows are damaged ({why}); rebuilding them from the log or a peer");
+                self.folder.retire_engine()?;
+            }
+            Fault::Diverged(why) => {
+                let kept = self.folder.keep_diverged_engine()?;
+                tracing::warn!(
+                    "the rows have diverged from the log ({why}); rebuilding them, and keeping the old \
+                     ones in {} until you remove them",
+                    kept.display()
+                );
+            }
+            Fault::Disk(why) => return Err(Error::Disk(why)),
+            Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
+        }
+        self.counts.damage.inc();
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! The store's metrics and health endpoints.
+
+use std::sync::Arc;
+
+use synod_telemetry::{Counter, Endpoints, Health, Histogram, Metrics};
+
+use crate::Role;
+use crate::state::State;
+
+/// What is counted as it happens.
+#[derive(Clone)]
+pub(crate) struct Counts {
+    pub commit_time: Histogram,
+    pub batch_size: Histogram,
+    pub promotions: Counter,
+    pub refused: Counter,
+    pub discarded: Counter,
+    pub paced: Counter,
+    pub damage: Counter,
+    pub rebuilds: Counter,
+    pub scrubs: Counter,
+}
+
+impl Counts {
+    pub fn new(metrics: &Metrics) -> Self {
+        let counter = |name, help| metrics.counter(&format!("synod_store_{name}_total"), help);
+        Self {
+            commit_time: metrics
+                .durations("synod_store_commit_seconds", "Time from sending a commit to its being chosen"),
+            batch_size: metrics.sizes("synod_store_batch_transactions", "Transactions in a batch sent"),
+            promotions: counter("promotions", "Times this store became the primary"),
+            refused: counter("refused_transactions", "Commits in flight that a later epoch refused"),
+            discarded: counter("discarded_transactions", "Unagreed transactions cut from the binlog"),
+            paced: counter("paced", "Times commits were held back for the best successor"),
+            damage: counter("damage", "Times the rows or the binlog were found damaged or diverged"),
+            rebuilds: counter("rebuilds", "Checkpoints fetched from peers and installed"),
+            scrubs: counter("scrubs", "Complete passes over the rows at rest"),
+        }
+    }
+}
+
+/// Registers what is read off the state at each scrape, and the health checks.
+pub(crate) fn endpoints(metrics: Metrics, state: &Arc<State>) -> Endpoints {
+    let show = |name: &str, help, read: fn(&State) -> u64| {
+        let state = state.clone();
+        metrics.computed(&format!("synod_store_{name}"), help, move || read(&state) as f64);
+    };
+    show("applied_position", "The last position applied", |state| state.store().position().0);
+    show("flushed_position", "The last position in the engine's files", |state| state.store().flushed().0);
+    show("lag_transactions", "Chosen and not yet applied", |state| state.lag.lock().meter.left());
+    show("primary", "1 on the primary", |state| (state.role() == Role::Primary).into());
+    show("recovering", "1 while nothing is served", |state| (state.role() == Role::Recovering).into());
+    show("rebuild_bytes_left", "What remains of a checkpoint being fetched", |state| {
+        state.rebuild.lock().as_ref().map_or(0, |rebuild| rebuild.meter.left())
+    });
+
+    let on_state = |check: fn(&State) -> Health| {
+        let state = state.clone();
+        move || check(&state)
+    };
+    Endpoints::new(metrics)
+        .check("/health", on_state(serving))
+        .check("/health/primary", on_state(primary))
+        .check("/health/replica", on_state(fresh_replica))
+}
+
+fn serving(state: &State) -> Health {
+    match state.role() {
+        Role::Recovering => Err("recovering".into()),
+        role => Ok(role.to_string()),
+    }
+}
+
+fn primary(state: &State) -> Health {
+    match state.role() {
+        Role::Primary => Ok("primary".into()),
+        role => Err(role.to_string()),
+    }
+}
+
+fn fresh_replica(state: &State) -> Health {
+    let lag = state.lag.lock();
+    match state.role() {
+        Role::Replica if lag.is_fresh => Ok("a fresh replica".into()),
+        Role::Replica => {
+            Err(format!("a stale replica: cut off, or {} transactions behind", lag.meter.left()))
+        }
+        role => Err(role.to_string()),
+    }
+}

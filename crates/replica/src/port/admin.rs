@@ -1,0 +1,34 @@
+//! Asking a store about itself.
+
+use serde::{Deserialize, Serialize};
+use synod_net::{Credentials, Error, dial};
+use synod_types::{MemberId, Position};
+
+use super::protocol::Call;
+use crate::{Progress, Role};
+
+/// One store's account of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// What it serves.
+    pub role: Role,
+    /// The last position that reads can see.
+    pub applied: Position,
+    /// The last position in its engine's files.
+    pub flushed: Position,
+    /// Its log node follows a leader, and it is less than about a lease period behind that node.
+    pub is_fresh: bool,
+    /// In transactions, while it is further behind than that.
+    pub catch_up: Option<Progress>,
+    /// In bytes, while it fetches a checkpoint.
+    pub rebuild: Option<Progress>,
+}
+
+/// Asks `member`'s store, at `address`. Give it a timeout: the store may be frozen.
+pub async fn status(
+    credentials: &Credentials,
+    address: &str,
+    member: MemberId,
+) -> Result<StoreStatus, Error> {
+    dial(credentials, address, Some(member), &Call::Status, None).await?.receiver.recv().await
+}

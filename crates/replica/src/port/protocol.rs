@@ -1,0 +1,31 @@
+//! Why somebody calls a store. The messages of each kind of call lie beside the code that uses them.
+
+use serde::{Deserialize, Serialize};
+use synod_net::{Identity, Purpose};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    /// The store sends its status.
+    Status,
+    /// A comparison of rows.
+    Verify,
+    /// A peer fetches a checkpoint.
+    Borrow,
+}
+
+impl Purpose for Call {
+    const PROTOCOL: &'static str = "store/1";
+
+    fn permits(&self, caller: Identity, listener: Identity) -> bool {
+        match self {
+            Self::Status => true,
+            Self::Verify => caller != Identity::Router,
+            Self::Borrow => matches!(caller, Identity::Member(_)) && caller != listener,
+        }
+    }
+
+    /// The largest request names a table and a key.
+    fn request_limit(&self) -> usize {
+        64 << 10
+    }
+}

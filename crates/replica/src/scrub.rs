@@ -1,0 +1,34 @@
+//! Reads the rows at rest over and over, so that damage is found before a query meets it.
+
+use std::time::{Duration, Instant};
+
+use synod_store::Store;
+use synod_telemetry::Counter;
+use tokio::sync::oneshot;
+
+use crate::error::blocking;
+
+/// Gets through 2 TB in 17 hours, and takes little from a disk that serves commits.
+const BYTES_PER_SECOND: f64 = 32e6;
+
+/// Scrubs at once, since damage is likeliest after a stop, and then every `interval`.
+/// What it finds, [`Store::failed`] reports.
+pub(crate) async fn run(store: Store, interval: Duration, passes: Counter) {
+    loop {
+        let began = Instant::now();
+        let (_wanted, cancelled) = oneshot::channel::<()>();
+        let store = store.clone();
+        match blocking(move || pass(&store, cancelled)).await {
+            Ok(()) => passes.inc(),
+            Err(error) => tracing::warn!("the scrub stopped early: {error}"),
+        }
+        tokio::time::sleep(interval.saturating_sub(began.elapsed())).await;
+    }
+}
+
+fn pass(store: &Store, mut cancelled: oneshot::Receiver<()>) -> Result<(), synod_store::Error> {
+    store.scrub(&mut |bytes| {
+        std::thread::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND));
+        cancelled.try_recv() == Err(oneshot::error::TryRecvError::Empty)
+    })
+}

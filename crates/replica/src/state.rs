@@ -1,0 +1,179 @@
+//! What the role machine publishes, and everybody else reads.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use synod_client::View;
+use synod_store::{Primary, Store};
+use synod_types::Position;
+use tokio::sync::{Notify, watch};
+
+use crate::Error;
+use crate::progress::Meter;
+
+/// What a store is to its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It serves nothing: it is rejoining, catching up or being rebuilt.
+    Recovering,
+    /// It serves reads.
+    Replica,
+    /// It serves reads and writes.
+    Primary,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Recovering => "recovering",
+            Self::Replica => "replica",
+            Self::Primary => "primary",
+        })
+    }
+}
+
+/// A session's tie to the role that the store had when the session was opened.
+///
+/// Once it is over, answer the requests already received, and close the session. That way a session
+/// on a primary never turns silently into one on a replica, nor the other way round.
+#[derive(Clone)]
+pub struct Seat(Arc<Spell>);
+
+struct Spell {
+    store: Store,
+    primary: Option<Primary>,
+    over: AtomicBool,
+    ended: Notify,
+}
+
+impl Seat {
+    /// The rows. A rebuild replaces the store, and ends the seat.
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    /// The right to write, if the session was opened on the primary. It outlives the lease, so that
+    /// writes are refused and commits in flight get their answer.
+    pub fn primary(&self) -> Option<&Primary> {
+        self.0.primary.as_ref()
+    }
+
+    /// Whether the store has left the role since.
+    pub fn is_over(&self) -> bool {
+        self.0.over.load(Acquire)
+    }
+
+    /// Waits until [`is_over`](Self::is_over).
+    pub async fn ended(&self) {
+        let ended = self.0.ended.notified();
+        if !self.is_over() {
+            ended.await;
+        }
+    }
+}
+
+/// How the store stands against its log node, looked at once a lease period.
+#[derive(Default)]
+pub(crate) struct Lag {
+    /// Transactions chosen and not yet applied.
+    pub meter: Meter,
+    /// The log node follows a leader, and all that it had chosen a period ago is applied.
+    pub is_fresh: bool,
+}
+
+/// A checkpoint on its way here.
+pub(crate) struct Rebuild {
+    pub position: Position,
+    /// In bytes.
+    pub meter: Meter,
+}
+
+pub(crate) struct State {
+    store: RwLock<Store>,
+    seat: Mutex<Option<Seat>>,
+    role: watch::Sender<Role>,
+    /// The local log node's view; `None` while it is silent.
+    pub view: watch::Receiver<Option<View>>,
+    pub lag: Mutex<Lag>,
+    pub rebuild: Mutex<Option<Rebuild>>,
+    /// Set to have the store hand over and stop.
+    pub stopping: watch::Sender<bool>,
+    /// Set once: `Ok` after a clean stop.
+    pub end: watch::Sender<Option<Result<(), Error>>>,
+}
+
+impl State {
+    pub fn new(store: Store, view: watch::Receiver<Option<View>>) -> Self {
+        Self {
+            store: RwLock::new(store),
+            seat: Mutex::default(),
+            role: watch::Sender::new(Role::Recovering),
+            view,
+            lag: Mutex::default(),
+            rebuild: Mutex::default(),
+            stopping: watch::Sender::new(false),
+            end: watch::Sender::new(None),
+        }
+    }
+
+    pub fn store(&self) -> Store {
+        self.store.read().clone()
+    }
+
+    pub fn replace_store(&self, store: Store) {
+        assert_eq!(self.role(), Role::Recovering, "rows are replaced only while none are served");
+        *self.store.write() = store;
+    }
+
+    pub fn role(&self) -> Role {
+        *self.role.borrow()
+    }
+
+    pub fn watch_role(&self) -> watch::Receiver<Role> {
+        self.role.subscribe()
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.seat.lock().clone()
+    }
+
+    /// Lets sessions in: as the primary, or else as a replica.
+    pub fn serve(&self, primary: Option<Primary>) {
+        let role = if primary.is_some() { Role::Primary } else { Role::Replica };
+        let spell = Spell { store: self.store(), primary, over: false.into(), ended: Notify::new() };
+        self.change(role, Some(Seat(Arc::new(spell))));
+    }
+
+    /// Lets no session in.
+    pub fn withdraw(&self) {
+        self.change(Role::Recovering, None);
+    }
+
+    fn change(&self, role: Role, seat: Option<Seat>) {
+        let former = std::mem::replace(&mut *self.seat.lock(), seat);
+        self.role.send_if_modified(|known| std::mem::replace(known, role) != role);
+        if let Some(Seat(spell)) = former {
+            spell.over.store(true, Release);
+            spell.ended.notify_waiters();
+        }
+    }
+
+    /// Ends the store's life. The first word counts.
+    pub fn finish(&self, end: Result<(), Error>) {
+        self.end.send_if_modified(|known| known.is_none() && known.replace(end).is_none());
+    }
+
+    pub async fn finished(&self) -> Result<(), Error> {
+        let mut end = self.end.subscribe();
+        let end = end.wait_for(Option::is_some).await.expect("the sender is held here");
+        end.clone().expect("waited for")
+    }
+
+    pub async fn told_to_stop(&self) {
+        let _ = self.stopping.subscribe().wait_for(|stopping| *stopping).await;
+    }
+}

@@ -1,0 +1,196 @@
+//! Compares the rows of all stores at one position, while writes continue.
+//!
+//! Nobody is paused. The stores are asked for a snapshot at a position that none has reached yet,
+//! and each takes it in passing. They then hash their rows side by side, a stretch at a time, and a
+//! stretch that differs is halved until one row is left.
+
+mod serve;
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use synod_net::{Connection, Credentials, dial};
+use synod_store::{Digest, Key};
+use synod_types::{MemberId, Position};
+
+pub(crate) use self::serve::serve;
+use self::serve::{Contents, Request, Sample, Stretch, Taking};
+use crate::port::protocol::Call;
+
+/// Rows hashed for one answer: tens of milliseconds of work for a round trip.
+const STRETCH_ROWS: usize = 1 << 15;
+
+/// How long a store may be silent, or stay behind without advancing.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a comparison found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// The position at which the stores were compared.
+    pub position: Position,
+    /// Whose stores they were.
+    pub members: Vec<MemberId>,
+    /// The rows found to be the same on all.
+    pub rows: u64,
+    /// The first difference, in order of table and key.
+    pub difference: Option<Difference>,
+}
+
+/// Something that is not the same on all stores.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Difference {
+    /// A row, named by its table and key, or the schema.
+    pub subject: String,
+    /// What each member has.
+    pub versions: Vec<(MemberId, String)>,
+}
+
+/// A store could not take part, so nothing is known.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot compare member {member}'s store: {why}")]
+pub struct VerifyError {
+    /// Whose it is.
+    pub member: MemberId,
+    /// What went wrong.
+    pub why: String,
+}
+
+impl Verdict {
+    /// Whether all stores hold the same.
+    pub fn is_same(&self) -> bool {
+        self.difference.is_none()
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { position, members, rows, difference } = self;
+        let Some(Difference { subject, versions }) = difference else {
+            return write!(f, "{} stores hold the same {rows} rows at position {position}", members.len());
+        };
+        write!(f, "the stores differ at position {position}, first in {subject}")?;
+        versions.iter().try_for_each(|(member, version)| write!(f, "\n  member {member}: {version}"))
+    }
+}
+
+/// Compares `stores`, each given as its member and address.
+///
+/// # Panics
+/// If there are none.
+pub async fn verify(
+    credentials: &Credentials,
+    stores: &[(MemberId, String)],
+) -> Result<Verdict, VerifyError> {
+    assert!(!stores.is_empty(), "a cluster has at least one store");
+    let mut panel = Panel::call(credentials, stores).await?;
+    let position = panel.take_snapshots().await?;
+    let mut verdict = Verdict { position, members: panel.members(), rows: 0, difference: None };
+    verdict.difference = panel.compare(&mut verdict.rows).await?;
+    Ok(verdict)
+}
+
+/// The stores being compared. Each question goes to all of them at once.
+struct Panel(Vec<(MemberId, Connection)>);
+
+impl Panel {
+    async fn call(credentials: &Credentials, stores: &[(MemberId, String)]) -> Result<Self, VerifyError> {
+        let mut panel = Vec::new();
+        for &(member, ref address) in stores {
+            let connection = dial(credentials, address, Some(member), &Call::Verify, None).await;
+            let unreachable = |error| VerifyError { member, why: format!("{address}: {error}") };
+            panel.push((member, connection.map_err(unreachable)?));
+        }
+        Ok(Self(panel))
+    }
+
+    fn members(&self) -> Vec<MemberId> {
+        self.0.iter().map(|(member, _)| *member).collect()
+    }
+
+    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<Vec<T>, VerifyError> {
+        self.0.iter().for_each(|(_, connection)| connection.sender.post(request));
+        let mut answers = Vec::new();
+        for (member, connection) in &mut self.0 {
+            let answer =
+                tokio::time::timeout(PATIENCE, connection.receiver.recv::<Result<T, String>>()).await;
+            let answer = answer.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(|error| error.to_string());
+            answers.push(answer.flatten().map_err(|why| VerifyError { member: *member, why })?);
+        }
+        Ok(answers)
+    }
+
+    /// Aims ahead of the foremost store, as at a moving target: further after overshooting writes,
+    /// and not at all once they have stopped short of the position.
+    async fn take_snapshots(&mut self) -> Result<Position, VerifyError> {
+        let (mut target, mut lead) = (Position(0), 0);
+        let (mut before, mut hindmost_moved) = ((Position(0), Position(0)), Instant::now());
+        loop {
+            let answers: Vec<(Taking, Position)> = self.ask(&Request::Take(target)).await?;
+            if answers.iter().all(|(taking, _)| *taking == Taking::Taken) {
+                return Ok(target);
+            }
+            let applied = || answers.iter().map(|(_, applied)| *applied).zip(self.members());
+            let ((hindmost, member), (foremost, _)) =
+                applied().min().zip(applied().max()).expect("not empty");
+            if answers.iter().any(|(taking, _)| *taking == Taking::Passed) {
+                lead = if target == Position(0) { 0 } else { 2 * (lead + foremost.since(target)) };
+                target = Position(foremost.0 + lead);
+            } else if foremost < target && foremost == before.1 {
+                (target, lead) = (foremost, 0);
+            }
+            if hindmost != before.0 {
+                hindmost_moved = Instant::now();
+            } else if hindmost_moved.elapsed() > PATIENCE {
+                let why =
+                    format!("it is stuck at position {hindmost}, behind {foremost}; see `synod status`");
+                return Err(VerifyError { member, why });
+            }
+            before = (hindmost, foremost);
+        }
+    }
+
+    async fn compare(&mut self, same_rows: &mut u64) -> Result<Option<Difference>, VerifyError> {
+        let mut contents: Vec<Contents> = self.ask(&Request::Contents).await?;
+        if !all_equal(&contents) {
+            let versions = self.members().into_iter().zip(contents.iter().map(Contents::to_string));
+            return Ok(Some(Difference { subject: "the schema".into(), versions: versions.collect() }));
+        }
+        for table in contents.swap_remove(0).tables {
+            let mut stretch = Stretch { table, after: None, rows: STRETCH_ROWS };
+            while stretch.rows > 0 {
+                let mut digests: Vec<Digest> = self.ask(&Request::Digest(stretch.clone())).await?;
+                if all_equal(&digests) {
+                    let Digest { rows, last: Some(last), .. } = digests.swap_remove(0) else { break };
+                    *same_rows += rows;
+                    stretch.after = Some(last);
+                } else if stretch.rows > 1 {
+                    stretch.rows /= 2;
+                } else {
+                    return self.describe(stretch).await.map(Some);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Names the first row of `stretch`. A store whose first row has a later key lacks it.
+    async fn describe(&mut self, stretch: Stretch) -> Result<Difference, VerifyError> {
+        let (database, table) = stretch.table.clone();
+        let samples: Vec<Option<Sample>> = self.ask(&Request::Sample(stretch)).await?;
+        let first = samples.iter().flatten().min_by_key(|sample| &sample.key);
+        let key: Option<&Key> = first.map(|sample| &sample.key);
+        let version = |sample: &Option<Sample>| match sample {
+            Some(sample) if Some(&sample.key) == key => sample.row.clone(),
+            _ => "no such row".into(),
+        };
+        Ok(Difference {
+            subject: format!("{database}.{table}, row {}", first.map_or("unknown", |sample| &sample.name)),
+            versions: self.members().into_iter().zip(samples.iter().map(version)).collect(),
+        })
+    }
+}
+
+fn all_equal<T: PartialEq>(answers: &[T]) -> bool {
+    answers.windows(2).all(|pair| pair[0] == pair[1])
+}
