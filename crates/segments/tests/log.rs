@@ -126,6 +126,17 @@ fn without_its_watermark_a_log_keeps_its_records_and_admits_its_doubt_until_it_i
 }
 
 #[test]
+fn records_that_were_cut_stay_cut_when_the_watermark_is_lost() {
+    for count in 26..36 {
+        let disk = disk_with(count);
+        open(&disk).cut(point(25)).unwrap();
+        disk.crash();
+        disk.delete("watermark");
+        assert_eq!(open(&disk).end(), point(25));
+    }
+}
+
+#[test]
 fn an_old_watermark_does_not_remove_newer_segments() {
     let (disk, old) = (disk_with(30), disk_with(5));
     old.delete(&tail_of(&old).0);

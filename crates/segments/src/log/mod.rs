@@ -133,7 +133,9 @@ impl Log {
         if let Some(tail) = self.segments.catalog().get(self.tail_id) {
             tail.damage.retain(|span| span.after < place.point);
         }
-        self.tail.file.set_size(place.offset)
+        // They must stay dead even if the watermark is lost.
+        self.tail.file.set_size(place.offset)?;
+        self.tail.file.sync()
     }
 
     fn roll(&mut self) -> io::Result<()> {
