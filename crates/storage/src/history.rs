@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Found, Patch, Reader, Seek, SegmentInfo, Segments, Space, Span};
 use synod_types::{Base, ClusterId, Entry, Slot};
 
@@ -80,6 +81,11 @@ impl History {
         holes.filter(|hole| !hole.is_empty() && hole.after.index < chosen).collect()
     }
 
+    /// What is believed to be here, file by file. The last may reach beyond what is chosen.
+    pub fn held(&self) -> Vec<Span> {
+        self.0.segments.held()
+    }
+
     /// The files of entries, oldest first.
     pub fn files(&self) -> Vec<SegmentInfo> {
         self.0.segments.list()
@@ -107,7 +113,7 @@ fn fits(entry: &Entry, base: &Base) -> bool {
 }
 
 /// What a read of history found.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Read {
     /// The entry asked for, and perhaps some that follow it.
     Entries(Vec<Entry>),

@@ -133,15 +133,17 @@ impl Segments {
         files
     }
 
+    /// What each file is believed to hold undamaged, in order. The spans may overlap.
+    pub fn held(&self) -> Vec<Span> {
+        let good = |segment: &Segment| segment.span.without(&segment.damage);
+        let mut held: Vec<_> = self.catalog().segments.iter().flat_map(good).collect();
+        held.sort();
+        held
+    }
+
     /// All that is known to be missing before the end, in order: trimmed, skipped, lost or damaged.
     pub fn holes(&self) -> Vec<Span> {
-        let (mut held, end) = {
-            let catalog = self.catalog();
-            let good = catalog.segments.iter().flat_map(|segment| segment.span.without(&segment.damage));
-            (good.collect::<Vec<_>>(), catalog.end)
-        };
-        held.sort();
-        Span { after: Point::default(), through: end }.without(&held)
+        Span { after: Point::default(), through: self.end() }.without(&self.held())
     }
 
     /// The damage found since the last call, each with its file's name.
