@@ -1,0 +1,225 @@
+//! Resolves the names in an expression and checks its types.
+
+use std::borrow::Cow;
+
+use synod_store::Table;
+
+use super::expr::order_of_like;
+use super::types::{Class, Typed};
+use super::{Context, Expr, same_column};
+use crate::error::{Error, Result};
+use crate::syntax::ast::{self, Aggregate, ColumnName, ExprKind, Function, Listed, TableName, Unary};
+use crate::{ColumnType, Value};
+
+/// A value that a statement works out once, and that its expressions then refer to by index.
+#[derive(Debug)]
+pub enum Slot<'q> {
+    /// Filled by the session before any row is read. The argument uses earlier slots only.
+    Call(Function, Option<Expr<'q>>),
+    /// Filled after the last row.
+    Aggregate(Aggregate, Option<Expr<'q>>),
+}
+
+pub struct Binder<'c, 'q> {
+    pub context: &'c Context<'c, 'q>,
+    /// The table whose columns are in scope, and its alias.
+    pub source: Option<(&'c Table, Option<&'q str>)>,
+    /// Named by errors.
+    pub clause: &'static str,
+    pub allows_aggregates: bool,
+    /// Whether a column has been used outside any aggregate.
+    pub saw_plain_column: bool,
+    /// How many of a row's leading columns the statement needs.
+    pub width: usize,
+    pub slots: Vec<Slot<'q>>,
+}
+
+impl<'c, 'q> Binder<'c, 'q> {
+    pub fn new(context: &'c Context<'c, 'q>, source: Option<(&'c Table, Option<&'q str>)>) -> Self {
+        let (clause, slots) = ("field list", Vec::new());
+        Self { context, source, clause, allows_aggregates: false, saw_plain_column: false, width: 0, slots }
+    }
+
+    pub fn bind(&mut self, expr: &'q ast::Expr<'q>) -> Result<Typed<'q>> {
+        match &expr.kind {
+            ExprKind::Literal(value) => Ok(Typed::constant(value.borrowed())),
+            ExprKind::Binary(bytes) => Ok(Typed {
+                expr: Expr::Constant(Value::Bytes(Cow::Borrowed(bytes))),
+                kind: ColumnType::VarBinary(bytes.len() as u32),
+            }),
+            ExprKind::Parameter(index) => Ok(Typed::constant(
+                self.context.parameters.map_or(Value::Null, |given| given[*index].borrowed()),
+            )),
+            ExprKind::Variable { name, global } => {
+                self.context.variables.variable(name, *global).map(Typed::constant)
+            }
+            ExprKind::Column(name) => self.resolve(name).map(|index| self.column(index)),
+            ExprKind::Default => Err(Error::unsupported("DEFAULT here")),
+            ExprKind::Unary(operator, operand) => unary(*operator, self.bind(operand)?),
+            ExprKind::Arithmetic(operator, pair) => {
+                let (left, right) = (self.bind(&pair[0])?, self.bind(&pair[1])?);
+                let kind = ColumnType::arithmetic(*operator, left.kind, right.kind)?;
+                Ok(Typed {
+                    expr: Expr::Arithmetic(*operator, Box::new([left.expr, right.expr]), expr.text),
+                    kind,
+                })
+            }
+            ExprKind::Compare(comparison, pair) => {
+                let (left, right) = (self.bind(&pair[0])?, self.bind(&pair[1])?);
+                left.kind.meets(right.kind)?;
+                Ok(logical(Expr::Compare(*comparison, Box::new([left.shown(), right.shown()]))))
+            }
+            ExprKind::List(operator, list) => {
+                listed(*operator, list.iter().map(|item| self.bind(item)).collect::<Result<_>>()?)
+            }
+            ExprKind::Call(function, arguments) => self.call(*function, arguments.first()),
+            ExprKind::Aggregate(aggregate, argument) => self.aggregate(*aggregate, argument.as_deref()),
+        }
+    }
+
+    /// Whether `name` is a way to refer to the table in scope.
+    pub fn is_source(&self, name: &TableName<'_>) -> bool {
+        self.source.is_some_and(|(table, alias)| {
+            name.table == alias.unwrap_or(&table.name)
+                && name.database.as_ref().is_none_or(|it| *it == table.database)
+        })
+    }
+
+    pub fn resolve(&self, name: &ColumnName<'_>) -> Result<usize> {
+        let source =
+            self.source.filter(|_| name.qualifier.as_ref().is_none_or(|table| self.is_source(table)));
+        let index = source
+            .and_then(|(table, _)| table.columns.iter().position(|it| same_column(&it.name, &name.column)));
+        index.ok_or_else(|| match &name.qualifier {
+            Some(table) => {
+                Error::unknown_column(format_args!("{}.{}", table.table, name.column), self.clause)
+            }
+            None => Error::unknown_column(&name.column, self.clause),
+        })
+    }
+
+    pub fn column(&mut self, index: usize) -> Typed<'q> {
+        let (table, _) = self.source.expect("the column was resolved");
+        self.saw_plain_column = true;
+        self.width = self.width.max(index + 1);
+        Typed { expr: Expr::Column(index), kind: ColumnType::stored(table.columns[index].kind) }
+    }
+
+    /// Binds a function's argument, in which aggregates are not allowed.
+    fn argument(&mut self, argument: Option<&'q ast::Expr<'q>>) -> Result<Option<Typed<'q>>> {
+        let outside = (self.allows_aggregates, self.saw_plain_column);
+        self.allows_aggregates = false;
+        let typed = argument.map(|argument| self.bind(argument)).transpose();
+        (self.allows_aggregates, self.saw_plain_column) = outside;
+        typed
+    }
+
+    fn call(&mut self, function: Function, argument: Option<&'q ast::Expr<'q>>) -> Result<Typed<'q>> {
+        let argument = self.argument(argument)?.map(|typed| typed.expr);
+        if argument.as_ref().is_some_and(|argument| !argument.is_constant()) {
+            return Err(Error::unsupported("synod_txn_status() of a column"));
+        }
+        let kind = match function {
+            Function::ConnectionId | Function::Position | Function::LastCommit => ColumnType::BigInt,
+            _ => ColumnType::VarChar(128),
+        };
+        Ok(self.slot(Slot::Call(function, argument), kind))
+    }
+
+    fn aggregate(&mut self, aggregate: Aggregate, argument: Option<&'q ast::Expr<'q>>) -> Result<Typed<'q>> {
+        if !self.allows_aggregates {
+            return Err(Error::misplaced_aggregate());
+        }
+        let argument = self.argument(argument)?;
+        let kind = match (aggregate, &argument) {
+            (Aggregate::Count, _) | (_, None) => ColumnType::BigInt,
+            (Aggregate::Min | Aggregate::Max, Some(typed)) => typed.kind,
+            (Aggregate::Sum, Some(typed)) => {
+                ColumnType::computed(typed.kind.numeric()?.class().max(Class::Decimal), typed.kind.scale())
+            }
+        };
+        Ok(self.slot(Slot::Aggregate(aggregate, argument.map(|typed| typed.expr)), kind))
+    }
+
+    fn slot(&mut self, slot: Slot<'q>, kind: ColumnType) -> Typed<'q> {
+        self.slots.push(slot);
+        Typed { expr: Expr::Slot(self.slots.len() - 1), kind }
+    }
+}
+
+fn logical(expr: Expr<'_>) -> Typed<'_> {
+    Typed { expr, kind: ColumnType::BigInt }
+}
+
+fn unary(operator: Unary, operand: Typed<'_>) -> Result<Typed<'_>> {
+    let (kind, operand) = match operator {
+        Unary::IsNull => (ColumnType::BigInt, operand.expr),
+        Unary::Length => (ColumnType::BigInt, operand.shown()),
+        Unary::Not => operand.kind.numeric().map(|_| (ColumnType::BigInt, operand.expr))?,
+        Unary::Negate => {
+            if let Expr::Constant(value) = &operand.expr
+                && let Some(negated) = value.negated()
+            {
+                return Ok(Typed::constant(negated));
+            }
+            (operand.kind.numeric()?, operand.expr)
+        }
+    };
+    Ok(Typed { expr: Expr::Unary(operator, Box::new(operand)), kind })
+}
+
+fn listed(operator: Listed, list: Vec<Typed<'_>>) -> Result<Typed<'_>> {
+    let class = list.iter().map(|item| item.kind.class()).max().unwrap_or(Class::Null);
+    let kind = match operator {
+        Listed::And | Listed::Or => {
+            list.iter().try_fold(ColumnType::BigInt, |kind, term| term.kind.numeric().map(|_| kind))?
+        }
+        Listed::In | Listed::Between => check_comparable(&list).map(|()| ColumnType::BigInt)?,
+        Listed::Concat => ColumnType::computed(class.max(Class::Text), 0),
+        Listed::Coalesce => {
+            ColumnType::computed(class, list.iter().map(|item| item.kind.scale()).max().unwrap_or(0))
+        }
+    };
+    if operator == Listed::In && is_searchable(&list) {
+        return Ok(logical(among(list)));
+    }
+    let as_text = kind.class() >= Class::Text;
+    let expr = Expr::List(
+        operator,
+        list.into_iter().map(|item| if as_text { item.shown() } else { item.expr }).collect(),
+    );
+    Ok(Typed {
+        expr: if operator == Listed::Coalesce { Expr::Convert(kind, Box::new(expr)) } else { expr },
+        kind,
+    })
+}
+
+/// MySQL would compare a string with a mixture of strings and numbers by rules of its own.
+fn check_comparable(list: &[Typed<'_>]) -> Result<()> {
+    let has = |wanted: fn(Class) -> bool| list[1..].iter().any(|item| wanted(item.kind.class()));
+    if list[0].kind.class() >= Class::Text && has(Class::is_number) && has(|class| class >= Class::Text) {
+        return Err(Error::unsupported("comparing a string with both strings and numbers"));
+    }
+    list[1..].iter().try_for_each(|item| list[0].kind.meets(item.kind))
+}
+
+/// Whether an `IN` list holds only constants that sort the way they compare with its subject.
+fn is_searchable(list: &[Typed<'_>]) -> bool {
+    let exact = matches!(list[0].kind.class(), Class::Int | Class::Decimal);
+    list[1..].iter().all(|item| match item.expr {
+        Expr::Constant(Value::Int(_) | Value::Decimal(_)) => exact,
+        Expr::Constant(Value::Bytes(_)) => list[0].kind.class() >= Class::Text,
+        _ => false,
+    })
+}
+
+fn among(mut list: Vec<Typed<'_>>) -> Expr<'_> {
+    let subject = list.swap_remove(0).expr;
+    let constants = list.into_iter().filter_map(|item| match item.expr {
+        Expr::Constant(value) => Some(value),
+        _ => None,
+    });
+    let mut sorted: Vec<_> = constants.collect();
+    sorted.sort_unstable_by(order_of_like);
+    Expr::Among(Box::new(subject), sorted)
+}

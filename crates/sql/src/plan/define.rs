@@ -1,0 +1,113 @@
+//! Checks a `CREATE` statement and turns it into the store's terms.
+
+use synod_store::{Column, ColumnType, Decimal, Schema};
+
+use super::rows::MAX_COLUMNS;
+use super::same_column;
+use crate::error::{Error, Result};
+use crate::syntax::ast::{ColumnDefinition, CreateTable, Name, TypeName};
+use crate::value::cast;
+
+// These limits are those of MySQL's InnoDB with utf8mb4.
+const MAX_KEY_PARTS: usize = 32;
+const MAX_KEY_BYTES: u64 = 3072;
+const MAX_CHAR: u64 = 255;
+const MAX_VARCHAR: u64 = 16_383;
+const MAX_VARBINARY: u64 = 65_532;
+
+fn is_usable(name: &str) -> bool {
+    !name.is_empty() && !name.ends_with(' ') && !name.contains('\0')
+}
+
+pub fn check_database_name(name: &str) -> Result<()> {
+    if is_usable(name) { Ok(()) } else { Err(Error::bad_database_name(name)) }
+}
+
+pub fn schema(database: &str, create: &CreateTable<'_>) -> Result<Schema> {
+    if !is_usable(&create.name.table) {
+        return Err(Error::bad_table_name(&create.name.table));
+    }
+    if create.columns.len() > MAX_COLUMNS {
+        return Err(Error::too_many_columns());
+    }
+    let mut columns: Vec<Column> = Vec::new();
+    for definition in &create.columns {
+        if columns.iter().any(|earlier| same_column(&earlier.name, &definition.name)) {
+            return Err(Error::duplicate_column(&definition.name));
+        }
+        columns.push(column(definition)?);
+    }
+    let key = match &create.keys[..] {
+        [] => return Err(Error::no_key()),
+        [names] => key(names, &columns)?,
+        _ => return Err(Error::many_keys()),
+    };
+    for &index in &key {
+        columns[index].nullable = false;
+        columns[index].default.take_if(|default| *default == synod_store::Value::Null);
+    }
+    Ok(Schema { database: database.to_owned(), name: create.name.table.to_string(), columns, key })
+}
+
+fn column(definition: &ColumnDefinition<'_>) -> Result<Column> {
+    let name = &definition.name;
+    if !is_usable(name) {
+        return Err(Error::bad_column_name(name));
+    }
+    let kind = column_type(name, definition.kind)?;
+    let column = Column { name: name.to_string(), kind, nullable: !definition.not_null, default: None };
+    let default = definition.default.as_ref().map(|default| cast(default, &column, 1)).transpose();
+    Ok(Column { default: default.map_err(|_| Error::invalid_default(name))?, ..column })
+}
+
+fn column_type(name: &str, kind: TypeName) -> Result<ColumnType> {
+    const DIGITS: u8 = Decimal::MAX_PRECISION;
+    let within = |length, most| {
+        if length <= most { Ok(length as u32) } else { Err(Error::column_too_long(name, most)) }
+    };
+    Ok(match kind {
+        TypeName::Int => ColumnType::Int,
+        TypeName::BigInt => ColumnType::BigInt,
+        TypeName::Decimal { precision, .. } if precision > DIGITS.into() => {
+            return Err(Error::precision_too_big(name, DIGITS));
+        }
+        TypeName::Decimal { scale, .. } if scale > DIGITS.into() => {
+            return Err(Error::scale_too_big(name, DIGITS));
+        }
+        TypeName::Decimal { precision, scale } if scale > precision => {
+            return Err(Error::scale_over_precision(name));
+        }
+        TypeName::Decimal { precision, scale } => {
+            ColumnType::Decimal { precision: precision as u8, scale: scale as u8 }
+        }
+        TypeName::Char(length) => ColumnType::Char(within(length, MAX_CHAR)?),
+        TypeName::VarChar(length) => ColumnType::VarChar(within(length, MAX_VARCHAR)?),
+        TypeName::VarBinary(length) => ColumnType::VarBinary(within(length, MAX_VARBINARY)?),
+        TypeName::Text(bytes) => ColumnType::Text(bytes),
+        TypeName::Blob(bytes) => ColumnType::Blob(bytes),
+    })
+}
+
+fn key(names: &[Name<'_>], columns: &[Column]) -> Result<Vec<usize>> {
+    if names.len() > MAX_KEY_PARTS {
+        return Err(Error::too_many_key_parts(MAX_KEY_PARTS));
+    }
+    let (mut key, mut bytes) = (Vec::new(), 0);
+    for name in names {
+        let index = columns.iter().position(|column| same_column(&column.name, name));
+        let index = index.ok_or_else(|| Error::unknown_key_column(name))?;
+        if key.contains(&index) {
+            return Err(Error::duplicate_column(name));
+        }
+        bytes += match columns[index].kind {
+            ColumnType::Int => 4,
+            ColumnType::BigInt => 8,
+            ColumnType::Decimal { precision, .. } => u64::from(precision).div_ceil(2),
+            ColumnType::Char(length) | ColumnType::VarChar(length) => 4 * u64::from(length),
+            ColumnType::VarBinary(length) => length.into(),
+            ColumnType::Text(_) | ColumnType::Blob(_) => return Err(Error::blob_in_key(name)),
+        };
+        key.push(index);
+    }
+    if bytes > MAX_KEY_BYTES { Err(Error::key_too_long()) } else { Ok(key) }
+}

@@ -1,0 +1,202 @@
+//! Expressions with their names resolved, and their evaluation under three-valued logic.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+use synod_store::Value as Stored;
+
+use crate::error::{Error, Result, quote};
+use crate::syntax::ast::{Arithmetic, Comparison, Listed, Unary};
+use crate::value::{Number, Strictness, calculate};
+use crate::{ColumnType, MAX_PACKET_BYTES, Value};
+
+#[derive(Debug)]
+pub enum Expr<'q> {
+    Constant(Value<'q>),
+    /// A column of the current row.
+    Column(usize),
+    /// A function's or an aggregate's value; see [`Slot`](super::Slot).
+    Slot(usize),
+    Unary(Unary, Box<Expr<'q>>),
+    /// With its text, for errors.
+    Arithmetic(Arithmetic, Box<[Expr<'q>; 2]>, &'q [u8]),
+    Compare(Comparison, Box<[Expr<'q>; 2]>),
+    List(Listed, Vec<Expr<'q>>),
+    /// `IN` over sorted constants of the subject's own type, so a long list costs a search.
+    Among(Box<Expr<'q>>, Vec<Value<'q>>),
+    /// Brings a value to the type that was declared for it.
+    Convert(ColumnType, Box<Expr<'q>>),
+}
+
+/// What an expression is evaluated against.
+#[derive(Clone, Copy)]
+pub struct Scope<'v> {
+    pub row: &'v [Stored],
+    pub slots: &'v [Value<'static>],
+    pub strictness: Strictness,
+}
+
+impl<'v> Scope<'v> {
+    pub fn new(slots: &'v [Value<'static>], strictness: Strictness) -> Self {
+        Self { row: &[], slots, strictness }
+    }
+
+    pub fn at(self, row: &'v [Stored]) -> Self {
+        Self { row, ..self }
+    }
+}
+
+fn logical(truth: Option<bool>) -> Value<'static> {
+    truth.map_or(Value::Null, |truth| Value::Int(truth.into()))
+}
+
+impl Expr<'_> {
+    pub fn evaluate<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
+        match self {
+            Self::Constant(value) => Ok(value.borrowed()),
+            Self::Column(index) => Ok((&scope.row[*index]).into()),
+            Self::Slot(index) => Ok(scope.slots[*index].borrowed()),
+            Self::Unary(operator, operand) => unary(*operator, &operand.evaluate(scope)?, scope.strictness),
+            Self::Arithmetic(operator, pair, text) => calculate(
+                *operator,
+                [&pair[0].evaluate(scope)?, &pair[1].evaluate(scope)?],
+                scope.strictness,
+                text,
+            ),
+            Self::Compare(comparison, pair) => {
+                compare(*comparison, &pair[0].evaluate(scope)?, &pair[1], scope).map(logical)
+            }
+            Self::List(Listed::And, terms) => {
+                any_is(false, terms.iter().map(|term| term.truth(scope))).map(logical)
+            }
+            Self::List(Listed::Or, terms) => {
+                any_is(true, terms.iter().map(|term| term.truth(scope))).map(logical)
+            }
+            Self::List(Listed::In, list) => {
+                let subject = list[0].evaluate(scope)?;
+                any_is(true, list[1..].iter().map(|item| compare(Comparison::Equal, &subject, item, scope)))
+                    .map(logical)
+            }
+            Self::List(Listed::Between, list) => {
+                let subject = list[0].evaluate(scope)?;
+                let ends = [Comparison::GreaterOrEqual, Comparison::LessOrEqual].into_iter().zip(&list[1..]);
+                any_is(false, ends.map(|(comparison, end)| compare(comparison, &subject, end, scope)))
+                    .map(logical)
+            }
+            Self::List(Listed::Coalesce, list) => {
+                let mut values = list.iter().map(|item| item.evaluate(scope));
+                values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))
+            }
+            Self::List(Listed::Concat, list) => concat(list, scope),
+            Self::Among(subject, sorted) => {
+                let subject = subject.evaluate(scope)?;
+                let found = || sorted.binary_search_by(|item| order_of_like(item, &subject)).is_ok();
+                Ok(logical((!subject.is_null()).then(found)))
+            }
+            Self::Convert(kind, operand) => convert(operand.evaluate(scope)?, *kind),
+        }
+    }
+
+    pub fn truth(&self, scope: Scope<'_>) -> Result<Option<bool>> {
+        self.evaluate(scope)?.truth(scope.strictness)
+    }
+
+    /// Whether it is the same for every row.
+    pub fn is_constant(&self) -> bool {
+        match self {
+            Self::Constant(_) | Self::Slot(_) => true,
+            Self::Column(_) => false,
+            Self::Unary(_, operand) | Self::Among(operand, _) | Self::Convert(_, operand) => {
+                operand.is_constant()
+            }
+            Self::Arithmetic(_, pair, _) | Self::Compare(_, pair) => pair.iter().all(Self::is_constant),
+            Self::List(_, list) => list.iter().all(Self::is_constant),
+        }
+    }
+}
+
+/// The order of two numbers or of two strings, which cannot fail.
+pub fn order_of_like(left: &Value<'_>, right: &Value<'_>) -> Ordering {
+    left.compare(right, Strictness::Lenient).ok().flatten().unwrap_or(Ordering::Equal)
+}
+
+/// `OR` if `decisive` is true, `AND` if it is false.
+fn any_is(decisive: bool, terms: impl Iterator<Item = Result<Option<bool>>>) -> Result<Option<bool>> {
+    let mut known = true;
+    for term in terms {
+        match term? {
+            Some(truth) if truth == decisive => return Ok(Some(decisive)),
+            truth => known &= truth.is_some(),
+        }
+    }
+    Ok(known.then_some(!decisive))
+}
+
+fn compare(
+    comparison: Comparison,
+    left: &Value<'_>,
+    right: &Expr<'_>,
+    scope: Scope<'_>,
+) -> Result<Option<bool>> {
+    if left.is_null() && comparison != Comparison::NullSafeEqual {
+        return Ok(None);
+    }
+    let right = right.evaluate(scope)?;
+    let order = left.compare(&right, scope.strictness)?;
+    Ok(match comparison {
+        Comparison::Equal => order.map(Ordering::is_eq),
+        Comparison::NotEqual => order.map(Ordering::is_ne),
+        Comparison::Less => order.map(Ordering::is_lt),
+        Comparison::LessOrEqual => order.map(Ordering::is_le),
+        Comparison::Greater => order.map(Ordering::is_gt),
+        Comparison::GreaterOrEqual => order.map(Ordering::is_ge),
+        Comparison::NullSafeEqual => Some(order.map_or(left.is_null() && right.is_null(), Ordering::is_eq)),
+    })
+}
+
+fn unary(operator: Unary, operand: &Value<'_>, strictness: Strictness) -> Result<Value<'static>> {
+    Ok(match operator {
+        Unary::IsNull => logical(Some(operand.is_null())),
+        Unary::Not => logical(operand.truth(strictness)?.map(|truth| !truth)),
+        Unary::Length if operand.is_null() => Value::Null,
+        Unary::Length => Value::Int(operand.text().len() as i64),
+        Unary::Negate => match Number::approximating(operand, strictness)? {
+            None => Value::Null,
+            Some(Number::Int(int)) => {
+                Value::Int(int.checked_neg().ok_or_else(|| Error::overflow("BIGINT", &format!("-({int})")))?)
+            }
+            Some(Number::Decimal(decimal)) => Value::Decimal(decimal.negated()),
+            Some(Number::Double(double)) => Value::Double(-double),
+        },
+    })
+}
+
+fn concat(parts: &[Expr<'_>], scope: Scope<'_>) -> Result<Value<'static>> {
+    let mut text = Vec::new();
+    for part in parts {
+        match part.evaluate(scope)? {
+            Value::Null => return Ok(Value::Null),
+            value => value.write_text(&mut text),
+        }
+        if text.len() > MAX_PACKET_BYTES {
+            return Err(Error::result_too_large());
+        }
+    }
+    Ok(Value::Bytes(text.into()))
+}
+
+fn convert(value: Value<'_>, kind: ColumnType) -> Result<Value<'_>> {
+    if matches!(value, Value::Null | Value::Bytes(_)) {
+        return Ok(value);
+    }
+    let number = Number::of(&value, Strictness::Lenient)?.expect("the value is a number");
+    Ok(match kind {
+        ColumnType::Null | ColumnType::Int | ColumnType::BigInt => value,
+        ColumnType::Double => Value::Double(number.to_double()),
+        ColumnType::Decimal { scale, .. } => {
+            let rounded = number.to_decimal().and_then(|decimal| decimal.round(scale));
+            Value::Decimal(rounded.ok_or_else(|| Error::overflow("DECIMAL", &quote(&value.text())))?)
+        }
+        _ => Value::Bytes(Cow::Owned(value.text().into_owned())),
+    })
+}

@@ -1,0 +1,61 @@
+//! From a statement to a plan: names resolved, types checked, seeks worked out.
+//!
+//! Planning reads the catalog and nothing else, and is cheap enough to do at every execution. So
+//! there is no cache to go stale, and a parameter is planned like the literal that it stands for.
+
+mod bind;
+mod define;
+mod expr;
+mod rows;
+mod seek;
+mod types;
+
+use std::sync::Arc;
+
+use synod_store::{Catalog, Table};
+
+pub use bind::Slot;
+pub use define::{check_database_name, schema};
+pub use expr::{Expr, Scope, order_of_like};
+pub use rows::{Change, Rows, Select, Write, change, constant, select};
+pub use seek::{Seek, Span};
+pub use types::table_column;
+
+use crate::Value;
+use crate::error::{Error, Result};
+use crate::syntax::ast::TableName;
+
+/// Where `@@name` gets its value.
+pub trait Variables: Sync {
+    fn variable(&self, name: &str, global: bool) -> Result<Value<'static>>;
+}
+
+/// What gives a statement's names their meaning. Plans borrow from `'q` only.
+pub struct Context<'c, 'q> {
+    pub catalog: &'c Catalog,
+    pub database: Option<&'c str>,
+    pub variables: &'c dyn Variables,
+    /// `None` while a statement is being prepared: each parameter then counts as `NULL`.
+    pub parameters: Option<&'q [Value<'q>]>,
+}
+
+impl<'c> Context<'c, '_> {
+    pub fn database_of<'n>(&self, name: &'n TableName<'_>) -> Result<&'n str>
+    where
+        'c: 'n,
+    {
+        name.database.as_deref().or(self.database).ok_or_else(Error::no_database)
+    }
+
+    pub fn table(&self, name: &TableName<'_>) -> Result<&'c Arc<Table>> {
+        let database = self.database_of(name)?;
+        let table = self.catalog.table(database, &name.table);
+        table.ok_or_else(|| Error::no_such_table(format_args!("{database}.{}", name.table)))
+    }
+}
+
+/// Column names ignore case; the names of tables and databases do not.
+fn same_column(left: &str, right: &str) -> bool {
+    let folded = |name| str::chars(name).flat_map(char::to_lowercase);
+    left.eq_ignore_ascii_case(right) || (!left.is_ascii() && folded(left).eq(folded(right)))
+}

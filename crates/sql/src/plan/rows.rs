@@ -1,0 +1,256 @@
+//! Plans for the statements that read and change rows.
+
+use std::sync::Arc;
+
+use synod_store::Table;
+
+use super::bind::Binder;
+use super::types::Typed;
+use super::{Context, Expr, Slot, same_column, table_column};
+use crate::error::{Error, Result, quote};
+use crate::syntax::ast::{self, Action, Aggregate, Count, ExprKind, Item, Selection, Source};
+use crate::{Column, ColumnType, Value};
+
+/// As many as MySQL allows in a table; the protocol counts them in 16 bits.
+pub const MAX_COLUMNS: usize = 4096;
+
+/// Which rows of a table a statement wants.
+#[derive(Debug)]
+pub struct Rows<'q> {
+    pub filter: Option<Expr<'q>>,
+    /// Key columns, each with whether it descends.
+    pub order: Vec<(usize, bool)>,
+    pub offset: u64,
+    pub limit: u64,
+}
+
+pub struct Select<'q> {
+    pub table: Option<Arc<Table>>,
+    pub rows: Rows<'q>,
+    pub columns: Vec<Column>,
+    pub outputs: Vec<Expr<'q>>,
+    pub slots: Vec<Slot<'q>>,
+    /// How many of a row's leading columns are worth decoding.
+    pub width: usize,
+    /// One row sums up all that match. `rows.order` is then only a hint: see [`extreme`].
+    pub aggregated: bool,
+}
+
+pub struct Change<'q> {
+    pub table: Arc<Table>,
+    pub write: Write<'q>,
+    pub slots: Vec<Slot<'q>>,
+}
+
+/// A value of `None` is the column's default.
+pub enum Write<'q> {
+    /// `values` holds the rows one after another, each with a value for every one of `columns`.
+    Insert {
+        columns: Vec<usize>,
+        values: Vec<Option<Expr<'q>>>,
+        rows: usize,
+    },
+    Update {
+        assignments: Vec<(usize, Option<Expr<'q>>)>,
+        rows: Rows<'q>,
+    },
+    Delete {
+        rows: Rows<'q>,
+    },
+}
+
+pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Result<Select<'q>> {
+    let table = select.source.as_ref().map(|source| context.table(&source.name)).transpose()?;
+    let alias = select.source.as_ref().and_then(|source| source.alias.as_deref());
+    let mut binder = Binder::new(context, table.map(|table| (&**table, alias)));
+    binder.allows_aggregates = true;
+    let (mut columns, mut outputs) = (Vec::new(), Vec::new());
+    for item in &select.items {
+        for (column, output) in output(&mut binder, item)? {
+            columns.push(column);
+            outputs.push(output);
+        }
+        if columns.len() > MAX_COLUMNS {
+            return Err(Error::too_many_columns());
+        }
+    }
+    let mixed = binder.saw_plain_column;
+    let aggregated = binder.slots.iter().any(|slot| matches!(slot, Slot::Aggregate(..)));
+    binder.allows_aggregates = false;
+    let mut rows = rows(&mut binder, &select.selection, &columns, &outputs)?;
+    if aggregated {
+        if mixed {
+            return Err(Error::mixed_aggregate());
+        }
+        rows.order = extreme(&binder.slots).into_iter().collect();
+    }
+    let Binder { slots, width, .. } = binder;
+    Ok(Select { table: table.cloned(), rows, columns, outputs, slots, width, aggregated })
+}
+
+/// The order, if there is one, in which the first row alone decides every aggregate.
+fn extreme(slots: &[Slot<'_>]) -> Option<(usize, bool)> {
+    let mut orders = slots.iter().filter_map(|slot| match slot {
+        Slot::Call(..) => None,
+        Slot::Aggregate(Aggregate::Min, Some(Expr::Column(column))) => Some(Some((*column, false))),
+        Slot::Aggregate(Aggregate::Max, Some(Expr::Column(column))) => Some(Some((*column, true))),
+        Slot::Aggregate(..) => Some(None),
+    });
+    let first = orders.next()?;
+    first.filter(|_| orders.all(|order| order == first))
+}
+
+fn output<'q>(binder: &mut Binder<'_, 'q>, item: &'q Item<'q>) -> Result<Vec<(Column, Expr<'q>)>> {
+    let (expr, alias) = match (item, binder.source) {
+        (Item::Expr { expr, alias }, _) => (expr, alias),
+        (Item::Every(Some(name)), _) if !binder.is_source(name) => {
+            return Err(Error::unknown_table(&name.table));
+        }
+        (Item::Every(_), None) => return Err(Error::no_tables()),
+        (Item::Every(_), Some((table, _))) => {
+            let each = |index| (table_column(table, index), binder.column(index).expr);
+            return Ok((0..table.columns.len()).map(each).collect());
+        }
+    };
+    let typed = binder.bind(expr)?;
+    let name = match (alias, &expr.kind) {
+        (Some(name), _) | (None, ExprKind::Column(ast::ColumnName { column: name, .. })) => name.to_string(),
+        (None, ExprKind::Literal(Value::Bytes(text))) => quote(text).into_owned(),
+        (None, _) => quote(expr.text).into_owned(),
+    };
+    let column = match (&typed.expr, binder.source) {
+        (Expr::Column(index), Some((table, _))) => Column { name, ..table_column(table, *index) },
+        _ => Column { name, origin: None, kind: typed.kind, nullable: true },
+    };
+    Ok(vec![(column, typed.shown())])
+}
+
+/// `columns` and `outputs` are what `ORDER BY` may name by alias or number.
+fn rows<'q>(
+    binder: &mut Binder<'_, 'q>,
+    selection: &'q Selection<'q>,
+    columns: &[Column],
+    outputs: &[Expr<'q>],
+) -> Result<Rows<'q>> {
+    binder.clause = "where clause";
+    let filter = selection.filter.as_ref().map(|filter| binder.bind(filter)).transpose()?;
+    filter.as_ref().map(|filter| filter.kind.numeric()).transpose()?;
+    binder.clause = "order clause";
+    let mut order = Vec::new();
+    for item in &selection.order {
+        let column = order_column(binder, &item.by, columns, outputs)?;
+        if order.iter().all(|&(earlier, _)| earlier != column) {
+            order.push((column, item.descending));
+        }
+    }
+    Ok(Rows {
+        filter: filter.map(|filter| filter.expr),
+        order,
+        offset: count(binder.context, selection.offset)?.unwrap_or(0),
+        limit: count(binder.context, selection.limit)?.unwrap_or(u64::MAX),
+    })
+}
+
+fn order_column<'q>(
+    binder: &mut Binder<'_, 'q>,
+    by: &'q ast::Expr<'q>,
+    columns: &[Column],
+    outputs: &[Expr<'q>],
+) -> Result<usize> {
+    let listed = match &by.kind {
+        ExprKind::Literal(Value::Int(number)) => {
+            let output = outputs.get((*number as usize).wrapping_sub(1));
+            Some(output.ok_or_else(|| Error::unknown_column(number, binder.clause))?)
+        }
+        ExprKind::Column(name) if name.qualifier.is_none() => columns
+            .iter()
+            .position(|column| same_column(&column.name, &name.column))
+            .map(|index| &outputs[index]),
+        _ => None,
+    };
+    let bound = listed.is_none().then(|| binder.bind(by)).transpose()?;
+    match (listed.or(bound.as_ref().map(|typed| &typed.expr)), binder.source) {
+        (Some(Expr::Column(column)), Some((table, _))) if table.key.contains(column) => Ok(*column),
+        _ => Err(Error::unsupported("ORDER BY on anything but key columns")),
+    }
+}
+
+fn count(context: &Context<'_, '_>, count: Option<Count>) -> Result<Option<u64>> {
+    match (count, context.parameters) {
+        (Some(Count::Literal(count)), _) => Ok(Some(count)),
+        (Some(Count::Parameter(index)), Some(parameters)) => {
+            let count = str::from_utf8(&parameters[index].text()).ok().and_then(|text| text.parse().ok());
+            count.map(Some).ok_or_else(|| Error::bad_arguments("LIMIT"))
+        }
+        _ => Ok(None),
+    }
+}
+
+pub fn change<'q>(context: &Context<'_, 'q>, change: &'q ast::Change<'q>) -> Result<Change<'q>> {
+    let Source { name, alias } = &change.source;
+    let table = context.table(name)?;
+    let mut binder = Binder::new(context, Some((table, alias.as_deref())));
+    let write = match &change.action {
+        Action::Insert { columns, rows } => insert(&mut binder, table, columns.as_deref(), rows)?,
+        Action::Update { assignments, selection } => {
+            let assignments = assignments.iter().map(|(name, value)| {
+                let column = binder.resolve(name)?;
+                Ok((column, assigned(&mut binder, table, column, value)?))
+            });
+            let assignments = assignments.collect::<Result<_>>()?;
+            Write::Update { assignments, rows: rows(&mut binder, selection, &[], &[])? }
+        }
+        Action::Delete { selection } => Write::Delete { rows: rows(&mut binder, selection, &[], &[])? },
+    };
+    Ok(Change { table: table.clone(), write, slots: binder.slots })
+}
+
+fn insert<'q>(
+    binder: &mut Binder<'_, 'q>,
+    table: &Table,
+    names: Option<&[ast::ColumnName<'_>]>,
+    rows: &'q [Vec<ast::Expr<'q>>],
+) -> Result<Write<'q>> {
+    let width = names.map_or(if rows[0].is_empty() { 0 } else { table.columns.len() }, <[_]>::len);
+    if let Some(odd) = rows.iter().position(|row| row.len() != width) {
+        return Err(Error::value_count(odd + 1));
+    }
+    let mut columns = Vec::with_capacity(width);
+    for index in 0..width {
+        let column = names.map_or(Ok(index), |names| binder.resolve(&names[index]))?;
+        if names.is_some() && columns.contains(&column) {
+            return Err(Error::column_twice(&table.columns[column].name));
+        }
+        columns.push(column);
+    }
+    let mut values = Vec::with_capacity(width * rows.len());
+    for (&column, value) in rows.iter().flat_map(|row| columns.iter().zip(row)) {
+        values.push(assigned(binder, table, column, value)?);
+    }
+    if binder.saw_plain_column {
+        return Err(Error::unsupported("columns inside VALUES"));
+    }
+    Ok(Write::Insert { columns, values, rows: rows.len() })
+}
+
+fn assigned<'q>(
+    binder: &mut Binder<'_, 'q>,
+    table: &Table,
+    column: usize,
+    value: &'q ast::Expr<'q>,
+) -> Result<Option<Expr<'q>>> {
+    if value.kind == ExprKind::Default {
+        return Ok(None);
+    }
+    let (typed, target) = (binder.bind(value)?, ColumnType::stored(table.columns[column].kind));
+    if target.class().is_number() {
+        typed.kind.numeric()?;
+    }
+    Ok(Some(typed.expr))
+}
+
+/// An expression outside any table, as in `SET`.
+pub fn constant<'q>(context: &Context<'_, 'q>, expr: &'q ast::Expr<'q>) -> Result<(Expr<'q>, Vec<Slot<'q>>)> {
+    let mut binder = Binder::new(context, None);
+    binder.bind(expr).map(Typed::shown).map(|expr| (expr, binder.slots))
+}

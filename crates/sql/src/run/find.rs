@@ -1,0 +1,183 @@
+//! Finds the rows that a statement wants, in the order that it wants them.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use synod_store::{Lock, Row, Table, Transaction, Value as Stored};
+use tokio::task::coop::consume_budget;
+
+use super::Output;
+use crate::error::{Error, Result};
+use crate::plan::{Rows, Scope, Seek, Select, Span, order_of_like};
+use crate::{Sink, Value};
+
+/// Orders other than the key's own are sorted in memory, in one go. This keeps that to some tens
+/// of milliseconds; more is error 1038.
+const MAX_SORTED_BYTES: usize = 32 << 20;
+
+/// Feeds `output` the matching rows of the transaction's snapshot.
+pub async fn read_rows(
+    txn: &mut Transaction,
+    table: &Arc<Table>,
+    select: &Select<'_>,
+    scope: Scope<'_>,
+    output: &mut Output<'_, impl Sink>,
+) -> Result<()> {
+    let seek = Seek::new(table, &select.rows, scope)?;
+    let mut sorter = (!seek.ordered && !select.aggregated).then(|| Sorter::new(&select.rows));
+    let first_decides = select.aggregated && seek.ordered && !select.rows.order.is_empty();
+    let mut values = Vec::new();
+    for span in seek.spans {
+        let (mut point, mut scan) = match span {
+            Span::Point(key) => (txn.get(table, &key).await?, None),
+            Span::Range(range) => (None, Some(txn.scan(table, range, seek.direction).await?)),
+        };
+        while !output.is_complete() {
+            consume_budget().await;
+            let row = match &mut scan {
+                Some(scan) => scan.next().await?.map(|(_, row)| row),
+                None => point.take(),
+            };
+            let Some(row) = row else { break };
+            if !matches(&row, select.width, &select.rows, scope, &mut values)? {
+                continue;
+            }
+            match &mut sorter {
+                Some(sorter) => sorter.push(std::mem::take(&mut values), ())?,
+                None => output.push(scope.at(&values)).await?,
+            }
+            if first_decides {
+                return Ok(());
+            }
+        }
+        if output.is_complete() {
+            return Ok(());
+        }
+    }
+    for (values, ()) in sorter.map(Sorter::finish).unwrap_or_default() {
+        output.push(scope.at(&values)).await?;
+    }
+    Ok(())
+}
+
+/// What [`lock_rows`] found.
+#[derive(Default)]
+pub struct Locked {
+    /// The rows that match, in order.
+    pub matching: Vec<Lock>,
+    /// Keys that were named exactly, but have no matching row. They stay locked, so "look, then
+    /// insert" is safe.
+    pub missed: Vec<Lock>,
+}
+
+/// Locks the rows whose newest version matches, or the first `wanted` of them.
+pub async fn lock_rows(
+    txn: &mut Transaction,
+    table: &Arc<Table>,
+    rows: &Rows<'_>,
+    wanted: u64,
+    scope: Scope<'_>,
+) -> Result<Locked> {
+    let seek = Seek::new(table, rows, scope)?;
+    let enough = |locked: &Locked| (seek.ordered || wanted == 0) && locked.matching.len() as u64 >= wanted;
+    let (mut locked, mut values) = (Locked::default(), Vec::new());
+    let mut is_match = |txn: &Transaction, lock| match txn.row(lock) {
+        Some(row) => matches(row, usize::MAX, rows, scope, &mut values),
+        None => Ok(false),
+    };
+    for span in seek.spans {
+        if enough(&locked) {
+            break;
+        }
+        consume_budget().await;
+        let mut scan = match span {
+            Span::Range(range) => txn.scan_newest(table, range, seek.direction).await?,
+            Span::Point(key) => {
+                let lock = txn.lock(table, key).await?;
+                if is_match(txn, lock)? { &mut locked.matching } else { &mut locked.missed }.push(lock);
+                continue;
+            }
+        };
+        while !enough(&locked)
+            && let Some((key, _)) = scan.next().await?
+        {
+            consume_budget().await;
+            let lock = txn.lock(table, key).await?;
+            if is_match(txn, lock)? { locked.matching.push(lock) } else { txn.unlock(lock) }
+        }
+    }
+    if !seek.ordered {
+        let mut sorter = Sorter { keep: wanted, ..Sorter::new(rows) };
+        for &lock in &locked.matching {
+            sorter.push(values_of(txn, lock), lock)?;
+        }
+        locked.matching = sorter.finish().into_iter().map(|(_, lock)| lock).collect();
+    }
+    Ok(locked)
+}
+
+/// The values of a row that [`lock_rows`] found.
+pub fn values_of(txn: &Transaction, lock: Lock) -> Vec<Stored> {
+    txn.row(lock).expect("a matching row stays locked").values().collect()
+}
+
+/// Decodes `width` columns of `row` into `values`, and applies the filter.
+fn matches(
+    row: &Row,
+    width: usize,
+    rows: &Rows<'_>,
+    scope: Scope<'_>,
+    values: &mut Vec<Stored>,
+) -> Result<bool> {
+    values.clear();
+    values.extend(row.values().take(width));
+    rows.filter.as_ref().map_or(Ok(true), |filter| Ok(filter.truth(scope.at(values))? == Some(true)))
+}
+
+/// Keeps the first `keep` rows of an order. Rows that tie stay in the order in which they came.
+struct Sorter<'s, T> {
+    order: &'s [(usize, bool)],
+    keep: u64,
+    rows: Vec<(Vec<Stored>, T)>,
+    bytes: usize,
+}
+
+impl<'s, T> Sorter<'s, T> {
+    fn new(rows: &'s Rows<'_>) -> Self {
+        Self { order: &rows.order, keep: rows.offset.saturating_add(rows.limit), rows: Vec::new(), bytes: 0 }
+    }
+
+    fn push(&mut self, values: Vec<Stored>, extra: T) -> Result<()> {
+        self.bytes += size_in_memory(&values);
+        self.rows.push((values, extra));
+        if self.bytes > MAX_SORTED_BYTES {
+            self.sort();
+            self.bytes = self.rows.iter().map(|(values, _)| size_in_memory(values)).sum();
+            if self.bytes > MAX_SORTED_BYTES / 2 {
+                return Err(Error::sort_too_large());
+            }
+        }
+        Ok(())
+    }
+
+    fn sort(&mut self) {
+        self.rows.sort_by(|(left, _), (right, _)| {
+            let orders = self.order.iter().map(|&(column, descending)| {
+                let order = order_of_like(&Value::from(&left[column]), &Value::from(&right[column]));
+                if descending { order.reverse() } else { order }
+            });
+            orders.fold(Ordering::Equal, Ordering::then)
+        });
+        self.rows.truncate(usize::try_from(self.keep).unwrap_or(usize::MAX));
+    }
+
+    fn finish(mut self) -> Vec<(Vec<Stored>, T)> {
+        self.sort();
+        self.rows
+    }
+}
+
+fn size_in_memory(values: &[Stored]) -> usize {
+    let strings = values.iter().map(|value| if let Stored::Bytes(bytes) = value { bytes.len() } else { 0 });
+    size_of_val(values) + strings.sum::<usize>()
+}

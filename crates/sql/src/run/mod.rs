@@ -1,0 +1,41 @@
+//! Carries out plans inside a store transaction.
+//!
+//! Nothing here decides when a reply may be sent, or what a failure does to the transaction: that
+//! is the session's work. Every loop over rows gives way to other sessions as it goes.
+
+mod find;
+mod output;
+mod write;
+
+pub use find::{lock_rows, read_rows, values_of};
+pub use output::Output;
+pub use write::{Counts, write};
+
+use synod_store::Error as StoreError;
+
+use crate::Error;
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            // Without an ID, what is unknown is another's commit. This one was never sequenced.
+            StoreError::NotPrimary | StoreError::Unknown(None) => Self::not_primary("it is safe to retry"),
+            StoreError::Unknown(Some(id)) => Self::outcome_unknown(id),
+            StoreError::Deadlock => Self::deadlock(),
+            StoreError::Conflict => Self::conflict(),
+            StoreError::LockTimeout => Self::lock_timeout(),
+            StoreError::Overloaded => Self::overloaded(),
+            StoreError::Fenced => Self::fenced(),
+            StoreError::TooLarge => Self::transaction_too_large(),
+            StoreError::TableChanged => Self::table_changed(),
+            StoreError::NoSuchTable(name) => Self::no_such_table(name),
+            StoreError::NoSuchDatabase(name) => Self::unknown_database(&name),
+            StoreError::TableExists(name) => Self::table_exists(&name),
+            StoreError::DatabaseExists(name) => Self::database_exists(&name),
+            StoreError::BadSchema(why) => Self::unsupported(why),
+            StoreError::KeyTooLong => Self::key_too_long(),
+            StoreError::Closed => Self::recovering(),
+            other => Self::storage(other),
+        }
+    }
+}

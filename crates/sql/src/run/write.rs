@@ -1,0 +1,134 @@
+//! `INSERT`, `UPDATE` and `DELETE`. After a failure the caller undoes the statement.
+
+use std::sync::Arc;
+
+use synod_store::{Column, Lock, Table, Transaction, Value as Stored};
+use tokio::task::coop::consume_budget;
+
+use super::{lock_rows, values_of};
+use crate::Value;
+use crate::error::{Error, Result, quote};
+use crate::plan::{Change, Expr, Rows, Scope, Write};
+use crate::value::{Strictness, cast};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub matched: u64,
+    pub changed: u64,
+}
+
+impl Counts {
+    fn all(rows: usize) -> Self {
+        Self { matched: rows as u64, changed: rows as u64 }
+    }
+}
+
+pub async fn write(txn: &mut Transaction, change: &Change<'_>, slots: &[Value<'static>]) -> Result<Counts> {
+    let (table, scope) = (&change.table, Scope::new(slots, Strictness::Strict));
+    match &change.write {
+        Write::Insert { columns, values, rows } => {
+            let mut row = blank_row(table, columns)?;
+            for number in 1..=*rows {
+                consume_budget().await;
+                for (&column, value) in columns.iter().zip(&values[(number - 1) * columns.len()..]) {
+                    row[column] = assigned(value.as_ref(), &table.columns[column], scope, number)?;
+                }
+                insert(txn, table, &row).await?;
+            }
+            Ok(Counts::all(*rows))
+        }
+        Write::Update { assignments, rows } => {
+            let mut counts = Counts::default();
+            for lock in targets(txn, table, rows, scope).await? {
+                consume_budget().await;
+                counts.matched += 1;
+                counts.changed +=
+                    u64::from(update(txn, table, lock, assignments, scope, counts.matched).await?);
+            }
+            Ok(counts)
+        }
+        Write::Delete { rows } => {
+            let locks = targets(txn, table, rows, scope).await?;
+            for &lock in &locks {
+                consume_budget().await;
+                txn.write(lock, None)?;
+            }
+            Ok(Counts::all(locks.len()))
+        }
+    }
+}
+
+/// All targets are found before any is changed, so a row whose key moves is not met again.
+async fn targets(
+    txn: &mut Transaction,
+    table: &Arc<Table>,
+    rows: &Rows<'_>,
+    scope: Scope<'_>,
+) -> Result<Vec<Lock>> {
+    let locked = lock_rows(txn, table, rows, rows.limit, scope).await?;
+    // The row that the client means may have stopped matching since its snapshot.
+    locked.missed.iter().try_for_each(|&lock| txn.ensure_unchanged(lock))?;
+    Ok(locked.matching)
+}
+
+/// A row with the default in each column that is not `given`.
+fn blank_row(table: &Table, given: &[usize]) -> Result<Vec<Stored>> {
+    let complete = given.len() == table.columns.len();
+    let value =
+        |(index, column)| if complete || given.contains(&index) { Ok(Stored::Null) } else { default(column) };
+    table.columns.iter().enumerate().map(value).collect()
+}
+
+fn default(column: &Column) -> Result<Stored> {
+    column
+        .default
+        .clone()
+        .or(column.nullable.then_some(Stored::Null))
+        .ok_or_else(|| Error::no_default(&column.name))
+}
+
+fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: usize) -> Result<Stored> {
+    match value {
+        Some(expr) => cast(&expr.evaluate(scope)?, column, row),
+        None => default(column),
+    }
+}
+
+async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Stored]) -> Result<()> {
+    let lock = txn.lock(table, table.key_of(values)?).await?;
+    if txn.row(lock).is_some() {
+        let parts: Vec<_> =
+            table.key.iter().map(|&column| Value::from(&values[column]).text().into_owned()).collect();
+        return Err(Error::duplicate_key(&quote(&parts.join(&b'-'))));
+    }
+    Ok(txn.write(lock, Some(table.row(values)?))?)
+}
+
+/// Returns whether the row changed. As in MySQL, each assignment sees those before it.
+async fn update(
+    txn: &mut Transaction,
+    table: &Arc<Table>,
+    lock: Lock,
+    assignments: &[(usize, Option<Expr<'_>>)],
+    scope: Scope<'_>,
+    number: u64,
+) -> Result<bool> {
+    txn.ensure_unchanged(lock)?;
+    let mut values = values_of(txn, lock);
+    let may_move = assignments.iter().any(|(column, _)| table.key.contains(column));
+    let old_key = may_move.then(|| table.key_of(&values)).transpose()?;
+    for (column, value) in assignments {
+        values[*column] =
+            assigned(value.as_ref(), &table.columns[*column], scope.at(&values), number as usize)?;
+    }
+    if let Some(old_key) = old_key
+        && table.key_of(&values)? != old_key
+    {
+        txn.write(lock, None)?;
+        return insert(txn, table, &values).await.map(|()| true);
+    }
+    let row = table.row(&values)?;
+    let changed = txn.row(lock) != Some(&row);
+    txn.write(lock, Some(row))?;
+    Ok(changed)
+}

@@ -1,0 +1,102 @@
+//! The functions that ask the session or the cluster, and `SET`, which tells the session.
+
+use synod_store::Error as StoreError;
+use synod_types::{Position, TxnId};
+
+use super::Session;
+use super::transaction::State;
+use crate::error::{Error, Result, quote};
+use crate::plan::{self, Scope, Slot};
+use crate::syntax::ast::{ExprKind, Function, Setting};
+use crate::value::Strictness;
+use crate::{SERVER_VERSION, Value};
+
+impl Session {
+    /// A value for each slot; `NULL` for those of aggregates.
+    pub(super) async fn call_functions(
+        &mut self,
+        slots: &[Slot<'_>],
+        snapshot: Option<Position>,
+    ) -> Result<Vec<Value<'static>>> {
+        let mut values = Vec::with_capacity(slots.len());
+        for slot in slots {
+            let value = match slot {
+                Slot::Aggregate(..) => Value::Null,
+                Slot::Call(_, Some(id)) => {
+                    let id = id.evaluate(Scope::new(&values, Strictness::Lenient))?;
+                    Box::pin(self.txn_status(&id)).await?
+                }
+                Slot::Call(function, None) => self.function(*function, snapshot)?,
+            };
+            values.push(value);
+        }
+        Ok(values)
+    }
+
+    fn function(&mut self, function: Function, snapshot: Option<Position>) -> Result<Value<'static>> {
+        Ok(match function {
+            Function::Database => self.database.clone().map_or(Value::Null, Value::from),
+            Function::User => format!("{}@{}", self.login.user, self.login.host).into(),
+            Function::Version => SERVER_VERSION.into(),
+            Function::ConnectionId => Value::Int(self.login.connection_id.into()),
+            Function::TxnId => self.txn_id()?.to_string().into(),
+            Function::TxnStatus => return Err(Error::argument_count("synod_txn_status")),
+            Function::Position => snapshot.unwrap_or_else(|| self.seat.store().position()).0.into(),
+            Function::LastCommit => self.last_commit.0.into(),
+            Function::Role => if self.seat.primary().is_some() { "primary" } else { "replica" }.into(),
+        })
+    }
+
+    fn txn_id(&mut self) -> Result<TxnId> {
+        let reservation = match self.reservation.take() {
+            Some(reservation) => reservation,
+            None => self.seat.primary().ok_or(StoreError::NotPrimary)?.reserve()?,
+        };
+        Ok(self.reservation.insert(reservation).id())
+    }
+
+    async fn txn_status(&self, id: &Value<'_>) -> Result<Value<'static>> {
+        if id.is_null() {
+            return Ok(Value::Null);
+        }
+        let id = quote(&id.text())
+            .parse()
+            .map_err(|why| Error::bad_arguments(&format!("synod_txn_status: {why}")))?;
+        Ok(self.replica.outcome(id, self.variables.wait).await.to_string().into())
+    }
+
+    /// Applies all the settings or none. Returns the position of the commit, if it caused one.
+    pub(super) async fn set(
+        &mut self,
+        settings: &[Setting<'_>],
+        parameters: &[Value<'_>],
+    ) -> Result<Option<Position>> {
+        let mut variables = self.variables.clone();
+        for setting in settings {
+            match setting {
+                Setting::Variable { name, value } if value.kind == ExprKind::Default => {
+                    variables.set_default(name)?
+                }
+                Setting::Variable { name, value } => {
+                    let catalog = self.seat.store().catalog();
+                    let (expr, slots) = plan::constant(&self.context(&catalog, Some(parameters)), value)?;
+                    let slots = self.call_functions(&slots, None).await?;
+                    variables.set(name, &expr.evaluate(Scope::new(&slots, Strictness::Strict))?)?;
+                }
+                Setting::Names { charset, collation } => {
+                    variables.set_names(charset, collation.as_deref())?
+                }
+                Setting::Isolation(level) => variables.set("transaction_isolation", &Value::from(*level))?,
+                Setting::Access { read_only, session: true } => variables.read_only = *read_only,
+                Setting::Access { .. } if !matches!(self.state, State::Idle) => {
+                    return Err(Error::in_transaction());
+                }
+                Setting::Access { read_only, .. } => variables.next_read_only = Some(*read_only),
+            }
+        }
+        let commits = variables.autocommit && !self.variables.autocommit;
+        let position = if commits { self.commit_implicitly().await? } else { None };
+        self.variables = variables;
+        Ok(position)
+    }
+}

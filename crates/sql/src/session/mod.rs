@@ -1,0 +1,248 @@
+//! One client's session: its transaction, its variables, and when it may be answered.
+//!
+//! A session belongs to the role that its member had at login, for good. When that role ends the
+//! session tells the truth about the requests that it is still given, and asks to be closed.
+
+mod change;
+mod freshness;
+mod functions;
+mod prepared;
+mod select;
+mod show;
+mod transaction;
+mod variables;
+
+use synod_replica::{Replica, Seat};
+use synod_store::{Catalog, Reservation};
+use synod_types::Position;
+
+pub use prepared::Prepared;
+use transaction::State;
+use variables::Variables;
+
+use crate::error::{Error, Result};
+use crate::plan::Context;
+use crate::syntax::Parser;
+use crate::syntax::ast::{Show, Statement};
+use crate::{Done, Sink, Status, Value};
+
+/// Who is at the other end.
+#[derive(Clone, Debug, Default)]
+pub struct Login {
+    /// The name that was authenticated.
+    pub user: String,
+    /// Where the client connected from.
+    pub host: String,
+    /// What `CONNECTION_ID()` returns.
+    pub connection_id: u32,
+    /// Whether the connection is encrypted.
+    pub tls: bool,
+}
+
+/// A SQL session. Dropping it rolls back its open transaction; a sequenced commit goes on.
+///
+/// Let each call run to its end, or else drop the session.
+pub struct Session {
+    replica: Replica,
+    seat: Seat,
+    login: Login,
+    database: Option<String>,
+    variables: Variables,
+    state: State,
+    /// The ID of the current or next transaction, once the client has asked for it.
+    reservation: Option<Reservation>,
+    last_commit: Position,
+    /// What `SHOW WARNINGS` shows.
+    last_error: Option<Error>,
+    /// Why the session can do nothing more, if that is not the end of its member's role.
+    killed: Option<Error>,
+}
+
+/// One statement's surroundings.
+struct Call<'c, S> {
+    parameters: &'c [Value<'c>],
+    sink: &'c mut S,
+    /// Whether another statement follows in the same query.
+    more_results: bool,
+}
+
+impl Session {
+    /// Starts a session in the role that `seat` was admitted to.
+    pub fn open(replica: Replica, seat: Seat, login: Login) -> Self {
+        Self {
+            variables: Variables::new(seat.primary().is_some()),
+            replica,
+            seat,
+            login,
+            database: None,
+            state: State::Idle,
+            reservation: None,
+            last_commit: Position(0),
+            last_error: None,
+            killed: None,
+        }
+    }
+
+    /// Runs a text query, one statement after another, up to the first error.
+    pub async fn query(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) {
+        if let Err(error) = self.run_all(sql, multi_statements, sink).await {
+            sink.error(&self.report(error));
+        }
+    }
+
+    async fn run_all(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) -> Result<()> {
+        let mut parser = Parser::new(sql);
+        if sql.trim_ascii().is_empty() {
+            return Err(Error::empty_query());
+        }
+        if parser.is_finished() {
+            // Nothing but comments, as in a dump made for another server.
+            sink.ok(&Done { status: self.status(), ..Done::default() });
+        }
+        while !parser.is_finished() {
+            let statement = if multi_statements { parser.statement() } else { parser.only_statement() }?;
+            self.run(&statement, Call { parameters: &[], sink, more_results: !parser.is_finished() }).await?;
+            if sink.is_full() {
+                sink.flush().await.map_err(|_| Error::disconnected())?;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn run(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+        self.admit(statement)?;
+        if !matches!(statement, Statement::Show(Show::Warnings)) {
+            self.last_error = None;
+        }
+        // The rare statements are boxed, to keep this future small for the common ones.
+        let (mut position, mut database_changed) = (None, false);
+        match statement {
+            Statement::Select(select) => return self.select(select, call).await,
+            Statement::Change(change) => return self.change(change, call).await,
+            Statement::Show(show) => return Box::pin(self.show(show, call)).await,
+            Statement::Begin { read_only, consistent_snapshot } => {
+                position = self.begin(*read_only, *consistent_snapshot).await?;
+            }
+            Statement::Commit => position = self.commit().await?,
+            Statement::Rollback => self.roll_back(),
+            Statement::Set(settings) => position = Box::pin(self.set(settings, call.parameters)).await?,
+            Statement::Define(define) => {
+                let had_database = self.database.is_some();
+                position = Box::pin(self.define(define)).await?;
+                database_changed = had_database && self.database.is_none();
+            }
+            Statement::Use(name) => {
+                Box::pin(self.enter_database(name)).await?;
+                database_changed = true;
+            }
+        }
+        let database = database_changed.then(|| self.database.as_deref().unwrap_or_default());
+        call.sink.ok(&Done { status: self.status_in(&call), position, database, ..Done::default() });
+        Ok(())
+    }
+
+    /// Refuses a statement that the session is in no state to run.
+    fn admit(&mut self, statement: &Statement<'_>) -> Result<()> {
+        self.notice_fence();
+        match (statement, &self.killed, &self.state) {
+            (_, Some(why), _) => Err(why.clone()),
+            (Statement::Rollback | Statement::Show(Show::Warnings), ..) => Ok(()),
+            _ if self.is_deposed() => Err(synod_store::Error::NotPrimary.into()),
+            (Statement::Begin { .. } | Statement::Commit, ..) => Ok(()),
+            (_, _, State::Doomed(why)) => Err(why.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes an error on its way to the client, and adds what only the session knows.
+    fn report(&mut self, mut error: Error) -> Error {
+        if error.code == Error::NOT_PRIMARY {
+            let primary = self.replica.primary().filter(|primary| primary.member != self.replica.member());
+            if let Some(primary) = primary {
+                error = Error::not_primary(&format!(
+                    "the primary is member {} at {}",
+                    primary.member, primary.sql
+                ));
+            }
+        } else if matches!(error.code, Error::FENCED | Error::DISCONNECTED) {
+            self.killed = Some(error.clone());
+        }
+        self.last_error = Some(error.clone());
+        error
+    }
+
+    /// Makes `name` the default database: `COM_INIT_DB`, or the database named at login.
+    pub async fn use_database(&mut self, name: &[u8]) -> Result<()> {
+        self.enter_database(&String::from_utf8_lossy(name)).await
+    }
+
+    async fn enter_database(&mut self, name: &str) -> Result<()> {
+        let catalog = self.catalog_with(|catalog| catalog.has_database(name)).await;
+        if !catalog.has_database(name) {
+            return Err(Error::unknown_database(&crate::error::quote(name.as_bytes())));
+        }
+        self.database = Some(name.to_owned());
+        Ok(())
+    }
+
+    /// Rolls back and forgets every setting, as a pool expects. The database stays.
+    pub fn reset(&mut self) {
+        self.roll_back();
+        self.spend_id();
+        self.variables = Variables::new(self.seat.primary().is_some());
+        (self.last_commit, self.last_error) = (Position(0), None);
+    }
+
+    /// The session's state between statements.
+    pub fn status(&self) -> Status {
+        Status {
+            autocommit: self.variables.autocommit,
+            // A doomed transaction counts: drivers skip a ROLLBACK when this flag is off.
+            in_transaction: !matches!(self.state, State::Idle),
+            read_only_transaction: matches!(&self.state, State::Open(open) if open.read_only),
+            more_results: false,
+        }
+    }
+
+    fn status_in<S>(&self, call: &Call<'_, S>) -> Status {
+        Status { more_results: call.more_results, ..self.status() }
+    }
+
+    /// Whether to close the connection, once the requests that have already arrived are answered.
+    pub fn must_close(&self) -> bool {
+        self.killed.is_some()
+            || self.seat.is_over()
+            || self.reservation.as_ref().is_some_and(Reservation::is_fenced)
+    }
+
+    /// Resolves when the member's role ends. One of these serves the session's whole life.
+    pub fn closing(&self) -> impl Future<Output = ()> + Send + use<> {
+        let seat = self.seat.clone();
+        async move { seat.ended().await }
+    }
+
+    /// Resolves when a lookup aborts this session's transaction. Wait for it while the client is
+    /// idle, so that the transaction's locks go at once. It costs nothing if no ID was asked for.
+    pub fn fenced(&self) -> impl Future<Output = ()> + Send {
+        let reservation = self.reservation.as_ref();
+        async move {
+            match reservation {
+                Some(reservation) => reservation.fenced().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    fn is_deposed(&self) -> bool {
+        self.seat.primary().is_some_and(|primary| primary.is_deposed() || self.seat.is_over())
+    }
+
+    fn context<'c, 'q>(
+        &'c self,
+        catalog: &'c Catalog,
+        parameters: Option<&'q [Value<'q>]>,
+    ) -> Context<'c, 'q> {
+        Context { catalog, database: self.database.as_deref(), variables: &self.variables, parameters }
+    }
+}

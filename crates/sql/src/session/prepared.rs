@@ -1,0 +1,99 @@
+//! Prepared statements: parsed once, and planned at each execution with that execution's values.
+
+use super::{Call, Session};
+use crate::error::{Error, Result};
+use crate::syntax::Parser;
+use crate::syntax::ast::{Statement, TableName};
+use crate::{Column, Sink, Value, plan};
+
+self_cell::self_cell! {
+    /// A statement together with the text that it borrows from.
+    struct Parsed {
+        owner: Box<[u8]>,
+        #[covariant]
+        dependent: Statement,
+    }
+}
+
+/// A statement that is ready to be executed, any number of times.
+pub struct Prepared {
+    parsed: Parsed,
+    parameters: usize,
+    columns: Vec<Column>,
+    /// As in MySQL, its names keep the meaning that they had when it was prepared.
+    database: Option<String>,
+}
+
+impl Prepared {
+    /// How many `?` it has.
+    pub fn parameters(&self) -> usize {
+        self.parameters
+    }
+
+    /// What it returns. Each execution describes its columns again: their types may depend on the
+    /// parameters.
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+}
+
+impl Session {
+    /// Parses `sql` and checks it against the schema.
+    pub async fn prepare(&mut self, sql: &[u8]) -> Result<Prepared> {
+        let mut parameters = 0;
+        let parsed = Parsed::try_new(sql.into(), |text| {
+            let (statement, count) = Parser::prepared(text)?;
+            parameters = count;
+            Ok::<_, Error>(statement)
+        })?;
+        let statement = parsed.borrow_dependent();
+        let columns = match statement {
+            Statement::Select(select) => {
+                let catalog = self.catalog_for(select.source.as_ref().map(|source| &source.name)).await;
+                plan::select(&self.context(&catalog, None), select)?.columns
+            }
+            Statement::Change(change) => {
+                let catalog = self.catalog_for(Some(&change.source.name)).await;
+                plan::change(&self.context(&catalog, None), change).map(|_| Vec::new())?
+            }
+            Statement::Show(show) => self.shown_columns(show),
+            _ => Vec::new(),
+        };
+        Ok(Prepared { parsed, parameters, columns, database: self.database.clone() })
+    }
+
+    async fn catalog_for(&self, table: Option<&TableName<'_>>) -> std::sync::Arc<synod_store::Catalog> {
+        self.catalog_with(|catalog| {
+            table.is_none_or(|table| self.context(catalog, None).table(table).is_ok())
+        })
+        .await
+    }
+
+    /// Runs a prepared statement.
+    pub async fn execute(&mut self, prepared: &Prepared, parameters: &[Value<'_>], sink: &mut impl Sink) {
+        let statement = prepared.parsed.borrow_dependent();
+        let is_number = |value: &Value<'_>| !matches!(value, Value::Double(double) if !double.is_finite());
+        let result = if parameters.len() == prepared.parameters && parameters.iter().all(is_number) {
+            let moved = self.database != prepared.database && !matches!(statement, Statement::Use(_));
+            let current = moved.then(|| std::mem::replace(&mut self.database, prepared.database.clone()));
+            let result = self.run(statement, Call { parameters, sink, more_results: false }).await;
+            if let Some(current) = current {
+                self.database = current;
+            }
+            result
+        } else {
+            Err(Error::bad_arguments("mysqld_stmt_execute"))
+        };
+        if let Err(error) = result {
+            sink.error(&self.report(error));
+        }
+    }
+
+    /// The columns of a table in the default database, for `COM_FIELD_LIST`.
+    pub async fn table_columns(&mut self, table: &[u8]) -> Result<Vec<Column>> {
+        let name = TableName { database: None, table: crate::error::quote(table) };
+        let catalog = self.catalog_for(Some(&name)).await;
+        let table = self.context(&catalog, None).table(&name)?;
+        Ok((0..table.columns.len()).map(|index| plan::table_column(table, index)).collect())
+    }
+}

@@ -1,0 +1,121 @@
+//! `SELECT`: without a table, from a snapshot, or `FOR UPDATE`.
+
+use synod_types::Position;
+
+use super::transaction::Open;
+use super::{Call, Session};
+use crate::error::Result;
+use crate::plan::{self, Rows, Scope, Select, Slot};
+use crate::run::{self, Output};
+use crate::syntax::ast::{self, Function};
+use crate::value::Strictness;
+use crate::{Done, Sink, Status, Value};
+
+impl Session {
+    pub(super) async fn select(&mut self, select: &ast::Select<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+        let locking = select.for_update && select.source.is_some();
+        // Wait before resolving names, so that they are as fresh as the rows.
+        if locking {
+            self.check_writable()?;
+            self.reach_min_position().await?;
+        } else if select.source.is_some() {
+            self.catch_up_for_snapshot().await?;
+        }
+        let mut plan =
+            plan::select(&self.context(&self.seat.store().catalog(), Some(call.parameters)), select)?;
+        if select.selection.limit.is_none() {
+            plan.rows.limit = self.variables.select_limit;
+        }
+        let (mut status, mut position) = (self.status_in(&call), None);
+        if plan.table.is_some() || asks_position(&plan.slots) {
+            if plan.table.is_none() {
+                self.catch_up_for_snapshot().await?;
+            }
+            let mut open = self.enter();
+            (status.in_transaction, status.read_only_transaction) =
+                (open.lasting, open.lasting && open.read_only);
+            let read = match locking {
+                true => Box::pin(self.read_locking(&mut open, &plan, status, call.sink)).await,
+                false => self.read_snapshot(&mut open, &plan, status, call.sink).await,
+            };
+            self.leave(open, read.as_ref().err());
+            position = Some(read?);
+        } else {
+            let slots = self.call_functions(&plan.slots, None).await?;
+            without_table(&plan, &slots, status, call.sink).await?;
+        }
+        call.sink.end(&Done { status, position, ..Done::default() });
+        Ok(())
+    }
+
+    async fn read_snapshot(
+        &mut self,
+        open: &mut Open,
+        plan: &Select<'_>,
+        status: Status,
+        sink: &mut impl Sink,
+    ) -> Result<Position> {
+        let position = open.txn.snapshot().await?;
+        // The transaction's own writes show through its snapshot, and so does what they rest on.
+        open.txn.settle().await?;
+        let slots = self.call_functions(&plan.slots, Some(position)).await?;
+        let Some(table) = &plan.table else {
+            return without_table(plan, &slots, status, sink).await.map(|()| position);
+        };
+        let scope = Scope::new(&slots, Strictness::Lenient);
+        let mut output = Output::new(plan, &slots, status, sink);
+        run::read_rows(&mut open.txn, table, plan, scope, &mut output).await?;
+        output.finish(scope).map(|()| position)
+    }
+
+    /// No row is sent before all are locked and proved, so one wait serves them all.
+    async fn read_locking(
+        &mut self,
+        open: &mut Open,
+        plan: &Select<'_>,
+        status: Status,
+        sink: &mut impl Sink,
+    ) -> Result<Position> {
+        let table = plan.table.as_ref().expect("only a table's rows are locked");
+        let mut slots = self.call_functions(&plan.slots, None).await?;
+        let wanted =
+            if plan.aggregated { u64::MAX } else { plan.rows.offset.saturating_add(plan.rows.limit) };
+        open.locked = true;
+        open.txn.start_statement();
+        let scope = Scope::new(&slots, Strictness::Lenient);
+        let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, scope).await {
+            Err(error) if error.ends_transaction() => return Err(error),
+            locked => self.prove(open).await.and(locked)?,
+        };
+        let position = self.seat.store().position();
+        for (slot, value) in plan.slots.iter().zip(&mut slots) {
+            if asks_position(std::slice::from_ref(slot)) {
+                *value = position.0.into();
+            }
+        }
+        let scope = Scope::new(&slots, Strictness::Lenient);
+        let mut output = Output::new(plan, &slots, status, sink);
+        for lock in locked.matching {
+            output.push(scope.at(&run::values_of(&open.txn, lock))).await?;
+        }
+        output.finish(scope).map(|()| position)
+    }
+}
+
+fn asks_position(slots: &[Slot<'_>]) -> bool {
+    slots.iter().any(|slot| matches!(slot, Slot::Call(Function::Position, _)))
+}
+
+async fn without_table(
+    plan: &Select<'_>,
+    slots: &[Value<'static>],
+    status: Status,
+    sink: &mut impl Sink,
+) -> Result<()> {
+    let (scope, Rows { filter, .. }) = (Scope::new(slots, Strictness::Lenient), &plan.rows);
+    let mut output = Output::new(plan, slots, status, sink);
+    if filter.as_ref().map_or(Ok(Some(true)), |filter| filter.truth(scope))? == Some(true) {
+        output.push(scope).await?;
+    }
+    output.finish(scope)
+}

@@ -1,0 +1,181 @@
+//! When transactions begin and end, and which of them an ID belongs to.
+//!
+//! An ID that the client has seen names exactly one transaction. It is spent when that transaction
+//! ends, however it ends, so a retry never commits under the ID of the attempt that failed.
+
+use synod_store::{Commit, Error as StoreError, Reservation, Transaction};
+use synod_types::Position;
+
+use super::Session;
+use crate::error::{Error, Result};
+
+#[expect(clippy::large_enum_variant, reason = "a box would cost every transaction an allocation")]
+pub enum State {
+    Idle,
+    Open(Open),
+    /// Rolled back under the client. Statements fail with this error until the client ends the
+    /// transaction too, so that those it has already sent cannot commit without the earlier ones.
+    Doomed(Error),
+}
+
+pub struct Open {
+    pub txn: Transaction,
+    pub read_only: bool,
+    /// Whether it outlives the current statement.
+    pub lasting: bool,
+    /// Whether it has looked at rows' newest versions, which lie beyond any snapshot.
+    pub locked: bool,
+    /// Whether it has seen something that no majority has yet confirmed to be current.
+    pub unconfirmed: bool,
+}
+
+impl Error {
+    /// Whether the transaction that met this error is over.
+    pub(super) fn ends_transaction(&self) -> bool {
+        matches!(
+            self.code,
+            Self::DEADLOCK | Self::CONFLICT | Self::TIMEOUT | Self::OVERLOADED | Self::NOT_PRIMARY
+        )
+    }
+}
+
+impl Session {
+    fn new_transaction(&mut self, read_only: Option<bool>, lasting: bool) -> Open {
+        let txn = self.seat.primary().map_or_else(|| self.seat.store().begin(), |primary| primary.begin());
+        let read_only = read_only.unwrap_or(self.variables.next_is_read_only());
+        self.variables.next_read_only = None;
+        Open { txn, read_only, lasting, locked: false, unconfirmed: false }
+    }
+
+    /// Takes the open transaction, or a new one, for one statement. [`Self::leave`] puts it back.
+    pub(super) fn enter(&mut self) -> Open {
+        let mut open = match std::mem::replace(&mut self.state, State::Idle) {
+            State::Open(open) => open,
+            State::Idle => self.new_transaction(None, !self.variables.autocommit),
+            State::Doomed(_) => unreachable!("no statement is admitted to a doomed transaction"),
+        };
+        open.txn.set_lock_timeout(self.variables.lock_wait());
+        open.txn.set_patience(self.variables.wait);
+        open
+    }
+
+    pub(super) fn leave(&mut self, open: Open, failure: Option<&Error>) {
+        match failure {
+            _ if !open.lasting => {}
+            Some(error) if error.ends_transaction() => {
+                let message =
+                    format!("The transaction was rolled back; send ROLLBACK. The cause: {}", error.message);
+                self.state = State::Doomed(Error { message, ..*error });
+            }
+            _ => self.state = State::Open(open),
+        }
+    }
+
+    pub(super) fn check_writable(&self) -> Result<()> {
+        let read_only = match &self.state {
+            State::Open(open) => open.read_only,
+            _ => self.variables.next_is_read_only(),
+        };
+        match self.seat.primary() {
+            None => Err(StoreError::NotPrimary.into()),
+            Some(_) if read_only => Err(Error::read_only_transaction()),
+            Some(_) => Ok(()),
+        }
+    }
+
+    pub(super) async fn begin(
+        &mut self,
+        read_only: Option<bool>,
+        snapshot_now: bool,
+    ) -> Result<Option<Position>> {
+        let mut position = match self.state {
+            State::Idle => None,
+            _ => Box::pin(self.commit_implicitly()).await?,
+        };
+        let mut open = self.new_transaction(read_only, true);
+        if snapshot_now {
+            Box::pin(self.catch_up()).await?;
+            position = Some(open.txn.snapshot().await?);
+        }
+        self.state = State::Open(open);
+        Ok(position)
+    }
+
+    pub(super) async fn commit(&mut self) -> Result<Option<Position>> {
+        match std::mem::replace(&mut self.state, State::Idle) {
+            State::Idle => Ok(None),
+            State::Open(open) => self.commit_open(open).await.map(Some),
+            State::Doomed(why) => {
+                self.spend_id();
+                Err(why)
+            }
+        }
+    }
+
+    /// What `BEGIN` and schema changes do to a transaction that is still open.
+    pub(super) async fn commit_implicitly(&mut self) -> Result<Option<Position>> {
+        match &self.state {
+            State::Doomed(_) => {
+                self.roll_back();
+                Ok(None)
+            }
+            // With autocommit off, a mere read opens a transaction. A client that then asks for an
+            // ID and says BEGIN means that ID for what follows.
+            State::Open(open) if !open.txn.has_writes() => {
+                let reservation = self.reservation.take();
+                let committed = self.commit().await;
+                self.reservation = reservation;
+                committed
+            }
+            _ => self.commit().await,
+        }
+    }
+
+    pub(super) async fn commit_open(&mut self, mut open: Open) -> Result<Position> {
+        let snapshot = open.txn.snapshot_position().filter(|_| !open.locked);
+        open.txn.set_patience(self.variables.wait);
+        let commit = open.txn.commit(&mut self.reservation).await;
+        self.spend_id();
+        let commit = commit?;
+        self.acknowledge(&commit).await?;
+        if commit.id.is_some() {
+            return Ok(commit.position);
+        }
+        // Being chosen would have proved that this member was still the primary.
+        if open.unconfirmed {
+            Box::pin(self.confirm()).await?;
+        }
+        Ok(snapshot.unwrap_or_else(|| self.seat.store().position()))
+    }
+
+    /// Waits until `commit` is chosen and visible.
+    pub(super) async fn acknowledge(&mut self, commit: &Commit) -> Result<()> {
+        match (commit.chosen().await, commit.id) {
+            (Ok(()), None) => {}
+            (Ok(()), Some(_)) => self.last_commit = commit.position,
+            (Err(error @ StoreError::NotPrimary), _) | (Err(error), None) => return Err(error.into()),
+            // Whatever else went wrong, a sequenced transaction may yet be chosen.
+            (Err(_), Some(id)) => return Err(Error::outcome_unknown(id)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        if !matches!(std::mem::replace(&mut self.state, State::Idle), State::Idle) {
+            self.spend_id();
+        }
+    }
+
+    pub(super) fn spend_id(&mut self) {
+        self.notice_fence();
+        self.reservation = None;
+    }
+
+    /// Someone has been told that this session's transaction is aborted. Its statements may still
+    /// be on their way, and must not commit under another ID.
+    pub(super) fn notice_fence(&mut self) {
+        if self.reservation.as_ref().is_some_and(Reservation::is_fenced) {
+            (self.killed, self.state) = (Some(Error::fenced()), State::Idle);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! Cuts a query into tokens. It never allocates and never fails: bad input is a [`Kind::Invalid`].
+
+use std::borrow::Cow;
+
+use super::keyword::Keyword;
+
+/// `/*!NNNNN ... */` is code for servers of at least this version, and a comment for older ones.
+const VERSION: u32 = 80036;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Keyword(Keyword),
+    /// A bare word that is no keyword.
+    Word,
+    /// A name in backticks.
+    Quoted,
+    Integer,
+    /// A number with a point.
+    Decimal,
+    /// A number with an exponent.
+    Float,
+    /// A string in quotes; `escaped` if its bytes are not its value as they stand.
+    String {
+        escaped: bool,
+    },
+    /// `0xAB` or `x'AB'`.
+    Hex,
+    /// One character of punctuation.
+    Mark(u8),
+    LessOrEqual,
+    GreaterOrEqual,
+    NotEqual,
+    NullSafeEqual,
+    /// `:=`
+    Assign,
+    /// `@@`
+    SystemVariable,
+    /// `<<`, `>>`, `&&` or `||`.
+    OtherOperator,
+    /// An unfinished string or comment, or a byte that starts nothing.
+    Invalid,
+    End,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Token {
+    pub kind: Kind,
+    pub start: usize,
+    pub end: usize,
+}
+
+#[derive(Clone)]
+pub struct Lexer<'a> {
+    text: &'a [u8],
+    at: usize,
+    in_code_comment: bool,
+}
+
+fn is_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'$' || byte >= 0x80
+}
+
+impl<'a> Lexer<'a> {
+    pub fn new(text: &'a [u8]) -> Self {
+        Self { text, at: 0, in_code_comment: false }
+    }
+
+    pub fn next(&mut self) -> Token {
+        loop {
+            self.skip_while(|byte| matches!(byte, b' ' | b'\t'..=b'\r'));
+            let start = self.at;
+            if let Some(kind) = self.token_or_comment() {
+                return Token { kind, start, end: self.at };
+            }
+        }
+    }
+
+    fn token_or_comment(&mut self) -> Option<Kind> {
+        Some(match self.text[self.at..] {
+            [] if self.in_code_comment => Kind::Invalid,
+            [] => Kind::End,
+            [b'x' | b'X', b'\'', ..] => self.quoted_hex(),
+            [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => self.number(),
+            [first, ..] if is_word(first) => self.word(),
+            [quote @ (b'\'' | b'"' | b'`'), ..] => self.quoted(quote),
+            [b'#', ..] | [b'-', b'-'] | [b'-', b'-', 0..=b' ', ..] => {
+                self.skip_while(|byte| byte != b'\n');
+                return None;
+            }
+            [b'/', b'*', ..] => return self.comment(),
+            [b'*', b'/', ..] if self.in_code_comment => {
+                (self.at, self.in_code_comment) = (self.at + 2, false);
+                return None;
+            }
+            [b'<', b'=', b'>', ..] => self.take(3, Kind::NullSafeEqual),
+            [b'<', b'=', ..] => self.take(2, Kind::LessOrEqual),
+            [b'>', b'=', ..] => self.take(2, Kind::GreaterOrEqual),
+            [b'<', b'>', ..] | [b'!', b'=', ..] => self.take(2, Kind::NotEqual),
+            [b':', b'=', ..] => self.take(2, Kind::Assign),
+            [b'@', b'@', ..] => self.take(2, Kind::SystemVariable),
+            [a @ (b'<' | b'>' | b'&' | b'|'), b, ..] if a == b => self.take(2, Kind::OtherOperator),
+            [mark, ..] if mark.is_ascii_punctuation() => self.take(1, Kind::Mark(mark)),
+            [_, ..] => self.take(1, Kind::Invalid),
+        })
+    }
+
+    fn take(&mut self, length: usize, kind: Kind) -> Kind {
+        self.at += length;
+        kind
+    }
+
+    fn peek(&self) -> Option<u8> {
+        self.text.get(self.at).copied()
+    }
+
+    fn skip_while(&mut self, wanted: impl Fn(u8) -> bool) -> &'a [u8] {
+        let rest = &self.text[self.at..];
+        let length = rest.iter().position(|&byte| !wanted(byte)).unwrap_or(rest.len());
+        self.at += length;
+        &rest[..length]
+    }
+
+    fn word(&mut self) -> Kind {
+        Keyword::of(self.skip_while(is_word)).map_or(Kind::Word, Kind::Keyword)
+    }
+
+    fn number(&mut self) -> Kind {
+        let (start, mut kind) = (self.at, Kind::Integer);
+        self.skip_while(|byte| byte.is_ascii_digit());
+        if self.peek() == Some(b'.') {
+            kind = self.take(1, Kind::Decimal);
+            self.skip_while(|byte| byte.is_ascii_digit());
+        }
+        if let [b'e' | b'E', b'0'..=b'9', ..] | [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] =
+            self.text[self.at..]
+        {
+            kind = self.take(2, Kind::Float);
+            self.skip_while(|byte| byte.is_ascii_digit());
+        }
+        if kind != Kind::Integer || !self.peek().is_some_and(is_word) {
+            return kind;
+        }
+        // A name may begin with digits.
+        self.skip_while(is_word);
+        match &self.text[start..self.at] {
+            [b'0', b'x', digits @ ..] if !digits.is_empty() && digits.iter().all(u8::is_ascii_hexdigit) => {
+                Kind::Hex
+            }
+            _ => Kind::Word,
+        }
+    }
+
+    fn quoted_hex(&mut self) -> Kind {
+        self.at += 2;
+        let digits = self.skip_while(|byte| byte.is_ascii_hexdigit());
+        if self.peek() == Some(b'\'') && digits.len().is_multiple_of(2) {
+            self.take(1, Kind::Hex)
+        } else {
+            Kind::Invalid
+        }
+    }
+
+    fn quoted(&mut self, quote: u8) -> Kind {
+        let backslash = if quote == b'`' { quote } else { b'\\' };
+        let mut escaped = false;
+        self.at += 1;
+        while let Some(offset) = memchr::memchr2(quote, backslash, &self.text[self.at..]) {
+            self.at += offset + 1;
+            if self.text[self.at - 1] == quote && self.peek() != Some(quote) {
+                return if quote == b'`' { Kind::Quoted } else { Kind::String { escaped } };
+            }
+            escaped = true;
+            self.at = self.text.len().min(self.at + 1);
+        }
+        self.at = self.text.len();
+        Kind::Invalid
+    }
+
+    fn comment(&mut self) -> Option<Kind> {
+        self.at += 2;
+        if self.peek() == Some(b'!') && !self.in_code_comment {
+            self.at += 1;
+            let digits = self.text[self.at..].iter().take(6).take_while(|byte| byte.is_ascii_digit()).count();
+            let digits = if digits < 5 { 0 } else { digits };
+            let version = &self.text[self.at..self.at + digits];
+            if version.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')) <= VERSION {
+                (self.at, self.in_code_comment) = (self.at + digits, true);
+                return None;
+            }
+        }
+        match memchr::memmem::find(&self.text[self.at..], b"*/") {
+            Some(offset) => self.at += offset + 2,
+            None => return Some(self.take(self.text.len() - self.at, Kind::Invalid)),
+        }
+        None
+    }
+}
+
+/// The value of a [`Kind::String`] token.
+pub fn unquote(token: &[u8], escaped: bool) -> Cow<'_, [u8]> {
+    let (quote, inner) = (token[0], &token[1..token.len() - 1]);
+    if !escaped {
+        return Cow::Borrowed(inner);
+    }
+    let mut value = Vec::with_capacity(inner.len());
+    let mut bytes = inner.iter().copied();
+    while let Some(byte) = bytes.next() {
+        if byte != b'\\' && byte != quote {
+            value.push(byte);
+            continue;
+        }
+        match bytes.next() {
+            Some(b'0') => value.push(0),
+            Some(b'b') => value.push(8),
+            Some(b'n') => value.push(b'\n'),
+            Some(b'r') => value.push(b'\r'),
+            Some(b't') => value.push(b'\t'),
+            Some(b'Z') => value.push(26),
+            // These two keep their backslash, for the sake of LIKE.
+            Some(wildcard @ (b'%' | b'_')) => value.extend([b'\\', wildcard]),
+            other => value.extend(other),
+        }
+    }
+    Cow::Owned(value)
+}
+
+/// The value of a [`Kind::Hex`] token.
+pub fn unhex(token: &[u8]) -> Vec<u8> {
+    let digits = token[2..].strip_suffix(b"'").unwrap_or(&token[2..]);
+    let nibble = |digit: u8| char::from(digit).to_digit(16).unwrap_or(0) as u8;
+    digits
+        .rchunks(2)
+        .rev()
+        .map(|pair| pair.iter().fold(0, |byte, &digit| byte << 4 | nibble(digit)))
+        .collect()
+}
