@@ -31,8 +31,9 @@ impl Client {
         self.carry_out(Question::Order(Order::Remove(id))).await
     }
 
-    /// The way out when no majority can form: this log node goes on with the log that it has, and
-    /// only the members in `keep` stay. **Commits that this node does not hold are lost.**
+    /// The way out when no majority can form: the members in `keep`, which must include this log
+    /// node's and all be up, become the only voters and go on with the best log among them. The
+    /// others stay as learners. **Commits that none of `keep` holds are lost.**
     pub async fn force(&self, keep: Vec<MemberId>) -> Result<View, Error> {
         self.carry_out(Question::Force { keep }).await
     }

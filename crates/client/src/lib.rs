@@ -15,7 +15,7 @@
 //! returns an error, and the next call dials again. Calls that need a majority do wait for one, so
 //! give them a timeout; all are safe to cancel.
 //!
-//! `examples/guestbook.rs` is a complete engine; `docs/attach-an-engine.md` walks through it.
+//! `crates/node/examples/guestbook.rs` is a small engine; `docs/attach-an-engine.md` walks through it.
 
 mod admin;
 mod attachment;

@@ -1,0 +1,74 @@
+//! The disk thread: it writes everything that is queued, syncs once, and says how far it got.
+//!
+//! So the size of a batch follows the speed of the disk, and no timer. The queue needs no bound of
+//! its own: the core takes in no more once `backlog_bytes` or `in_flight_bytes` are unsynced.
+
+use std::sync::mpsc;
+use std::time::Instant;
+use std::{io, thread};
+
+use synod_paxos::WriteId;
+use synod_storage::{Error, Storage};
+use synod_telemetry::Histogram;
+use synod_types::{Slot, Write};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+/// The last write of each sync, or the error that ended the thread. At most one for each write.
+pub type Synced = UnboundedReceiver<Result<WriteId, Error>>;
+
+/// What one poll of the core asks of the disk.
+struct Job {
+    writes: Vec<(WriteId, Write)>,
+    /// The chosen point once those writes are made.
+    chosen: Slot,
+}
+
+/// The way to the disk thread, which ends when this is dropped.
+pub struct Disk {
+    jobs: mpsc::Sender<Job>,
+    chosen: Slot,
+}
+
+impl Disk {
+    pub fn start(mut storage: Storage, fsync: Histogram) -> io::Result<(Self, Synced)> {
+        let (jobs, queue) = mpsc::channel::<Job>();
+        let (tell, synced) = unbounded_channel();
+        thread::Builder::new().name("log-disk".into()).spawn(move || {
+            while let Ok(first) = queue.recv() {
+                // Collected first, so that a steady stream of jobs cannot put the sync off.
+                let jobs = std::iter::once(first).chain(queue.try_iter()).collect();
+                let Some(outcome) = carry_out(&mut storage, jobs, &fsync).transpose() else { continue };
+                let failed = outcome.is_err();
+                if tell.send(outcome).is_err() || failed {
+                    break;
+                }
+            }
+        })?;
+        Ok((Self { jobs, chosen: Slot(0) }, synced))
+    }
+
+    /// Queues writes, and after them the news that the log is chosen up to `chosen`.
+    pub fn submit(&mut self, writes: Vec<(WriteId, Write)>, chosen: Slot) {
+        if !writes.is_empty() || chosen > self.chosen {
+            self.chosen = chosen;
+            // If the thread has ended, its error is on the way.
+            let _ = self.jobs.send(Job { writes, chosen });
+        }
+    }
+}
+
+fn carry_out(storage: &mut Storage, jobs: Vec<Job>, fsync: &Histogram) -> Result<Option<WriteId>, Error> {
+    let (began, mut last) = (Instant::now(), None);
+    for job in &jobs {
+        for (id, write) in &job.writes {
+            storage.write(write)?;
+            last = Some(*id);
+        }
+        storage.mark_chosen(job.chosen);
+    }
+    if last.is_some() {
+        storage.sync()?;
+        fsync.observe_duration(began.elapsed());
+    }
+    Ok(last)
+}

@@ -1,0 +1,136 @@
+//! Copies entries from peers' files into the holes that the policy wants filled.
+//!
+//! It takes one of a peer's files at a time, and chooses anew after each: first what the node's
+//! vote waits for, then what stores still need, in their order, and last the rest, newest first.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use synod_segments::{Seek, Span};
+use synod_storage::{Filler, Read};
+use synod_types::{Entry, Position, Slot};
+use tokio::time::{Instant, sleep};
+
+use super::peer::{Peer, Request};
+use super::policy::Policy;
+use super::{Shared, TICK, blocking_with};
+
+/// After this long the peers are asked again what they hold, and who leads is looked at again.
+const ROUND: Duration = Duration::from_secs(5);
+
+/// The longest pause between attempts at a hole that no peer can fill.
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+
+/// The most that is written without a sync, and so the most that a commit's fsync can queue behind.
+const SYNC_BYTES: usize = 4 << 20;
+
+pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
+    let (mut failed_on, mut pause, mut next_attempt) = (Vec::new(), TICK, Instant::now());
+    loop {
+        let holes = wanted_holes(shared, &shared.policy());
+        if holes.is_empty() || (holes == failed_on && Instant::now() < next_attempt) {
+            sleep(TICK).await;
+        } else if round(shared).await? {
+            failed_on.clear();
+        } else {
+            // A vote may be waiting for this, so a peer that comes back is found soon.
+            let longest = if shared.state.borrow().whole { MAX_PAUSE } else { 5 * TICK };
+            pause = if holes == failed_on { (2 * pause).min(longest) } else { TICK };
+            (failed_on, next_attempt) = (holes, Instant::now() + pause);
+        }
+    }
+}
+
+fn wanted_holes(shared: &Shared, policy: &Policy) -> Vec<Span> {
+    let mut holes = shared.files.holes();
+    holes.retain(|&hole| is_wanted(shared, policy, hole));
+    holes
+}
+
+fn is_wanted(shared: &Shared, policy: &Policy, span: Span) -> bool {
+    !span.is_empty() && span.through.index > shared.trimmed.load(Relaxed) && policy.keeps(span.through)
+}
+
+/// Fills what it can from the first peer that has anything to offer. Returns whether one had.
+async fn round(shared: &Arc<Shared>) -> io::Result<bool> {
+    for address in shared.peers() {
+        let Ok(mut peer) = Peer::dial(shared, &address).await else { continue };
+        let Ok(inventory) = peer.ask::<Vec<Span>>(Request::Inventory).await else { continue };
+        let (started, mut filled) = (Instant::now(), None::<Span>);
+        while started.elapsed() < ROUND
+            && let Some(piece) = next_piece(shared, &inventory)
+            && copy(shared, &mut peer, piece).await?
+        {
+            let Span { after, through } = filled.unwrap_or(piece);
+            filled = Some(Span { after: after.min(piece.after), through: through.max(piece.through) });
+            shared.publish();
+        }
+        if let Some(Span { after, through }) = filled {
+            let (first, last) = (after.index + 1, through.index);
+            tracing::info!("filled in history between slots {first} and {last} from member {}", peer.member);
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn next_piece(shared: &Shared, inventory: &[Span]) -> Option<Span> {
+    let policy = shared.policy();
+    let holes = wanted_holes(shared, &policy);
+    let overlap =
+        |a: &Span, b: &Span| Span { after: a.after.max(b.after), through: a.through.min(b.through) };
+    let pieces = holes.iter().flat_map(|hole| inventory.iter().map(move |held| overlap(hole, held)));
+    let pieces = pieces.filter(|&piece| is_wanted(shared, &policy, piece));
+    let first_beyond = |limit: Position| pieces.clone().filter(|piece| piece.through.key > limit.0).min();
+    first_beyond(policy.retention.flushed)
+        .or_else(|| first_beyond(policy.retention.needed))
+        .or_else(|| pieces.clone().max())
+}
+
+/// Copies as much of `piece` as the peer gives. Returns whether that was anything.
+async fn copy(shared: &Shared, peer: &mut Peer, piece: Span) -> io::Result<bool> {
+    let (first, last) = (Slot(piece.after.index).next(), Slot(piece.through.index));
+    let (mut filler, mut next, mut unsynced) = (shared.files.filler(), first, 0);
+    while next <= last {
+        let (started, chosen) = (Instant::now(), shared.files.chosen());
+        let Ok(Read::Entries(entries)) = peer.ask(Request::Entries { from: Seek::Index(next.0), last }).await
+        else {
+            break;
+        };
+        if entries.is_empty() || !(next.0..).zip(&entries).all(|(slot, entry)| entry.slot.0 == slot) {
+            break;
+        }
+        let (count, bytes) = (entries.len() as u64, entries.iter().map(Entry::bytes).sum::<usize>());
+        unsynced += bytes;
+        let sync = unsynced >= SYNC_BYTES;
+        let taken;
+        (filler, taken) = blocking_with(filler, move |filler| write(filler, &entries, sync)).await?;
+        if !taken {
+            break;
+        }
+        peer.note_progress();
+        shared.filled_bytes.add(bytes as u64);
+        (next, unsynced) = (Slot(next.0 + count), if sync { 0 } else { unsynced });
+        // While commits flow, they have the disk and the link to themselves for half of the time.
+        if shared.files.chosen() != chosen {
+            sleep(started.elapsed().min(TICK)).await;
+        }
+    }
+    blocking_with(filler, Filler::finish).await?;
+    Ok(next > first)
+}
+
+/// Returns whether the entries belong to this node's history.
+fn write(filler: &mut Filler, entries: &[Entry], sync: bool) -> io::Result<bool> {
+    match entries.iter().try_for_each(|entry| filler.push(entry)) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            tracing::warn!(%error, "a peer's history differs from ours");
+            Ok(false)
+        }
+        Ok(()) if sync => filler.sync().map(|()| true),
+        pushed => pushed.map(|()| true),
+    }
+}

@@ -1,0 +1,98 @@
+//! Which stretch of the log a node should hold. Trimming and filling ask the same question, so
+//! neither undoes the other's work.
+
+use synod_config::LogConfig;
+use synod_paxos::Retention;
+use synod_segments::{Point, SegmentInfo, Space};
+
+pub struct Policy {
+    pub retention: Retention,
+    minimum: u64,
+    budget: u64,
+    /// Where each file ends, in order, with the bytes in it and in all later ones.
+    ends: Vec<(Point, u64)>,
+}
+
+impl Policy {
+    pub fn new(
+        config: &LogConfig,
+        retention: Retention,
+        files: Vec<SegmentInfo>,
+        disk: Option<Space>,
+    ) -> Self {
+        let mut ends: Vec<_> = files.iter().map(|file| (file.span.through, file.bytes)).collect();
+        ends.sort();
+        let mut bytes = 0;
+        for (_, from_here) in ends.iter_mut().rev() {
+            bytes += *from_here;
+            *from_here = bytes;
+        }
+        // By choice the log never takes more than it leaves free, whoever else shares the disk.
+        let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free) / 2);
+        Self { retention, minimum: config.retention_minimum, budget: config.retention_budget.min(room), ends }
+    }
+
+    /// The size of all files.
+    pub fn bytes(&self) -> u64 {
+        self.ends.first().map_or(0, |&(_, bytes)| bytes)
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        self.bytes() > self.budget
+    }
+
+    /// Whether to hold a file, or fill a hole, that ends at `end`.
+    pub fn keeps(&self, end: Point) -> bool {
+        let later = self.ends.partition_point(|&(other, _)| other <= end);
+        let newer_bytes = self.ends.get(later).map_or(0, |&(_, bytes)| bytes);
+        let is_useful = end.key > self.retention.needed.0 || newer_bytes < self.minimum;
+        end.key > self.retention.flushed.0 || (is_useful && newer_bytes < self.budget)
+    }
+
+    /// Where the last file ends that can go, if any can. The newest always stays.
+    pub fn spent(&self) -> Option<Point> {
+        let older = self.ends.split_last()?.1;
+        older.iter().map(|&(end, _)| end).take_while(|&end| !self.keeps(end)).last()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_config::{Config, Ports};
+    use synod_segments::Span;
+    use synod_types::{ClusterId, MemberId, Position};
+
+    use super::*;
+
+    /// The last of ten 100-byte files of ten transactions each that may go, with a minimum of 200
+    /// bytes and a budget of 600.
+    fn spent(flushed: u64, needed: u64, free: u64) -> Option<u64> {
+        let config = Config::local(ClusterId(1), MemberId::new(1), 1, Ports(4400)).log;
+        let config = LogConfig { retention_minimum: 200, retention_budget: 600, ..config };
+        let point = |file| Point { index: file, key: 10 * file };
+        let file =
+            |file| SegmentInfo { span: Span { after: point(file), through: point(file + 1) }, bytes: 100 };
+        let retention = Retention { flushed: Position(flushed), needed: Position(needed) };
+        let policy =
+            Policy::new(&config, retention, (0..10).map(file).collect(), Some(Space { total: 0, free }));
+        policy.spent().map(|end| end.index)
+    }
+
+    #[test]
+    fn the_minimum_stays_though_nobody_needs_it() {
+        assert_eq!(spent(100, 100, 9999), Some(8));
+    }
+
+    #[test]
+    fn a_member_that_lags_is_waited_for_up_to_the_budget_or_half_of_the_disk() {
+        assert_eq!(spent(100, 59, 9999), Some(5));
+        assert_eq!(spent(100, 0, 9999), Some(4));
+        assert_eq!(spent(100, 0, 0), Some(5));
+    }
+
+    #[test]
+    fn what_a_majority_has_not_flushed_stays_whatever_the_budget() {
+        assert_eq!(spent(29, 0, 0), Some(2));
+        assert_eq!(spent(0, 100, 0), None);
+    }
+}

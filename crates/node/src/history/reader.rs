@@ -1,0 +1,128 @@
+//! Reads chosen entries from wherever they are: these files, or else a peer's.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_segments::{Seek, Span};
+use synod_storage::{HistoryReader, Read, span_of};
+use synod_types::{Entry, Position, Slot};
+use tokio::time::{Instant, sleep};
+
+use super::peer::{Peer, Request};
+use super::{READ_BYTES, Shared, TICK, blocking_with};
+
+/// An entry that is chosen reaches the files within about one fsync.
+const WRITE_DELAY: Duration = Duration::from_millis(5);
+
+/// How long a silent peer is waited for, when the others lack the entries and a checkpoint has them.
+const SILENT_PEER_PATIENCE: Duration = Duration::from_secs(3);
+
+/// No log node can supply the entries asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trimmed {
+    /// The lowest later position that a subscription can start after.
+    pub oldest: Position,
+}
+
+/// What the peers have of a hole.
+pub(super) enum Fetched {
+    Entries(Vec<Entry>),
+    /// Every peer lacks it.
+    Nowhere,
+    /// Some lack it, and the others cannot say.
+    Unlikely,
+    /// None can say.
+    Unknown,
+}
+
+/// Reads for one subscription. Going on from where the last read stopped costs no seek and no dial.
+pub struct Reader {
+    shared: Arc<Shared>,
+    /// Each is taken out while in use, so that a cancelled read leaves nothing half done.
+    local: Option<HistoryReader>,
+    peer: Option<Peer>,
+}
+
+impl Reader {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, local: None, peer: None }
+    }
+
+    /// About a megabyte of chosen entries, of which the first holds the position that follows
+    /// `after`. Waits for as long as there is hope of them. Safe to cancel.
+    pub async fn read(&mut self, after: Position) -> Result<Vec<Entry>, Trimmed> {
+        let (from, started) = (Seek::Key(after.next().0), Instant::now());
+        loop {
+            match self.read_local(from).await {
+                Ok(Read::Entries(entries)) => return Ok(entries),
+                Ok(Read::End) => {
+                    sleep(WRITE_DELAY).await;
+                    continue;
+                }
+                Ok(Read::Hole) => {}
+                Err(error) => tracing::warn!(%error, "cannot read the log"),
+            }
+            let fetched = self.fetch(from).await;
+            match (fetched, self.hole_at(from)) {
+                (Fetched::Entries(entries), _) => return Ok(entries),
+                (Fetched::Nowhere, Some(hole)) => return Err(Trimmed { oldest: Position(hole.through.key) }),
+                (Fetched::Unlikely, Some(hole))
+                    if started.elapsed() >= SILENT_PEER_PATIENCE && self.shared.is_flushed(after.next()) =>
+                {
+                    return Err(Trimmed { oldest: Position(hole.through.key) });
+                }
+                _ => sleep(TICK).await,
+            }
+        }
+    }
+
+    pub(super) fn hole_at(&self, from: Seek) -> Option<Span> {
+        self.shared.files.holes().into_iter().find(|hole| hole.covers(from))
+    }
+
+    pub(super) async fn read_local(&mut self, from: Seek) -> io::Result<Read> {
+        let local = self.local.take().unwrap_or_else(|| self.shared.files.reader());
+        let (local, read) = blocking_with(local, move |local| local.read(from, READ_BYTES)).await?;
+        self.local = Some(local);
+        Ok(read)
+    }
+
+    /// Asks the peer that last had entries, and then each in turn.
+    pub(super) async fn fetch(&mut self, from: Seek) -> Fetched {
+        if let Some(peer) = self.peer.take()
+            && let Read::Entries(entries) = self.ask(peer, from).await
+        {
+            return Fetched::Entries(entries);
+        }
+        let (peers, mut lacking) = (self.shared.peers(), 0);
+        for address in &peers {
+            let Ok(peer) = Peer::dial(&self.shared, address).await else { continue };
+            match self.ask(peer, from).await {
+                Read::Entries(entries) => return Fetched::Entries(entries),
+                Read::Hole => lacking += 1,
+                Read::End => {}
+            }
+        }
+        match lacking {
+            all if all == peers.len() => Fetched::Nowhere,
+            0 => Fetched::Unknown,
+            _ => Fetched::Unlikely,
+        }
+    }
+
+    /// A peer that does not answer is like one that has not got that far.
+    async fn ask(&mut self, mut peer: Peer, from: Seek) -> Read {
+        match peer.ask(Request::Entries { from, last: Slot(u64::MAX) }).await {
+            Ok(Read::Entries(entries))
+                if entries.first().is_some_and(|first| span_of(first).covers(from)) =>
+            {
+                peer.note_progress();
+                self.peer = Some(peer);
+                Read::Entries(entries)
+            }
+            Ok(Read::Hole) => Read::Hole,
+            _ => Read::End,
+        }
+    }
+}

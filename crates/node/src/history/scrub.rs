@@ -1,0 +1,50 @@
+//! Reads the files at rest, slowly, so that damage is found while peers can still mend it.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use synod_segments::Point;
+use tokio::time::{Instant, sleep};
+
+use super::{READ_BYTES, Shared, blocking_with};
+
+/// After each read: a scrub takes at most 32 MiB/s of the disk.
+const PACE: Duration = Duration::from_millis(32);
+
+/// A small log is cheap to check, so it is checked more often than the configuration asks: the rest
+/// between two passes is this many times the last pass.
+const REST_FACTOR: u32 = 1000;
+
+/// The shortest such rest, and the one before the first pass.
+const MIN_REST: Duration = Duration::from_secs(30);
+
+pub async fn run(shared: &Shared) -> io::Result<Infallible> {
+    let mut took = Duration::ZERO;
+    loop {
+        sleep((took * REST_FACTOR).max(MIN_REST).min(shared.config.scrub_interval.saturating_sub(took)))
+            .await;
+        let started = Instant::now();
+        scrub_entries(shared).await?;
+        scrub_outcomes(shared).await?;
+        took = started.elapsed();
+    }
+}
+
+async fn scrub_entries(shared: &Shared) -> io::Result<()> {
+    let (mut scrubber, mut more) = (shared.files.scrubber(), true);
+    while more {
+        (scrubber, more) = blocking_with(scrubber, |scrubber| scrubber.step(READ_BYTES)).await?;
+        sleep(PACE).await;
+    }
+    Ok(())
+}
+
+async fn scrub_outcomes(shared: &Shared) -> io::Result<()> {
+    let (mut pages, mut more) = (shared.outcomes.snapshot(Point::default()), true);
+    while more {
+        (pages, more) = blocking_with(pages, |pages| Ok(pages.next_page()?.is_some())).await?;
+        sleep(PACE).await;
+    }
+    Ok(())
+}

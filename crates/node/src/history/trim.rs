@@ -1,0 +1,46 @@
+//! Removes the files that the policy has no use for, once their outcomes are safe.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use synod_segments::{Point, Seek};
+use synod_types::Slot;
+
+use super::{Shared, TICK, blocking, outcomes};
+
+pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
+    loop {
+        let policy = shared.policy();
+        if let Some(spent) = policy.spent() {
+            let (shared, is_over_budget) = (shared.clone(), policy.is_over_budget());
+            blocking(move || trim(&shared, spent, is_over_budget)).await?;
+        }
+        report_damage(shared);
+        shared.publish();
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+fn trim(shared: &Shared, spent: Point, is_over_budget: bool) -> io::Result<()> {
+    if shared.outcomes.saved() < spent.min(shared.outcomes.through()) {
+        outcomes::save(shared)?;
+    }
+    // Outcomes that are held up at a hole will come from a peer. They must not fill the disk meanwhile.
+    let next = Seek::Index(shared.outcomes.through().index + 1);
+    let is_held_up = shared.files.holes().iter().any(|hole| hole.covers(next));
+    let through = if is_held_up && is_over_budget { spent } else { spent.min(shared.outcomes.saved()) };
+    shared.trimmed.fetch_max(through.index, Relaxed);
+    shared.files.trim(Slot(through.index))
+}
+
+fn report_damage(shared: &Shared) {
+    for (file, span) in shared.files.take_damage() {
+        shared.damage.inc();
+        let (first, last) = (span.after.index + 1, span.through.index);
+        tracing::warn!(
+            "log file {file} is damaged or missing at slots {first} to {last}; peers will supply them"
+        );
+    }
+}

@@ -1,0 +1,155 @@
+//! The connections on which this node sends to its peers.
+//!
+//! Each peer has two, so that beats and votes never wait behind entries. They are kept dialled.
+//! A message for a link that is down or full is dropped, since the core sends again what matters.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use synod_client::protocol::Call;
+use synod_net::{Connection, Credentials, Receiver, Sender};
+use synod_paxos::Envelope;
+use synod_types::MemberId;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+/// Unsent bytes on a control link, and on a bulk link. The latter is twice what the core keeps in
+/// flight, so it is reached only when resends pile up behind a peer that has stopped reading.
+const MAX_BACKLOG: [usize; 2] = [256 << 10, 16 << 20];
+
+/// The first pause between dials. It doubles, up to a tenth of the lease period.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+
+/// Two retransmissions of TCP's must fit in a link's patience, however short the lease.
+const LEAST_PATIENCE: Duration = Duration::from_millis(700);
+
+/// What comes back from the links.
+pub trait Inbox: Clone + 'static {
+    /// Reads a peer's messages until the connection ends, and returns why it did.
+    async fn receive(&self, from: MemberId, receiver: Receiver) -> synod_net::Error;
+    /// Nothing listens at the peer's address.
+    fn peer_down(&self, member: MemberId);
+}
+
+#[derive(Default)]
+pub struct Links {
+    peers: BTreeMap<MemberId, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    address: Option<String>,
+    /// Control, then bulk.
+    lanes: [Rc<Lane>; 2],
+    dialers: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct Lane {
+    sender: RefCell<Weak<Sender>>,
+    redial: Notify,
+}
+
+impl Links {
+    /// Keeps links to exactly these addresses, besides those that peers have opened themselves.
+    pub fn connect(
+        &mut self,
+        wanted: &[(MemberId, String)],
+        credentials: &Credentials,
+        lease: Duration,
+        inbox: &impl Inbox,
+    ) {
+        self.peers.retain(|member, peer| match wanted.iter().find(|(wanted, _)| wanted == member) {
+            Some((_, address)) => peer.address.as_ref() == Some(address),
+            None => peer.address.is_none(),
+        });
+        for (member, address) in wanted {
+            self.peers.entry(*member).or_insert_with(|| {
+                let mut peer = Peer { address: Some(address.clone()), ..Peer::default() };
+                for (lane, bulk) in peer.lanes.clone().into_iter().zip([false, true]) {
+                    let (credentials, address) = (credentials.clone(), address.clone());
+                    let dialer = Dialer { credentials, member: *member, address, bulk, lease, lane };
+                    peer.dialers.spawn_local(dialer.run(inbox.clone()));
+                }
+                peer
+            });
+        }
+    }
+
+    /// A peer has called. If its address is unknown, as a new leader's may be to a node that is
+    /// far behind, it is answered on that very connection for as long as the caller keeps `sender`.
+    pub fn greet(&mut self, member: MemberId, bulk: bool, sender: &Rc<Sender>) {
+        let peer = self.peers.entry(member).or_default();
+        let lane = &peer.lanes[usize::from(bulk)];
+        match peer.address {
+            Some(_) => lane.redial.notify_one(),
+            None => *lane.sender.borrow_mut() = Rc::downgrade(sender),
+        }
+    }
+
+    /// Adds a message to the next flush. False if it was dropped.
+    pub fn queue(&self, to: MemberId, envelope: &Envelope) -> bool {
+        let lane = usize::from(envelope.message.is_bulk());
+        let sender = self.peers.get(&to).and_then(|peer| peer.lanes[lane].sender.borrow().upgrade());
+        sender
+            .filter(|sender| sender.backlog() < MAX_BACKLOG[lane])
+            .map(|sender| sender.queue(envelope))
+            .is_some()
+    }
+
+    pub fn flush(&self) {
+        for lane in 0..2 {
+            let senders = self.peers.values().filter_map(|peer| peer.lanes[lane].sender.borrow().upgrade());
+            senders.for_each(|sender| sender.flush());
+        }
+    }
+}
+
+struct Dialer {
+    credentials: Credentials,
+    member: MemberId,
+    address: String,
+    bulk: bool,
+    lease: Duration,
+    lane: Rc<Lane>,
+}
+
+impl Dialer {
+    async fn run(self, inbox: impl Inbox) {
+        let Self { member, address, .. } = &self;
+        let (call, patience) = (Call::Peer { bulk: self.bulk }, self.lease.max(LEAST_PATIENCE));
+        let (mut pause, mut complaint) = (FIRST_PAUSE, None);
+        loop {
+            let error =
+                match synod_net::dial(&self.credentials, address, Some(*member), &call, Some(patience)).await
+                {
+                    Ok(Connection { receiver, sender, .. }) => {
+                        if complaint.take().is_some() {
+                            info!("connected to member {member}");
+                        }
+                        let sender = Rc::new(sender);
+                        *self.lane.sender.borrow_mut() = Rc::downgrade(&sender);
+                        pause = FIRST_PAUSE;
+                        inbox.receive(*member, receiver).await
+                    }
+                    Err(error) => error,
+                };
+            if error.is_nobody_listening() {
+                inbox.peer_down(*member);
+            }
+            // The control link speaks for both. An outage gets one line, and a refusal one more.
+            let is_refusal = matches!(error, synod_net::Error::Refused(_) | synod_net::Error::Setup(_));
+            if !self.bulk && complaint < Some(is_refusal) {
+                warn!("no connection to member {member} at {address}: {error}");
+                complaint = Some(is_refusal);
+            }
+            // A call from that peer ends the pause early; either way it is time to dial.
+            let _ = timeout(pause, self.lane.redial.notified()).await;
+            pause = (pause * 2).min(self.lease / 10);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The log node's metrics, and its health, which is read off them.
+
+use synod_telemetry::{Counter, Gauge, Health, Histogram, Metrics};
+use synod_types::TurnedAway;
+
+const REASONS: [&str; 5] = ["not_primary", "lease_lapsed", "out_of_order", "broken_chain", "overloaded"];
+
+#[derive(Clone)]
+pub struct Meters {
+    pub fsync: Histogram,
+    pub batch: Histogram,
+    pub elections: Counter,
+    pub dropped: Counter,
+    pub chosen: Gauge,
+    pub epoch: Gauge,
+    pub leader: Gauge,
+    pub voter: Gauge,
+    pub has_primary: Gauge,
+    refusals: [Counter; REASONS.len()],
+}
+
+impl Meters {
+    pub fn new(metrics: &Metrics) -> Self {
+        let refusals = |reason| {
+            let name = format!("synod_log_refusals_total{{reason=\"{reason}\"}}");
+            metrics.counter(&name, "Transactions whose append was turned away, or held back by overload")
+        };
+        Self {
+            fsync: metrics.durations("synod_log_fsync_seconds", "Time to write and sync what was queued"),
+            batch: metrics.sizes("synod_log_batch_transactions", "Transactions in each chosen batch"),
+            elections: metrics.counter("synod_log_elections_total", "Elections in which this node stood"),
+            dropped: metrics
+                .counter("synod_log_dropped_messages_total", "Messages for links that were down or full"),
+            chosen: metrics.gauge("synod_log_chosen_position", "The last position known to be chosen"),
+            epoch: metrics.gauge("synod_log_epoch", "The newest epoch known to be chosen"),
+            leader: metrics.gauge("synod_log_leader", "1 if this node leads"),
+            voter: metrics.gauge("synod_log_voter", "1 if this node's disk holds a vote"),
+            has_primary: metrics.gauge("synod_log_has_primary", "1 if this node knows of a live lease"),
+            refusals: REASONS.map(refusals),
+        }
+    }
+
+    pub fn count_refusal(&self, reason: TurnedAway, transactions: u64) {
+        let index = match reason {
+            TurnedAway::NotPrimary { .. } => 0,
+            TurnedAway::LeaseLapsed => 1,
+            TurnedAway::OutOfOrder { .. } => 2,
+            TurnedAway::BrokenChain { .. } => 3,
+            TurnedAway::Overloaded => 4,
+        };
+        self.refusals[index].add(transactions);
+    }
+
+    /// Healthy means doing its share: whether the others do theirs is for their own checks to say.
+    pub fn health(&self) -> Health {
+        match (self.voter.get(), self.leader.get()) {
+            (0, _) => Err("no vote: still catching up, or not a member".into()),
+            (_, 0) => Ok("voter".into()),
+            _ => Ok("leader".into()),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The state that the loop thread owns, and the one place where the core is polled.
+
+mod outputs;
+mod seat;
+mod shared;
+
+use std::time::Duration;
+
+use synod_client::{Status, View};
+use synod_config::{Config, Rejoin};
+use synod_net::Credentials;
+use synod_paxos::{Core, Output, Ticket, Time};
+use synod_types::{Epoch, MemberId, Position, Recovered, Slot};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+pub use self::seat::Seat;
+pub use self::shared::Shared;
+use crate::disk::Disk;
+use crate::history::{Facts, History};
+use crate::links::Links;
+use crate::meters::Meters;
+
+/// What every task may need, and nothing changes.
+pub struct Context {
+    pub config: Config,
+    pub credentials: Credentials,
+    pub history: History,
+    pub meters: Meters,
+    /// For work that must not hold up the loop thread.
+    pub background: Handle,
+}
+
+pub struct Node {
+    pub core: Core,
+    pub links: Links,
+    /// The local store, while one is attached.
+    pub seat: Option<Seat>,
+    /// The chosen position, for subscriptions to wait on.
+    pub chosen: watch::Sender<Position>,
+    /// The newest ticket answered, and its confirmed position.
+    pub confirmed: watch::Sender<(Ticket, Position)>,
+    pub view: watch::Sender<View>,
+    facts: watch::Sender<Facts>,
+    disk: Disk,
+    /// Kept between polls for its allocation.
+    outputs: Vec<Output>,
+    /// When links, facts and metrics are next brought up to date.
+    refresh_at: Time,
+    /// The chosen point when they last were.
+    refreshed_through: Slot,
+    /// Where the last skip landed. History's word that it is whole counts only if it knows of that.
+    skipped_to: Slot,
+}
+
+impl Node {
+    fn new(config: &Config, recovered: Recovered, disk: Disk, facts: watch::Sender<Facts>) -> Self {
+        let strict_rejoin = config.log.rejoin == Rejoin::Strict;
+        let settings = synod_paxos::Config { strict_rejoin, ..synod_paxos::Config::new(config.lease) };
+        let core = Core::new(settings, recovered, rand::random(), Duration::ZERO);
+        Self {
+            links: Links::default(),
+            seat: None,
+            chosen: watch::Sender::new(core.base().tip.position),
+            confirmed: watch::Sender::default(),
+            view: watch::Sender::new(view_of(&core, Duration::ZERO)),
+            facts,
+            disk,
+            outputs: Vec::new(),
+            refresh_at: Time::ZERO,
+            refreshed_through: Slot(0),
+            skipped_to: Slot(0),
+            core,
+        }
+    }
+
+    pub fn status(&self, now: Time, context: &Context) -> Status {
+        Status {
+            node: self.core.node(),
+            view: view_of(&self.core, now),
+            voter: self.is_voter(),
+            leader: self.core.leader(),
+            promised: self.core.promised(),
+            chosen: self.core.base().tip.position,
+            store: self.seat.as_ref().and_then(Seat::report),
+            history: context.history.state().borrow().status,
+        }
+    }
+
+    /// The log node of every other member, as far as this node has heard of any.
+    pub fn peers(&self, config: &Config) -> Vec<(MemberId, String)> {
+        let memberships = [self.core.membership(), &self.core.base().membership];
+        // One that has no place in its own log goes by its file: it is new, or has been removed.
+        let is_outsider = self.core.membership().get(config.member).is_none();
+        let address = |id| {
+            let from_log = memberships.iter().find_map(|membership| Some(&membership.get(id)?.addresses.log));
+            let from_file =
+                config.peer(id).map(|peer| &peer.log).filter(|_| is_outsider || from_log.is_some());
+            Some((id, from_file.or(from_log)?.clone()))
+        };
+        (1..=MemberId::MAX).map(MemberId::new).filter(|&id| id != config.member).filter_map(address).collect()
+    }
+
+    /// The epoch whose lease the local store holds, if it does.
+    pub fn lease(&self) -> Option<Epoch> {
+        self.seat.as_ref()?.lease()
+    }
+
+    fn is_voter(&self) -> bool {
+        self.core.membership().is_voter(self.core.node())
+    }
+}
+
+fn view_of(core: &Core, now: Time) -> View {
+    View {
+        epoch: core.base().epoch(),
+        primary: core.primary(now).map(|(_, member)| member),
+        membership: core.base().membership.clone(),
+        lease: core.config().lease,
+    }
+}

@@ -1,0 +1,129 @@
+//! Carrying out what the core asks for, and telling those who wait.
+
+use std::time::Duration;
+
+use synod_paxos::{Event, Halt, Output, Time};
+use tracing::{info, warn};
+
+use super::{Node, Shared, view_of};
+use crate::history::Facts;
+
+/// How stale links, metrics and history's facts may get while nothing out of the way happens.
+const REFRESH_EVERY: Duration = Duration::from_millis(100);
+
+impl Node {
+    /// Polls the core, and returns when to poll again at the latest.
+    pub(super) fn poll(&mut self, now: Time, shared: &Shared) -> Result<Time, Halt> {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        self.core.poll(now, &mut outputs);
+
+        // The disk first, so that it works while the network does.
+        let writes: Vec<_> = outputs
+            .extract_if(.., |output| matches!(output, Output::Write { .. }))
+            .filter_map(
+                |output| if let Output::Write { id, write } = output { Some((id, write)) } else { None },
+            )
+            .collect();
+        if !writes.is_empty() {
+            self.disk.submit(writes, self.core.base().slot);
+        }
+        for output in outputs.drain(..) {
+            self.carry_out(output, now, shared)?;
+        }
+        self.outputs = outputs;
+        if let Some(seat) = &mut self.seat {
+            seat.bring_up_to_date(&self.core, now);
+        }
+        self.links.flush();
+
+        let position = self.core.base().tip.position;
+        self.chosen.send_if_modified(|known| std::mem::replace(known, position) != position);
+        if self.publish_view(now) || now >= self.refresh_at {
+            self.refresh(now, shared);
+        }
+        let is_stale = self.refreshed_through != self.core.base().slot;
+        Ok(self.core.next_timeout(now).min(if is_stale { self.refresh_at } else { Time::MAX }))
+    }
+
+    fn carry_out(&mut self, output: Output, now: Time, shared: &Shared) -> Result<(), Halt> {
+        let meters = &shared.meters;
+        match output {
+            Output::Write { .. } => unreachable!("writes have been taken out"),
+            Output::Send { to, envelope } => {
+                if !self.links.queue(to, &envelope) {
+                    meters.dropped.inc();
+                }
+            }
+            Output::Chosen(entry) => {
+                if let Some(batch) = entry.batch() {
+                    meters.batch.observe(batch.count());
+                }
+                shared.history.chosen(&entry);
+            }
+            Output::Skipped { after, through } => {
+                info!("far behind: skipping from slot {after} to {through}, and filling in from peers");
+                self.skipped_to = through;
+                self.core.set_history_whole(false);
+                self.refresh_at = now;
+            }
+            Output::Granted { epoch, tip } => {
+                info!("granted the lease of epoch {epoch} to the store, at position {}", tip.position);
+                let seat = self.seat.as_mut().expect("a store that goes away gives up its claim");
+                seat.grant(&mut self.core, now, epoch, tip);
+            }
+            Output::LeaseEnded { epoch, reason } => {
+                warn!("the lease of epoch {epoch} has ended: {reason}");
+                if let Some(seat) = &mut self.seat {
+                    seat.end_lease(epoch);
+                }
+            }
+            Output::Confirmed { through, position } => drop(self.confirmed.send_replace((through, position))),
+            Output::Event(event) => {
+                info!("{event}");
+                if let Event::Standing { .. } = event {
+                    meters.elections.inc();
+                }
+                self.refresh_at = now;
+            }
+            Output::Halt(halt) => return Err(halt),
+        }
+        Ok(())
+    }
+
+    /// True if it has changed.
+    fn publish_view(&self, now: Time) -> bool {
+        let (base, primary) = (self.core.base(), self.core.primary(now).map(|(_, member)| member));
+        self.view.send_if_modified(|view| {
+            let is_same =
+                (view.epoch, view.primary) == (base.epoch(), primary) && view.membership == base.membership;
+            if !is_same {
+                *view = view_of(&self.core, now);
+            }
+            !is_same
+        })
+    }
+
+    fn refresh(&mut self, now: Time, shared: &Shared) {
+        let (config, meters, base) = (&shared.config, &shared.meters, self.core.base());
+        (self.refresh_at, self.refreshed_through) = (now + REFRESH_EVERY, base.slot);
+        self.disk.submit(Vec::new(), base.slot);
+
+        let peers = self.peers(config);
+        self.links.connect(&peers, &shared.credentials, config.lease, shared);
+
+        let (leader, retention) = (self.core.leader(), self.core.retention());
+        let facts = Facts { chosen: base.clone(), peers, retention, leader };
+        if *self.facts.borrow() != facts {
+            self.facts.send_replace(facts);
+        }
+
+        meters.chosen.set(base.tip.position.0);
+        meters.epoch.set(base.epoch().0);
+        meters.leader.set((leader == Some(config.member)).into());
+        meters.voter.set(self.is_voter().into());
+        meters.has_primary.set(self.core.primary(now).is_some().into());
+
+        let history = *shared.history.state().borrow();
+        self.core.set_history_whole(history.whole && history.as_of >= self.skipped_to);
+    }
+}

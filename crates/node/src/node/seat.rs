@@ -1,0 +1,167 @@
+//! The attached store: what it has said, what it was granted, and what it has been told.
+//!
+//! A lease belongs to one attachment. A store that attaches later is another run, so it can neither
+//! renew nor append in an earlier one's epoch, even if it knows the number.
+
+use std::collections::HashMap;
+
+use synod_client::Report;
+use synod_client::protocol::{FromStore, ToStore};
+use synod_net::Sender;
+use synod_paxos::{Core, StoreReport, Time};
+use synod_types::{Batch, Epoch, Position, Tip, TurnedAway, TxnId};
+use tokio::sync::oneshot;
+
+/// Beyond this much unread, the store is frozen. It then misses notices that a later one replaces,
+/// refusals and fences; never a grant, a lease's end or an epoch's closing, which it must ask for.
+const MAX_BACKLOG: usize = 4 << 20;
+
+pub struct Seat {
+    /// Names this attachment to the connection that carries its batches.
+    pub number: u64,
+    pub heard_at: Time,
+    sender: Sender,
+    report: Option<Report>,
+    stands: bool,
+    tenure: Option<Tenure>,
+    fences: HashMap<u64, oneshot::Sender<Position>>,
+    fences_sent: u64,
+}
+
+/// From a grant until its epoch is closed.
+struct Tenure {
+    epoch: Epoch,
+    has_ended: bool,
+    /// The chosen position and the successor's, as last told.
+    told: (Position, Option<Position>),
+}
+
+impl Seat {
+    pub fn new(number: u64, sender: Sender, now: Time) -> Self {
+        Self {
+            number,
+            heard_at: now,
+            sender,
+            report: None,
+            stands: false,
+            tenure: None,
+            fences: HashMap::new(),
+            fences_sent: 0,
+        }
+    }
+
+    pub fn report(&self) -> Option<Report> {
+        self.report
+    }
+
+    /// The epoch whose lease it holds.
+    pub fn lease(&self) -> Option<Epoch> {
+        self.tenure.as_ref().filter(|tenure| !tenure.has_ended).map(|tenure| tenure.epoch)
+    }
+
+    pub fn handle(&mut self, core: &mut Core, now: Time, message: FromStore) {
+        self.heard_at = now;
+        match message {
+            FromStore::Report(report) => {
+                self.report = Some(report);
+                self.tell_core(core, now);
+            }
+            FromStore::Stand(stands) => {
+                self.stands = stands && self.lease().is_none();
+                self.tell_core(core, now);
+            }
+            // A renewal that comes too late needs no answer: `LeaseEnded` is one.
+            FromStore::Renew(epoch) if self.lease() == Some(epoch) => drop(core.renew(now, epoch)),
+            FromStore::Release(epoch) if self.lease() == Some(epoch) => core.release(now, epoch),
+            FromStore::Renew(_) | FromStore::Release(_) => {}
+            FromStore::Fenced { question, sequenced_by } => {
+                self.fences.remove(&question).map(|asker| asker.send(sequenced_by));
+            }
+        }
+    }
+
+    pub fn append(&self, core: &mut Core, now: Time, batch: &Batch) -> Result<(), TurnedAway> {
+        match &self.tenure {
+            Some(tenure) if tenure.epoch == batch.epoch() => core.append(now, batch.clone()),
+            _ => Err(TurnedAway::NotPrimary { primary: core.primary(now).map(|(_, member)| member) }),
+        }
+    }
+
+    pub fn turn_away(&self, batch: &Batch, reason: TurnedAway) {
+        let (after, through) = (batch.after().position, batch.through().position);
+        self.tell_if_heard(&ToStore::TurnedAway { epoch: batch.epoch(), after, through, reason });
+    }
+
+    /// Asks the store about an ID of its own epoch. The answer is dropped if there will be none.
+    pub fn fence(&mut self, id: TxnId) -> oneshot::Receiver<Position> {
+        let (answer, answered) = oneshot::channel();
+        self.fences_sent += 1;
+        if self.lease() == Some(id.epoch)
+            && self.tell_if_heard(&ToStore::Fence { question: self.fences_sent, id })
+        {
+            // Askers give up, and a store need not answer. Sweeping now and then is bound enough.
+            if self.fences_sent.is_multiple_of(1024) {
+                self.fences.retain(|_, asker| !asker.is_closed());
+            }
+            self.fences.insert(self.fences_sent, answer);
+        }
+        answered
+    }
+
+    pub fn ask_to_hand_over(&self) {
+        if let Some(epoch) = self.lease() {
+            self.tell_if_heard(&ToStore::HandOver { epoch });
+        }
+    }
+
+    pub(super) fn grant(&mut self, core: &mut Core, now: Time, epoch: Epoch, tip: Tip) {
+        // An earlier tenure is closed by this very epoch's record, and must be told so first.
+        self.bring_up_to_date(core, now);
+        self.tenure = Some(Tenure { epoch, has_ended: false, told: (tip.position, None) });
+        self.stands = false;
+        self.tell_core(core, now);
+        self.sender.queue(&ToStore::Granted { epoch, tip });
+    }
+
+    pub(super) fn end_lease(&mut self, epoch: Epoch) {
+        if let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.epoch == epoch && !tenure.has_ended)
+        {
+            tenure.has_ended = true;
+            self.fences.clear();
+            self.sender.queue(&ToStore::LeaseEnded { epoch });
+        }
+    }
+
+    /// Tells the store what has become of its transactions, and sends all that is queued.
+    pub(super) fn bring_up_to_date(&mut self, core: &Core, now: Time) {
+        if let Some(Tenure { epoch, told, .. }) = self.tenure {
+            let closed = core.base().closed_at(epoch);
+            let news = (closed.unwrap_or(core.base().tip.position), core.successor(now));
+            if news != told
+                && self.tell_if_heard(&ToStore::Chosen { epoch, through: news.0, successor: news.1 })
+            {
+                self.tenure.iter_mut().for_each(|tenure| tenure.told = news);
+            }
+            if let Some(at) = closed {
+                self.end_lease(epoch);
+                self.tenure = None;
+                self.sender.queue(&ToStore::Closed { epoch, at });
+            }
+        }
+        self.sender.flush();
+    }
+
+    fn tell_core(&self, core: &mut Core, now: Time) {
+        if let Some(Report { applied, flushed, needed }) = self.report {
+            core.handle_store(now, Some(StoreReport { stands: self.stands, applied, flushed, needed }));
+        }
+    }
+
+    fn tell_if_heard(&self, message: &ToStore) -> bool {
+        let is_heard = self.sender.backlog() < MAX_BACKLOG;
+        if is_heard {
+            self.sender.queue(message);
+        }
+        is_heard
+    }
+}

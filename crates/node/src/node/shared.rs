@@ -1,0 +1,111 @@
+//! How tasks share the node. They all run on one thread, so this takes no lock.
+
+use std::cell::RefCell;
+use std::ops::Deref;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use synod_net::Receiver;
+use synod_paxos::{Envelope, Time};
+use synod_types::{MemberId, Recovered};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Context, Node};
+use crate::disk::{Disk, Synced};
+use crate::history::Facts;
+use crate::links::Inbox;
+
+/// How often a rare wait (for an outcome, or an operator's order) looks again. Waking those at
+/// every poll instead would let a crowd of them slow the commit path.
+pub const GLANCE_EVERY: Duration = Duration::from_millis(5);
+
+/// A handle on the node, and on its [`Context`].
+#[derive(Clone)]
+pub struct Shared(Rc<Inner>);
+
+struct Inner {
+    context: Context,
+    node: RefCell<Node>,
+    needs_poll: Notify,
+    origin: Instant,
+}
+
+impl Deref for Shared {
+    type Target = Context;
+
+    fn deref(&self) -> &Context {
+        &self.0.context
+    }
+}
+
+impl Shared {
+    pub fn new(context: Context, recovered: Recovered, disk: Disk, facts: watch::Sender<Facts>) -> Self {
+        let node = RefCell::new(Node::new(&context.config, recovered, disk, facts));
+        Self(Rc::new(Inner { context, node, needs_poll: Notify::new(), origin: Instant::now() }))
+    }
+
+    /// Changes the node. The core is polled once the tasks that are ready now have had their turn.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Node, Time) -> T) -> T {
+        self.0.needs_poll.notify_one();
+        change(&mut self.0.node.borrow_mut(), self.0.origin.elapsed())
+    }
+
+    pub fn look<T>(&self, read: impl FnOnce(&Node, Time) -> T) -> T {
+        read(&self.0.node.borrow(), self.0.origin.elapsed())
+    }
+
+    /// Looks now and then until `find` finds something, but no longer than `limit`.
+    pub async fn wait_for<T>(&self, limit: Duration, find: impl Fn(&Node, Time) -> Option<T>) -> Option<T> {
+        let began = Instant::now();
+        loop {
+            match self.look(&find) {
+                None if began.elapsed() < limit => sleep(GLANCE_EVERY).await,
+                found => return found,
+            }
+        }
+    }
+
+    /// Polls the core whenever there is cause, until the node has to stop.
+    pub async fn drive(self, mut synced: Synced) -> anyhow::Error {
+        let mut timer = pin!(sleep_until(self.0.origin));
+        loop {
+            tokio::select! {
+                biased;
+                Some(outcome) = synced.recv() => match outcome {
+                    Ok(id) => self.0.node.borrow_mut().core.handle_synced(self.0.origin.elapsed(), id),
+                    Err(error) => return error.into(),
+                },
+                () = self.0.needs_poll.notified() => {}
+                () = &mut timer => {}
+            }
+            let next = match self.0.node.borrow_mut().poll(self.0.origin.elapsed(), &self) {
+                Ok(next) => self.0.origin + next,
+                Err(halt) => return halt.into(),
+            };
+            // Waking early is harmless, and cheaper than moving the timer at every poll.
+            if timer.is_elapsed() || next < timer.deadline() {
+                timer.as_mut().reset(next);
+            }
+        }
+    }
+}
+
+impl Inbox for Shared {
+    async fn receive(&self, from: MemberId, mut receiver: Receiver) -> synod_net::Error {
+        loop {
+            match receiver.recv::<Envelope>().await {
+                Ok(envelope) if envelope.from.node.member == from => {
+                    self.update(|node, now| node.core.handle_message(now, envelope));
+                }
+                Ok(_) => return synod_net::Error::Refused(format!("member {from} wrote in another's name")),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn peer_down(&self, member: MemberId) {
+        self.update(|node, now| node.core.handle_peer_down(now, member));
+    }
+}

@@ -1,0 +1,150 @@
+//! Creating a log node's folder, and starting and stopping its threads.
+
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result, anyhow};
+use synod_client::protocol::Call;
+use synod_config::Config;
+use synod_net::{Credentials, Identity, Listener};
+use synod_segments::{Folder, RealFolder};
+use synod_storage::{Opened, Options, Storage};
+use synod_telemetry::{Endpoints, Metrics};
+use synod_types::{Base, Incarnation, Recovered};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{oneshot, watch};
+use tokio::task::LocalSet;
+use tracing::{info, warn};
+
+use crate::disk::Disk;
+use crate::history::{Facts, History};
+use crate::meters::Meters;
+use crate::node::{Context as NodeContext, Shared};
+use crate::serve;
+
+/// Writes a founding member's first state. The folder must be empty or missing.
+pub fn create(config: &Config) -> Result<()> {
+    let membership = config.founding_membership().with_context(|| {
+        format!(
+            "member {} is not one of the [[founders]]; a later member needs no creating: start it, \
+             and run `synod member add`",
+            config.member
+        )
+    })?;
+    Ok(Storage::create(folder(config)?, &options(config), Base::founding(membership))?)
+}
+
+/// Runs a log node until `shutdown` completes and any lease is handed over, or until it fails.
+///
+/// Consensus and the disk get a thread each. The caller's runtime serves history and metrics.
+pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let credentials = credentials(&config)?;
+    let Opened { storage, recovered, .. } = open(&config)?;
+    let metrics = Metrics::new();
+    metrics.watch_disk(&config.log.dir);
+    let meters = Meters::new(&metrics);
+
+    let (facts, watched_facts) =
+        watch::channel(Facts { chosen: recovered.durable.base.clone(), ..Facts::default() });
+    let (history, upkeep) =
+        History::start(&config, storage.history(), credentials.clone(), &metrics, watched_facts)?;
+    let http = serve_metrics(&config, metrics, &meters);
+
+    let context = NodeContext { config, credentials, history, meters, background: Handle::current() };
+    let (stop, stopped) = oneshot::channel();
+    let (finish, mut finished) = oneshot::channel();
+    thread::Builder::new()
+        .name("log-loop".into())
+        .spawn(move || finish.send(run_loop(context, storage, recovered, facts, stopped)))?;
+
+    let shut_down = async {
+        shutdown.await;
+        drop(stop);
+        std::future::pending().await
+    };
+    tokio::select! {
+        outcome = &mut finished => outcome.map_err(|_| anyhow!("the log node's loop has died"))?,
+        error = upkeep => Err(error),
+        error = http => Err(error),
+        never = shut_down => never,
+    }
+}
+
+fn run_loop(
+    context: NodeContext,
+    storage: Storage,
+    recovered: Recovered,
+    facts: watch::Sender<Facts>,
+    stopped: oneshot::Receiver<()>,
+) -> Result<()> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, async move {
+        let listener =
+            Listener::<Call>::bind(&context.credentials, &context.config.log.listen.to_string()).await?;
+        let base = &recovered.durable.base;
+        info!(
+            "log node {} listens on {}, with epoch {} promised and position {} chosen",
+            recovered.durable.node,
+            listener.address(),
+            recovered.durable.promised,
+            base.tip.position
+        );
+        let (disk, synced) = Disk::start(storage, context.meters.fsync.clone())?;
+        let node = Shared::new(context, recovered, disk, facts);
+        tokio::task::spawn_local(serve::accept(node.clone(), listener));
+        let driver = tokio::task::spawn_local(node.clone().drive(synced));
+        let retired = async {
+            // Nothing is ever sent: the sender is dropped.
+            let _ = stopped.await;
+            serve::retire(&node).await;
+        };
+        tokio::select! {
+            error = driver => Err(error?),
+            () = retired => Ok(()),
+        }
+    })
+}
+
+fn open(config: &Config) -> Result<Opened> {
+    // Far from `Incarnation::FOUNDING`, and short enough to read in a log line.
+    let fresh = Incarnation(rand::random_range(1 << 44..1 << 48));
+    let opened = Storage::open(folder(config)?, &options(config), fresh)?;
+    if let Some(renewal) = &opened.renewal {
+        warn!("{renewal}: this log node has no vote until it has caught up");
+    }
+    Ok(opened)
+}
+
+/// Ends only if the port cannot be had.
+fn serve_metrics(
+    config: &Config,
+    metrics: Metrics,
+    meters: &Meters,
+) -> impl Future<Output = anyhow::Error> + use<> {
+    let (address, meters) = (config.log.metrics, meters.clone());
+    async move {
+        if let Some(address) = address {
+            match Endpoints::new(metrics).check("/health", move || meters.health()).bind(address) {
+                Ok(server) => server.serve().await,
+                Err(error) => return anyhow!(error).context(format!("cannot serve metrics on {address}")),
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+fn credentials(config: &Config) -> Result<Credentials> {
+    let identity = Identity::Member(config.member);
+    Ok(match &config.tls {
+        Some(tls) => Credentials::from_files(config.cluster, identity, &tls.ca, &tls.cert, &tls.key)?,
+        None => Credentials::plaintext(config.cluster, identity),
+    })
+}
+
+fn folder(config: &Config) -> Result<Arc<dyn Folder>> {
+    Ok(Arc::new(RealFolder::open(&config.log.dir).context("cannot use `log.dir`")?))
+}
+
+fn options(config: &Config) -> Options {
+    Options { cluster: config.cluster, member: config.member, segment_bytes: config.log.segment_size }
+}

@@ -1,0 +1,203 @@
+//! What only the leader can do: fences, switchovers and member changes. And `force`, for when
+//! there can be no leader.
+//!
+//! An order that meets an election or another change is answered `NotYet`, and the node that the
+//! operator asked tries again. All orders are harmless to repeat.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use synod_client::protocol::{Answer, Order, Question};
+use synod_client::{Client, Error};
+use synod_paxos::{Change, ChangeRefused};
+use synod_types::{Epoch, MemberId, NodeId, TxnId};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::questions::confirm;
+use crate::node::Shared;
+
+/// How many lease periods an order may take: enough for a failover or two on the way.
+const ORDER_PERIODS: u32 = 10;
+
+/// How many periods the leader spends on one try.
+const TRY_PERIODS: u32 = 3;
+
+/// Clients of the other log nodes.
+#[derive(Default)]
+pub struct Relay(RefCell<BTreeMap<MemberId, Client>>);
+
+impl Relay {
+    /// Has `member` carry an order out, be it this node or another.
+    pub async fn order(&self, node: &Shared, member: MemberId, order: Order) -> Result<Answer, String> {
+        if member == node.config.member {
+            return carry_out(node, order).await;
+        }
+        let Some(client) = self.client(node, member) else { return Ok(Answer::NotYet) };
+        match timeout(node.config.lease * (TRY_PERIODS + 1), client.ask(&Question::PassedOn(order))).await {
+            Ok(Ok(answer)) => Ok(answer),
+            Ok(Err(Error::Refused(reason))) => Err(reason),
+            Ok(Err(_)) | Err(_) => Ok(Answer::NotYet),
+        }
+    }
+
+    fn client(&self, node: &Shared, member: MemberId) -> Option<Client> {
+        let peers = node.look(|state, _| state.peers(&node.config));
+        let (_, address) = peers.into_iter().find(|(id, _)| *id == member)?;
+        let mut clients = self.0.borrow_mut();
+        clients.retain(|id, client| *id != member || client.address() == address);
+        let dial = || Client::of_member(node.credentials.clone(), address, member);
+        Some(clients.entry(member).or_insert_with(dial).clone())
+    }
+}
+
+/// Takes an operator's order to whoever leads, until it is done or refused.
+pub async fn route(node: &Shared, relay: &Relay, order: Order) -> Result<Answer, String> {
+    let deadline = Instant::now() + node.config.lease * ORDER_PERIODS;
+    while Instant::now() < deadline {
+        if let Some(leader) = node.look(|node, _| node.core.leader()) {
+            match relay.order(node, leader, order.clone()).await? {
+                Answer::NotYet => {}
+                answer => return Ok(answer),
+            }
+        }
+        sleep(node.config.lease / 20).await;
+    }
+    Err("no leader saw this through in time, though one may yet; `synod status` shows what is wrong".into())
+}
+
+/// One try at an order, here.
+pub async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
+    let is_done = match order {
+        Order::Fence(id) => return Ok(fence(node, id).await),
+        Order::Switchover(to) => switch_over(node, to).await?,
+        Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await?,
+        Order::Remove(id) => change(node, Change::Remove(id)).await?,
+    };
+    Ok(if is_done { done(node) } else { Answer::NotYet })
+}
+
+fn done(node: &Shared) -> Answer {
+    Answer::Done(node.look(|node, _| node.view.borrow().clone()))
+}
+
+async fn fence(node: &Shared, id: TxnId) -> Answer {
+    let Some(asked) = node.update(|node, _| Some(node.seat.as_mut()?.fence(id))) else {
+        return Answer::NotYet;
+    };
+    match timeout(node.config.lease, asked).await {
+        Ok(Ok(position)) => Answer::Position(position),
+        _ => Answer::NotYet,
+    }
+}
+
+async fn switch_over(node: &Shared, to: Option<MemberId>) -> Result<bool, String> {
+    let (me, lease) = (node.config.member, node.config.lease);
+    let Some(epoch) = node.look(|node, _| node.lease()) else { return Ok(false) };
+    if to == Some(me) {
+        return Ok(true);
+    }
+    // A member that was primary a moment ago needs that moment to stand again.
+    let deadline = Instant::now() + lease;
+    while !begin_handover(node, epoch, to) {
+        if node.look(|node, _| node.lease()) != Some(epoch) {
+            return Ok(false);
+        } else if Instant::now() >= deadline {
+            let who = to.map_or("no other member is".into(), |to| format!("member {to} is not"));
+            return Err(format!("{who} ready to take over: it takes a vote, and a store that has caught up"));
+        }
+        sleep(lease / 50).await;
+    }
+    let next = node
+        .wait_for(lease * TRY_PERIODS, |node, now| node.core.primary(now).filter(|(new, _)| *new > epoch));
+    Ok(next.await.is_some_and(|(_, primary)| to.map_or(primary != me, |to| primary == to)))
+}
+
+/// Names the heir, and asks the store to finish its commits and release. False if there is no heir.
+fn begin_handover(node: &Shared, epoch: Epoch, to: Option<MemberId>) -> bool {
+    node.update(|node, now| {
+        let heir = to.or(node.core.heir(now)).filter(|_| node.lease() == Some(epoch));
+        let Some(heir) = heir.filter(|&heir| node.core.prefer(now, heir)) else { return false };
+        info!("handing the lease of epoch {epoch} over to member {heir}");
+        node.seat.iter().for_each(|seat| seat.ask_to_hand_over());
+        true
+    })
+}
+
+/// Hands over any lease, before the process stops. Gives up after one period, as a crash would cost.
+pub async fn retire(node: &Shared) {
+    if let Some(epoch) = node.look(|node, _| node.lease())
+        && begin_handover(node, epoch, None)
+    {
+        node.wait_for(node.config.lease, |node, _| node.core.base().closed_at(epoch)).await;
+    }
+    info!("stopping");
+}
+
+async fn change(node: &Shared, change: Change) -> Result<bool, String> {
+    let begun =
+        node.update(|node, now| (node.core.change_membership(now, change.clone()), node.core.promised()));
+    let (slot, epoch) = match begun {
+        (Ok(slot), epoch) => (slot, epoch),
+        (Err(ChangeRefused::NotLeader { .. } | ChangeRefused::Busy), _) => return Ok(false),
+        (Err(refused), _) => return Err(refused.to_string()),
+    };
+    let chosen = node.wait_for(node.config.lease * TRY_PERIODS, |node, _| {
+        let base = node.core.base();
+        (base.slot >= slot || base.epoch() > epoch).then(|| base.slot >= slot && base.epoch_at(slot) == epoch)
+    });
+    let is_done = chosen.await == Some(true);
+    match change {
+        Change::Add(id, _) if is_done => info!("member {id} is in the cluster"),
+        Change::Remove(id) if is_done => info!("member {id} is out of the cluster"),
+        _ => {}
+    }
+    Ok(is_done)
+}
+
+/// Makes the disks that now answer for `keep` the only voters.
+pub async fn force(node: &Shared, relay: &Relay, keep: Vec<MemberId>) -> Result<Answer, String> {
+    let lease = node.config.lease;
+    if timeout(lease * 2, confirm(node)).await.is_ok() {
+        return Err("the cluster has a majority, so nothing needs forcing; use `synod member remove`".into());
+    }
+    let mut voters = vec![node.look(|node, _| node.core.node())];
+    for member in keep.iter().filter(|&&member| member != node.config.member) {
+        voters.push(identify(node, relay, *member).await?);
+    }
+    voters.sort();
+    voters.dedup();
+    if !keep.contains(&node.config.member) {
+        return Err("ask one of the members that are to be kept".into());
+    }
+    if node.look(|node, _| voters.iter().any(|voter| node.core.membership().get(voter.member).is_none())) {
+        return Err(
+            "this node's log does not list all of those members; ask the one with the newest log".into()
+        );
+    }
+    warn!("an operator is forcing the membership: commits that only other members hold are lost");
+    for _ in 0..TRY_PERIODS {
+        let before = node.update(|node, now| {
+            node.core.force(now, voters.clone());
+            node.core.promised()
+        });
+        let forced = node.wait_for(lease * 2, |node, _| {
+            let base = node.core.base();
+            (base.epoch() > before && voters.iter().all(|&voter| base.membership.is_voter(voter)))
+                .then_some(())
+        });
+        if forced.await.is_some() {
+            return Ok(done(node));
+        }
+    }
+    Err("the members to be kept did not all agree; check that they can reach each other".into())
+}
+
+async fn identify(node: &Shared, relay: &Relay, member: MemberId) -> Result<NodeId, String> {
+    let client = relay.client(node, member).ok_or_else(|| format!("member {member} is not known here"))?;
+    let status = timeout(Duration::from_secs(2), client.status()).await.ok().and_then(Result::ok);
+    status
+        .map(|status| status.node)
+        .ok_or_else(|| format!("member {member} does not answer; start it, or leave it out"))
+}

@@ -1,0 +1,62 @@
+//! Answering a client's questions, each in a task of its own, so that none waits for another.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use synod_client::protocol::{Answer, Question};
+use synod_net::{Connection, Error};
+use synod_types::Position;
+use tokio::task::JoinSet;
+
+use super::orders::{self, Relay};
+use super::outcome;
+use crate::node::Shared;
+
+/// Enough for every SQL session of a store to ask about a commit after a failover.
+const MAX_OPEN_QUESTIONS: usize = 16 << 10;
+
+/// Questions are not read while this much of the answers is unread.
+const MAX_BACKLOG: usize = 1 << 20;
+
+/// No question is held longer, whatever it asks for.
+const MAX_WAIT: Duration = Duration::from_secs(3600);
+
+pub async fn serve(node: &Shared, relay: &Rc<Relay>, connection: Connection) -> Result<(), Error> {
+    let Connection { mut receiver, sender, .. } = connection;
+    let (sender, mut open) = (Rc::new(sender), JoinSet::new());
+    loop {
+        let (number, question): (u64, Question) = receiver.recv().await?;
+        while open.try_join_next().is_some() {}
+        // Strong reads must not fail because of a crowd of other questions; a client asks one at a time.
+        if open.len() >= MAX_OPEN_QUESTIONS + usize::from(question == Question::Confirm) * 16 {
+            sender.post(&(number, Err::<Answer, _>("too many questions are open; ask again later")));
+        } else {
+            let (node, relay, sender) = (node.clone(), relay.clone(), sender.clone());
+            open.spawn_local(async move { sender.post(&(number, answer(&node, &relay, question).await)) });
+        }
+        sender.drain_to(MAX_BACKLOG).await?;
+    }
+}
+
+async fn answer(node: &Shared, relay: &Relay, question: Question) -> Result<Answer, String> {
+    Ok(match question {
+        Question::Confirm => Answer::Position(confirm(node).await),
+        Question::ClosedAt { epoch, wait } => {
+            let closed = node.wait_for(wait.min(MAX_WAIT), |node, _| node.core.base().closed_at(epoch));
+            closed.await.map_or(Answer::NotYet, Answer::Position)
+        }
+        Question::Outcome { id, wait } => {
+            Answer::Outcome(outcome::settle(node, relay, id, wait.min(MAX_WAIT)).await)
+        }
+        Question::Status => Answer::Status(Box::new(node.look(|state, now| state.status(now, node)))),
+        Question::Force { keep } => orders::force(node, relay, keep).await?,
+        Question::Order(order) => orders::route(node, relay, order).await?,
+        Question::PassedOn(order) => orders::carry_out(node, order).await?,
+    })
+}
+
+/// A position confirmed by a round that begins after this call.
+pub async fn confirm(node: &Shared) -> Position {
+    let (ticket, mut confirmed) = node.update(|node, _| (node.core.confirm(), node.confirmed.subscribe()));
+    confirmed.wait_for(|(through, _)| *through >= ticket).await.expect("the node outlives its tasks").1
+}

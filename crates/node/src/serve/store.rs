@@ -1,0 +1,93 @@
+//! The local store's two connections. When either ends, so does the attachment, and with it the
+//! lease: a store that has died is replaced at once, not after the lease has run out.
+
+use std::time::Duration;
+
+use synod_client::protocol::{FromStore, ToStore};
+use synod_net::{Connection, Error};
+use synod_paxos::Time;
+use synod_types::{Batch, TurnedAway};
+use tokio::time::timeout;
+use tracing::info;
+
+use crate::node::{Node, Seat, Shared};
+
+/// How long a newcomer waits for the seat: the end of its predecessor may still be on the way.
+const WAIT_FOR_SEAT: Duration = Duration::from_millis(200);
+
+/// An overloaded log has room again once something is chosen, or else synced, which is not watched.
+const RETRY_OVERLOADED: Duration = Duration::from_millis(1);
+
+pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Connection) -> Result<(), Error> {
+    let (number, lease) = (rand::random(), node.config.lease);
+    // A store that has been silent for a period has no lease to lose, and may well be the
+    // newcomer's own former connection, whose end never arrived.
+    let is_free =
+        |node: &Node, now| node.seat.as_ref().is_none_or(|seat| now > seat.heard_at + lease).then_some(());
+    if node.wait_for(WAIT_FOR_SEAT, is_free).await.is_none() {
+        let reason = "another store is attached to this log node; stop that one first";
+        return sender.send(&ToStore::Refused(reason.into())).await;
+    }
+    sender.post(&ToStore::Attached { attachment: number, lease });
+    node.update(|node, now| {
+        node.core.handle_store(now, None);
+        node.seat = Some(Seat::new(number, sender, now));
+    });
+    info!("the store has attached");
+    let _leaving = Leaving { node, number };
+    loop {
+        let message: FromStore = receiver.recv().await?;
+        node.update(|node, now| {
+            let seat = node.seat.as_mut().filter(|seat| seat.number == number).ok_or(Error::Closed)?;
+            seat.handle(&mut node.core, now, message);
+            Ok::<_, Error>(())
+        })?;
+    }
+}
+
+/// Reads batches, and stops reading while the log is overloaded: TCP then slows the store down,
+/// and nothing has to be sent twice.
+pub async fn append(node: &Shared, mut connection: Connection, number: u64) -> Result<(), Error> {
+    let _leaving = Leaving { node, number };
+    let mut chosen = node.look(|node, _| node.chosen.subscribe());
+    loop {
+        let batch: Batch = connection.receiver.recv().await?;
+        let mut is_first_try = true;
+        while let Err(reason) = node.update(|node, now| offer(node, now, number, &batch))? {
+            if std::mem::take(&mut is_first_try) {
+                node.meters.count_refusal(reason, batch.count());
+            }
+            if reason != TurnedAway::Overloaded {
+                break;
+            }
+            chosen.mark_unchanged();
+            let _ = timeout(RETRY_OVERLOADED, chosen.changed()).await;
+        }
+    }
+}
+
+fn offer(node: &mut Node, now: Time, number: u64, batch: &Batch) -> Result<Result<(), TurnedAway>, Error> {
+    let seat = node.seat.as_ref().filter(|seat| seat.number == number).ok_or(Error::Closed)?;
+    Ok(seat.append(&mut node.core, now, batch).inspect_err(|&reason| {
+        if reason != TurnedAway::Overloaded {
+            seat.turn_away(batch, reason);
+        }
+    }))
+}
+
+/// Frees the seat, however its connection ends.
+struct Leaving<'a> {
+    node: &'a Shared,
+    number: u64,
+}
+
+impl Drop for Leaving<'_> {
+    fn drop(&mut self) {
+        self.node.update(|node, now| {
+            if node.seat.take_if(|seat| seat.number == self.number).is_some() {
+                info!("the store has gone");
+                node.core.handle_store(now, None);
+            }
+        });
+    }
+}

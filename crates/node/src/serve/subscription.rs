@@ -1,0 +1,91 @@
+//! Streaming the chosen log to a subscriber.
+//!
+//! A subscription is nothing but a position. Each step sends what follows it: from the core's
+//! window if that still holds it, and else from history's files. So passing from one to the other
+//! needs no protocol, and a slow reader costs one step's worth of memory.
+
+use std::sync::Arc;
+
+use synod_client::protocol::Delivery;
+use synod_net::{Connection, Error, Sender};
+use synod_types::{Entry, Position};
+use tokio::task::{JoinSet, yield_now};
+
+use crate::history::Reader;
+use crate::node::Shared;
+
+/// Encoding and encrypting this much holds the loop thread for about a tenth of a millisecond.
+const STEP_BYTES: usize = 256 << 10;
+
+pub async fn serve(node: &Shared, connection: Connection, after: Position) -> Result<(), Error> {
+    let Connection { mut receiver, sender, .. } = connection;
+    tokio::select! {
+        biased;
+        ended = stream(node, Arc::new(sender), after) => ended,
+        hung_up = receiver.recv::<()>() => hung_up,
+    }
+}
+
+async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Result<(), Error> {
+    let mut chosen = node.look(|node, _| node.chosen.subscribe());
+    let mut files = None;
+    loop {
+        let chosen = *chosen.wait_for(|chosen| *chosen > sent).await.map_err(|_| Error::Closed)?;
+        let from_window = node
+            .look(|node, _| Some(queue(&sender, node.core.chosen_since(sent)?, sent, chosen, STEP_BYTES)));
+        (sent, files) = match from_window {
+            Some(sent) => (sent, None),
+            None => {
+                let reader = files.unwrap_or_else(|| node.history.reader());
+                // A set, so that a step which waits at a hole ends when the subscriber does.
+                let mut step = JoinSet::new();
+                step.spawn_on(from_files(reader, sender.clone(), sent, chosen), &node.background);
+                let (sent, reader) = step.join_next().await.and_then(Result::ok).ok_or(Error::Closed)??;
+                (sent, Some(reader))
+            }
+        };
+        sender.drain_to(0).await?;
+        if sent < chosen {
+            // Live commits go first.
+            yield_now().await;
+        }
+    }
+}
+
+async fn from_files(
+    mut reader: Reader,
+    sender: Arc<Sender>,
+    sent: Position,
+    chosen: Position,
+) -> Result<(Position, Reader), Error> {
+    match reader.read(sent).await {
+        Ok(entries) => {
+            let sent = queue(&sender, entries.iter(), sent, chosen, usize::MAX);
+            sender.flush();
+            Ok((sent, reader))
+        }
+        Err(trimmed) => {
+            sender.send(&Delivery::Trimmed { oldest: trimmed.oldest }).await?;
+            Err(Error::Closed)
+        }
+    }
+}
+
+/// Queues about `bytes` of the transactions after `sent`, and returns the last one's position.
+fn queue<'a>(
+    sender: &Sender,
+    entries: impl Iterator<Item = &'a Entry>,
+    mut sent: Position,
+    chosen: Position,
+    mut bytes: usize,
+) -> Position {
+    for batch in entries.filter_map(Entry::batch) {
+        let (_, Some(batch)) = batch.split(sent) else { continue };
+        (sent, bytes) = (batch.through().position, bytes.saturating_sub(batch.body().len()));
+        sender.queue(&Delivery::Batch { batch, chosen: chosen.max(sent) });
+        if bytes == 0 {
+            break;
+        }
+    }
+    sent
+}
