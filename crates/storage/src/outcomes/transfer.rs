@@ -82,7 +82,7 @@ impl Adoption {
     /// Takes over the snapshot's summary, after all its pages, unless a page was lost meanwhile.
     pub fn finish(self, summary: Summary) {
         let mut state = self.outcomes.state.lock();
-        if state.losses == self.losses {
+        if state.losses == self.losses && summary.through > self.after {
             state.summary.forgotten = state.summary.forgotten.max(summary.forgotten);
             state.cover(Span { after: self.after, through: summary.through });
         }
