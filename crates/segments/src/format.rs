@@ -17,7 +17,7 @@ const SEGMENT: Wrapper = Wrapper { magic: b"SynodSeg", version: VERSION };
 /// Where a segment's first record starts.
 pub const PREAMBLE_BYTES: u64 = 20;
 
-pub const HEADER_BYTES: usize = 40;
+pub const HEADER_BYTES: usize = 44;
 
 /// A seek reads at most this much before its record. A 64 MiB segment's index takes 6 KiB.
 const INDEX_STRIDE: u64 = 256 << 10;
@@ -75,7 +75,7 @@ impl Header {
         let mut out = &mut bytes[..];
         out.put_u64_le(through.index);
         out.put_u64_le(through.key);
-        out.put_u32_le(u32::try_from(through.key - after.key).expect("a record holds under 2^32 keys"));
+        out.put_u64_le(after.key);
         for field in [self.length, self.generation, self.synced, self.payload_checksum] {
             out.put_u32_le(field);
         }
@@ -90,8 +90,7 @@ impl Header {
             return None;
         }
         let through = take_point(&mut fields);
-        let keys = fields.get_u32_le().into();
-        let after = Point { index: through.index.checked_sub(1)?, key: through.key.checked_sub(keys)? };
+        let after = Point { index: through.index.checked_sub(1)?, key: fields.get_u64_le() };
         Some(Self {
             span: Span { after, through },
             length: fields.get_u32_le(),

@@ -160,6 +160,14 @@ fn a_patch_fills_a_hole_and_outlives_a_restart() {
 }
 
 #[test]
+fn keys_may_jump_by_any_amount() {
+    let mut log = open(&disk_with(1));
+    log.append(u64::MAX - 1, &payload(2)).unwrap();
+    log.sync().unwrap();
+    assert_eq!(missing(&log), []);
+}
+
+#[test]
 fn files_of_another_owner_never_validate_and_those_of_another_version_are_refused() {
     let disk = disk_with(20);
     let log = Log::open(Arc::new(disk.copy()), Options { owner: 8, ..OPTIONS }).unwrap();
