@@ -118,6 +118,7 @@ impl Storage {
         let covered = self.offset_of(durable.base.slot);
         assert_eq!(self.points[covered], end_of(&durable.base), "a base lies within the log");
         self.log.sync()?;
+        self.log.check_tail()?;
         self.state.save(durable, None)?;
         self.points.drain(..covered);
         self.history.set_base(&durable.base);

@@ -105,6 +105,15 @@ impl Log {
         self.watermark.write(&*self.watermark_file, self.segments.options.owner)
     }
 
+    /// Starts a new tail if someone has removed the file of this one, whose records become a hole.
+    /// Until then, writes to it succeed and reach no disk.
+    pub fn check_tail(&mut self) -> io::Result<()> {
+        if self.segments.folder.open(&Kind::Tail.name(self.tail.span()))?.is_some() {
+            return Ok(());
+        }
+        if self.tail.span().is_empty() { self.move_tail(self.end(), self.end()) } else { self.roll() }
+    }
+
     /// Removes the records after `keep`, atomically and durably.
     pub fn cut(&mut self, keep: Point) -> io::Result<()> {
         self.skip(keep, keep)

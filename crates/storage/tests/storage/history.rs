@@ -54,6 +54,19 @@ fn the_scrubber_finds_damage_that_nobody_reads() {
 }
 
 #[test]
+fn a_tail_that_is_removed_under_the_writer_is_left_at_the_next_save() {
+    let (chain, disk) = (Chain::through(8), Chain::through(5).on_disk(5));
+    let mut storage = open(&disk).storage;
+    disk.delete(&disk.files()[0].0);
+    storage.write(&Write::Save(chain.durable_at(5))).unwrap();
+    assert_eq!(missing(&storage.history(), &chain), [2, 3, 4, 5]);
+    storage.write(&Write::Append(chain.between(5, 8))).unwrap();
+    storage.sync().unwrap();
+    disk.crash();
+    assert_eq!(open(&disk).recovered.entries, chain.between(5, 8));
+}
+
+#[test]
 fn trimming_stops_at_the_saved_base() {
     let (chain, disk) = (Chain::through(60), Chain::through(60).on_disk(30));
     let mut storage = open(&disk).storage;
