@@ -1,0 +1,207 @@
+//! One connection's life: log in, answer requests in order, close.
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+
+use synod_sql::Session;
+use synod_wire::{
+    Challenge, Login, Malformed, Packet, Reader, RowFormat, ServerError, Visit, capability, command,
+};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::errors;
+use crate::link::{End, Link};
+use crate::login::{Client, new_link};
+use crate::server::Shared;
+use crate::sink::Answer;
+use crate::statements::Statements;
+
+struct Connection {
+    client: Client,
+    link: Link,
+    session: Session,
+    statements: Statements,
+    capabilities: u32,
+    _place: OwnedSemaphorePermit,
+}
+
+pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, mut visit: Visit) {
+    // Boxed, so that an open connection does not carry the room that a TLS handshake needs.
+    let opened = visit.lasting(Box::pin(open(shared, socket, host, id))).await;
+    drop(visit);
+    let Some(Some(mut connection)) = opened else { return };
+    let end = loop {
+        if let Err(end) = connection.serve_session().await {
+            break end;
+        }
+    };
+    // The session's locks, and its hold on the store, go before the client is waited for.
+    let Connection { mut link, client, session, statements, _place: place, .. } = connection;
+    drop((client, session, statements));
+    let said = link.conclude(end).await;
+    drop(place);
+    if said.is_ok() {
+        link.hang_up().await;
+    }
+}
+
+async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> Option<Connection> {
+    let mut link = new_link(socket);
+    let Ok(seat) = shared.replica.admit() else {
+        link.outbox.packet(|out| errors::recovering().encode_as_greeting(out));
+        return link.close(End::Answered).await;
+    };
+    let client = Client { shared, seat, host, id, challenge: Challenge::random() };
+    let (mut link, login) = client.greet(link).await?;
+    let capabilities = login.capabilities;
+    let admitted = client.log_in(&mut link, login).await.and_then(|session| {
+        let place = client.shared.sessions.clone().try_acquire_owned();
+        Ok((session, place.map_err(|_| errors::too_many_connections())?))
+    });
+    match admitted {
+        Ok((session, _place)) => Some(Connection {
+            client,
+            link,
+            session,
+            statements: Statements::default(),
+            capabilities,
+            _place,
+        }),
+        Err(end) => {
+            drop(client);
+            link.close(end).await
+        }
+    }
+}
+
+impl Connection {
+    /// Confirms the login and answers requests. Returns `Ok` when another user has logged in.
+    async fn serve_session(&mut self) -> Result<(), End> {
+        self.acknowledge();
+        let mut closing = pin!(self.session.closing());
+        subscribe(closing.as_mut()).await;
+        while !self.session.must_close() {
+            self.link.flush().await?;
+            let Some(request) = self.next_request().await? else { break };
+            if let Some((&command::CHANGE_USER, body)) = request.payload.split_first() {
+                return Box::pin(self.change_user(body)).await;
+            }
+            self.answer(&request.payload).await?;
+        }
+
+        // Nothing is sent until the rest is in, or a client that retries would never let us finish.
+        self.link.gather().await;
+        loop {
+            self.link.flush().await?;
+            let request = self.link.buffered()?.ok_or(End::Answered)?;
+            Box::pin(self.answer(&request.payload)).await?;
+        }
+    }
+
+    /// Waits for a request, or until the session must close.
+    async fn next_request(&mut self) -> Result<Option<Packet>, End> {
+        let Self { link, session, .. } = self;
+        let (mut request, mut fenced) = (pin!(link.receive()), pin!(session.fenced()));
+        poll_fn(|context| match request.as_mut().poll(context) {
+            Poll::Pending if fenced.as_mut().poll(context).is_ready() || session.must_close() => {
+                Poll::Ready(Ok(None))
+            }
+            polled => polled.map_ok(Some),
+        })
+        .await
+    }
+
+    async fn answer(&mut self, request: &[u8]) -> Result<(), End> {
+        let multi_statements = self.capabilities & capability::MULTI_STATEMENTS != 0;
+        let Self { link, session, statements, capabilities, .. } = self;
+        let handled = match request.split_first() {
+            Some((&command::QUERY, sql)) => {
+                let mut answer = Answer::new(link, *capabilities, RowFormat::Text);
+                session.query(sql, multi_statements, &mut answer).await;
+                return answer.finish();
+            }
+            Some((&command::STMT_EXECUTE, body)) => {
+                let mut answer = Answer::new(link, *capabilities, RowFormat::Binary);
+                let started = statements.execute(body, session, &mut answer).await;
+                answer.finish()?;
+                started
+            }
+            Some((&command::QUIT, _)) => return Err(End::Gone),
+            Some((&command, body)) => Box::pin(self.answer_other(command, body)).await,
+            None => Err(errors::malformed(Malformed("the request is empty"))),
+        };
+        if let Err(error) = handled {
+            self.link.error(&error);
+        }
+        Ok(())
+    }
+
+    async fn answer_other(&mut self, command: u8, body: &[u8]) -> Result<(), ServerError> {
+        let Self { link, session, statements, capabilities, .. } = self;
+        let mut answer = Answer::new(link, *capabilities, RowFormat::Text);
+        let refused = |error| errors::from_sql(&error);
+        match command {
+            command::STMT_PREPARE => statements.prepare(body, session, &mut answer).await?,
+            // These two have no answer.
+            command::STMT_SEND_LONG_DATA => statements.add_long_data(body),
+            command::STMT_CLOSE => statements.close(body),
+            command::STMT_RESET => {
+                statements.reset(body)?;
+                answer.acknowledge(session.status());
+            }
+            command::PING => answer.acknowledge(session.status()),
+            command::INIT_DB => {
+                session.use_database(body).await.map_err(refused)?;
+                answer.acknowledge_database(session.status(), body);
+            }
+            command::RESET_CONNECTION => {
+                session.reset();
+                statements.clear();
+                answer.acknowledge(session.status());
+            }
+            command::SET_OPTION => {
+                match Reader(body).u16().map_err(errors::malformed)? {
+                    0 => *capabilities |= capability::MULTI_STATEMENTS,
+                    1 => *capabilities &= !capability::MULTI_STATEMENTS,
+                    _ => return Err(errors::unknown_command(command)),
+                }
+                answer.end_list(session.status());
+            }
+            command::FIELD_LIST => {
+                let columns = session.table_columns(Reader(body).terminated()).await.map_err(refused)?;
+                answer.field_list(&columns, session.status());
+            }
+            command::STATISTICS => link.outbox.packet(|out| out.extend(b"See `synod status` and /metrics")),
+            _ => return Err(errors::unknown_command(command)),
+        }
+        Ok(())
+    }
+
+    /// A failure ends the connection, so that nobody carries on as the former user.
+    async fn change_user(&mut self, body: &[u8]) -> Result<(), End> {
+        let mut login = Login::decode_change(body, self.capabilities).map_err(errors::malformed)?;
+        self.session.reset();
+        self.statements.clear();
+        if self.capabilities & capability::PLUGIN_AUTH != 0 {
+            // Asks again with a fresh challenge: clients disagree on which old one to answer.
+            login.method.clear();
+        }
+        self.session = self.client.log_in(&mut self.link, login).await?;
+        Ok(())
+    }
+
+    fn acknowledge(&mut self) {
+        Answer::new(&mut self.link, self.capabilities, RowFormat::Text).acknowledge(self.session.status());
+    }
+}
+
+/// Polls `event` once, so that this task is woken when it happens. Waiting for it afresh around
+/// every request would have all sessions take turns at one lock.
+async fn subscribe(mut event: Pin<&mut impl Future>) {
+    let once = poll_fn(|context| Poll::Ready(event.as_mut().poll(context).is_ready()));
+    tokio::task::coop::unconstrained(once).await;
+}

@@ -1,0 +1,131 @@
+//! A connection's socket and buffers, with the limits on how long a client may keep them waiting.
+
+use std::time::Duration;
+
+use synod_wire::{Inbox, Outbox, Packet, ServerError, Stream};
+use tokio::io::AsyncReadExt;
+use tokio::time::{Instant, timeout};
+
+use crate::errors;
+
+/// A client that takes this long over one buffer of answers is dropped, so that it cannot pin a
+/// snapshot or hold locks for ever. MySQL's `net_write_timeout`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A pause this long means that nothing more is queued at the client or in the router.
+const QUIET: Duration = Duration::from_millis(2);
+
+/// Bounds on taking in the last requests, for a client that never pauses. The bytes are more than
+/// the socket buffers at both ends hold.
+const GATHER_TIME: Duration = Duration::from_secs(1);
+const GATHER_BYTES: usize = 16 << 20;
+
+/// Why a connection ends.
+#[derive(Debug)]
+pub enum End {
+    /// The client left, or the connection broke.
+    Gone,
+    /// The client is told this first.
+    Refused(ServerError),
+    /// Everything that will be answered has been.
+    Answered,
+}
+
+impl From<std::io::Error> for End {
+    fn from(_: std::io::Error) -> Self {
+        Self::Gone
+    }
+}
+
+impl From<ServerError> for End {
+    fn from(error: ServerError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+#[derive(Debug)]
+pub struct Link {
+    pub stream: Stream,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+}
+
+impl Link {
+    /// The next packet that has already arrived. What is sent next is numbered as its answer.
+    pub fn buffered(&mut self) -> Result<Option<Packet>, End> {
+        let packet = self.inbox.next_packet().map_err(|packet| {
+            self.outbox.set_sequence(packet.next_sequence);
+            errors::too_large(packet)
+        })?;
+        Ok(packet.inspect(|packet| self.outbox.set_sequence(packet.next_sequence)))
+    }
+
+    /// Waits for the next packet. Safe to cancel.
+    pub async fn receive(&mut self) -> Result<Packet, End> {
+        loop {
+            match self.buffered()? {
+                Some(packet) => return Ok(packet),
+                None => self.stream.receive(&mut self.inbox).await?,
+            }
+        }
+    }
+
+    /// Waits for the next packet, and reads nothing beyond it: what follows may be TLS.
+    pub async fn receive_exactly(&mut self) -> Result<Packet, End> {
+        loop {
+            match (self.buffered()?, &mut self.stream) {
+                (Some(packet), _) => return Ok(packet),
+                (None, Stream::Tls(_)) => return self.receive().await,
+                (None, Stream::Plain(socket)) => {
+                    let missing = self.inbox.missing() as u64;
+                    if socket.take(missing).read_buf(self.inbox.space()).await? == 0 {
+                        return Err(End::Gone);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes in all that the client has sent so far.
+    pub async fn gather(&mut self) {
+        let began = Instant::now();
+        while self.inbox.pending() < GATHER_BYTES && began.elapsed() < GATHER_TIME {
+            match timeout(QUIET, self.stream.receive(&mut self.inbox)).await {
+                Ok(Ok(())) => {}
+                // A process that wakes from a freeze may see its timers fire before its sockets.
+                Err(_) if self.stream.has_unread() => {}
+                Ok(Err(_)) | Err(_) => return,
+            }
+        }
+    }
+
+    pub async fn flush(&mut self) -> Result<(), End> {
+        Ok(timeout(WRITE_TIMEOUT, self.stream.send(&mut self.outbox)).await.map_err(|_| End::Gone)??)
+    }
+
+    pub fn error(&mut self, error: &ServerError) {
+        self.outbox.packet(|out| error.encode(out));
+    }
+
+    /// Sends the last words, if the client is there to hear them.
+    pub async fn conclude(&mut self, end: End) -> Result<(), End> {
+        match end {
+            End::Gone => return Err(end),
+            End::Refused(error) => self.error(&error),
+            End::Answered => {}
+        }
+        self.flush().await
+    }
+
+    pub async fn hang_up(self) {
+        drop((self.inbox, self.outbox));
+        self.stream.hang_up().await;
+    }
+
+    /// Ends a login that came to nothing.
+    pub async fn close<T>(mut self, end: End) -> Option<T> {
+        self.conclude(end).await.ok()?;
+        self.hang_up().await;
+        None
+    }
+}

@@ -1,0 +1,107 @@
+//! From a new socket to a session: greeting, TLS, password, database.
+//!
+//! The session's role is fixed before the greeting, which announces it. A login that outlasts
+//! that role is refused, so whoever was greeted by a primary never gets a replica's session.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use synod_replica::Seat;
+use synod_sql::{SERVER_VERSION, Session};
+use synod_wire::{
+    AuthSwitch, Challenge, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Outbox, Stream,
+    capability,
+};
+use tokio::net::TcpStream;
+
+use crate::errors;
+use crate::link::{End, Link};
+use crate::server::Shared;
+
+/// All that a stranger can make us buffer. A login is a few hundred bytes.
+const MAX_LOGIN_BYTES: usize = 16 << 10;
+
+/// Who is connected, and on what terms. It outlasts a change of user.
+pub struct Client {
+    pub shared: Arc<Shared>,
+    pub seat: Seat,
+    pub host: IpAddr,
+    pub id: u32,
+    pub challenge: Challenge,
+}
+
+pub fn new_link(socket: TcpStream) -> Link {
+    Link { stream: Stream::Plain(socket), inbox: Inbox::new(MAX_LOGIN_BYTES), outbox: Outbox::default() }
+}
+
+impl Client {
+    /// Greets the client and reads its login. Gives nothing if the connection ended instead.
+    pub async fn greet(&self, mut link: Link) -> Option<(Link, Login)> {
+        let offered = self.offered_capabilities();
+        let role = if self.seat.primary().is_some() { Greeting::PRIMARY } else { "" };
+        let version = format!("{SERVER_VERSION}{role}");
+        let greeting =
+            Greeting { version, connection_id: self.id, capabilities: offered, challenge: self.challenge };
+        link.outbox.packet(|out| greeting.encode(out));
+        link.flush().await.ok()?;
+
+        let mut first = link.receive_exactly().await;
+        if let (Ok(packet), Some(tls)) = (&first, &self.shared.tls)
+            && Login::asks_for_tls(&packet.payload)
+            && let Stream::Plain(socket) = link.stream
+        {
+            link.stream = Stream::Tls(Box::new(tls.accept(socket).await.ok()?.into()));
+            first = link.receive().await;
+        }
+        match first
+            .and_then(|packet| Ok(Login::decode(&packet.payload, offered).map_err(errors::bad_handshake)?))
+        {
+            Ok(login) => Some((link, login)),
+            Err(end) => link.close(end).await,
+        }
+    }
+
+    fn offered_capabilities(&self) -> u32 {
+        let tls = if self.shared.tls.is_some() { capability::SSL } else { 0 };
+        capability::USUAL | capability::FOUND_ROWS | tls
+    }
+
+    /// Checks the password, and opens a session in the database that the login names.
+    pub async fn log_in(&self, link: &mut Link, mut login: Login) -> Result<Session, End> {
+        let tls = matches!(link.stream, Stream::Tls(_));
+        let mut challenge = self.challenge;
+        if login.method != NATIVE_PASSWORD {
+            challenge = Challenge::random();
+            link.outbox.packet(|out| AuthSwitch(challenge).encode(out));
+            link.flush().await?;
+            login.proof = link.receive().await?.payload.into();
+        }
+        if !self.knows_password(&login, challenge) {
+            self.shared.denied_logins.inc();
+            return Err(errors::access_denied(&login.user, self.host, !login.proof.is_empty()).into());
+        }
+        link.inbox.set_limit(MAX_PACKET_BYTES);
+
+        let who =
+            synod_sql::Login { user: login.user, host: self.host.to_string(), connection_id: self.id, tls };
+        let mut session = Session::open(self.shared.replica.clone(), self.seat.clone(), who);
+        if let Some(database) = &login.database {
+            session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;
+        } else if let Some(database) = &self.shared.default_database {
+            // The default need not exist yet: someone has to log in to create it.
+            let _ = session.use_database(database.as_bytes()).await;
+        }
+        if self.seat.is_over() {
+            return Err(errors::recovering().into());
+        }
+        Ok(session)
+    }
+
+    fn knows_password(&self, login: &Login, challenge: Challenge) -> bool {
+        let user = self.shared.users.iter().find(|user| user.name == login.user);
+        // An unknown name costs the same work as a known one.
+        let proved =
+            challenge.is_answered_by(&login.proof, user.map_or([0; 20], |user| user.password_hash.0));
+        (proved && user.is_some()) || self.shared.users.is_empty()
+    }
+}

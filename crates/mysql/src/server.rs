@@ -1,0 +1,101 @@
+//! The listening socket, and what all connections share.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_config::{Config, User};
+use synod_replica::Replica;
+use synod_telemetry::{Counter, Metrics};
+use synod_wire::Door;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::{connection, tls};
+
+/// How long a server that is stopping waits for its sessions to give their last answers.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// Why the server cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The port cannot be had.
+    #[error("cannot listen for SQL on {0}: {1}; stop whatever uses that port, or change `store.sql`")]
+    Listen(SocketAddr, io::Error),
+    /// The certificate or its key is unusable.
+    #[error("cannot offer TLS with {0} and its key: {1}; `synod init` makes both")]
+    Tls(PathBuf, String),
+}
+
+/// A MySQL server that holds its port, but lets nobody in until [`serve`](Self::serve).
+pub struct Server {
+    door: Door,
+    tls: Option<TlsAcceptor>,
+    config: Config,
+}
+
+pub(crate) struct Shared {
+    pub replica: Replica,
+    pub tls: Option<TlsAcceptor>,
+    /// With none, anyone may log in. The configuration allows that only on loopback.
+    pub users: Vec<User>,
+    pub default_database: Option<String>,
+    /// One permit for each session that may still be opened.
+    pub sessions: Arc<Semaphore>,
+    pub denied_logins: Counter,
+}
+
+impl Server {
+    /// Takes the port and reads the certificate. Must be called inside a Tokio runtime.
+    pub fn bind(config: &Config) -> Result<Self, StartError> {
+        let acceptor = |files: &synod_config::TlsFiles| {
+            tls::acceptor(files).map_err(|error| StartError::Tls(files.cert.clone(), error.to_string()))
+        };
+        let tls = config.tls.as_ref().map(acceptor).transpose()?;
+        let door =
+            Door::bind(config.store.sql).map_err(|error| StartError::Listen(config.store.sql, error))?;
+        Ok(Self { door, tls, config: config.clone() })
+    }
+
+    /// The address it listens on.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.door.address()
+    }
+
+    /// Serves clients until `shutdown`, which should come after the replica has ended its sessions.
+    pub async fn serve(self, replica: Replica, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
+        let Self { mut door, tls, config } = self;
+        let limit = config.store.max_connections.min(u32::MAX as usize);
+        let sessions = Arc::new(Semaphore::new(limit));
+        let free = sessions.clone();
+        metrics.computed("synod_sql_sessions", "Clients logged in", move || {
+            (limit - free.available_permits()) as f64
+        });
+        let shared = Arc::new(Shared {
+            replica,
+            tls,
+            users: config.users,
+            default_database: config.database,
+            sessions,
+            denied_logins: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
+        });
+
+        let accept = async {
+            for id in (1..=u32::MAX).cycle() {
+                let (socket, peer, visit) = door.accept().await;
+                tokio::spawn(connection::run(shared.clone(), socket, peer.ip().to_canonical(), id, visit));
+            }
+        };
+        tokio::select! {
+            () = accept => {}
+            () = shutdown => {}
+        }
+        drop(door);
+        if timeout(FAREWELL, shared.sessions.acquire_many(limit as u32)).await.is_err() {
+            tracing::warn!("stopping while SQL sessions are still open");
+        }
+    }
+}
