@@ -1,0 +1,212 @@
+//! `synod fleet`: many clusters at once.
+//!
+//! Clusters share nothing, so a fleet is only a folder of cluster folders, `c001` onward, on
+//! consecutive blocks of ports. Every other command works on one of them with `--dir F/c001`.
+
+mod placement;
+mod status;
+
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use synod_config::Ports;
+
+use self::placement::Machine;
+use super::options::{ClusterOptions, parse_ports};
+use super::{Usage, up};
+use crate::layout::{Folder, Host, Plan, Process};
+
+/// Clusters started or stopped together. More would only queue at the disk, and miss their leases.
+const AT_ONCE: usize = 8;
+const DEFAULT_CLUSTERS: u16 = 200;
+/// The defaults suit a member with a machine to itself. `--set` overrides these in turn.
+const SHARING: [&str; 4] =
+    ["store.memory=128MiB", "store.threads=2", "log.segment_size=1MiB", "log.retention_minimum=16MiB"];
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create or restart a fleet on this machine, or start this machine's part of one
+    Up {
+        #[command(flatten)]
+        shape: Shape,
+        /// Make no certificates, and encrypt nothing
+        #[arg(long)]
+        no_tls: bool,
+        /// Start only the members that `fleet init` placed on this host
+        #[arg(long)]
+        host: Option<Host>,
+        /// With --host: first write their founding state. Only for a fleet that has never run
+        #[arg(long, requires = "host")]
+        create: bool,
+        /// Start only a router for each cluster, wait for writes, and create the databases
+        #[arg(long, conflicts_with = "host")]
+        routers: bool,
+    },
+    /// Show every cluster in a line, the unhealthy ones first
+    Status {
+        /// The fleet's folder
+        #[arg(long, value_name = "F")]
+        dir: PathBuf,
+        /// Print a JSON array: for each cluster, its name and what `synod status --json` gives
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop the fleet's processes on this machine, and keep the data
+    Down {
+        /// The fleet's folder
+        #[arg(long, value_name = "F")]
+        dir: PathBuf,
+    },
+    /// Write configuration and certificates for a fleet spread over machines and zones
+    Init {
+        #[command(flatten)]
+        shape: Shape,
+        /// The machines, such as db1@east,db2@east,db3@west
+        #[arg(long, value_name = "HOST[@ZONE],...", value_delimiter = ',', required = true)]
+        hosts: Vec<Machine>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Shape {
+    /// The fleet's folder
+    #[arg(long, value_name = "F")]
+    dir: PathBuf,
+    /// How many clusters a new fleet has [default: 200]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=999))]
+    clusters: Option<u16>,
+    /// Their sizes, taken in turn
+    #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "3,5")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=9))]
+    members: Vec<u8>,
+    /// The first cluster's port; each next cluster's is 50 higher
+    #[arg(long, default_value = "10000", value_parser = parse_ports)]
+    port: Ports,
+    #[command(flatten)]
+    options: ClusterOptions,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Up { shape, host: Some(host), create, .. } => up_on_host(&shape.dir, &host, create).await,
+        Command::Up { shape, routers: true, .. } => {
+            each("take writes", clusters(&shape.dir)?, async |folder| {
+                up::start(folder, &[Process::Router]).await
+            })
+            .await
+        }
+        Command::Up { shape, no_tls, .. } => up_locally(&shape, !no_tls).await,
+        Command::Status { dir, json } => status::run(&dir, json).await,
+        Command::Down { dir } => {
+            each("are stopped", clusters(&dir)?, async |folder| folder.stop(&folder.processes()).await).await
+        }
+        Command::Init { shape, hosts } => init(&shape, &hosts),
+    }
+}
+
+impl Shape {
+    /// A folder and a plan, on loopback, for each cluster.
+    fn plans(&self) -> Result<Vec<(Folder, Plan)>> {
+        let count = self.clusters.unwrap_or(DEFAULT_CLUSTERS);
+        let fits = (count * Ports::SPAN - 1).checked_add(self.port.0).is_some();
+        ensure!(fits, Usage(format!("{count} clusters need {} ports: lower --port", count * Ports::SPAN)));
+        let settings = SHARING.map(|setting| setting.parse().expect("it has a key and a value"));
+        let plan = |(index, &members): (u16, &u8)| {
+            let plan = Plan::local(members, Ports(self.port.0 + index * Ports::SPAN));
+            let folder = Folder::new(self.dir.join(format!("c{:03}", index + 1)));
+            (folder, self.options.apply_to(Plan { settings: settings.to_vec(), ..plan }))
+        };
+        Ok((0..count).zip(self.members.iter().cycle()).map(plan).collect())
+    }
+}
+
+fn clusters(fleet: &Path) -> Result<Vec<Folder>> {
+    let entries = std::fs::read_dir(fleet).into_iter().flatten().flatten();
+    let mut paths: Vec<PathBuf> = entries.map(|entry| entry.path()).collect();
+    paths.sort();
+    let folders: Vec<Folder> = paths.into_iter().map(Folder::new).filter(Folder::exists).collect();
+    ensure!(!folders.is_empty(), "{} holds no fleet: check --dir, or run `synod fleet up`", fleet.display());
+    Ok(folders)
+}
+
+/// Creates the clusters that are missing, so an interrupted run is finished by repeating it.
+async fn up_locally(shape: &Shape, tls: bool) -> Result<()> {
+    if shape.clusters.is_some() || clusters(&shape.dir).is_err() {
+        let missing = shape.plans()?.into_iter().filter(|(folder, _)| !folder.exists());
+        let create =
+            |(folder, plan)| tokio::task::spawn_blocking(move || up::create(&folder, &Plan { tls, ..plan }));
+        let mut creations = stream::iter(missing).map(create).buffer_unordered(AT_ONCE);
+        while let Some(created) = creations.next().await {
+            created??;
+        }
+    }
+    let start = async |folder: &Folder| {
+        up::change_settings(folder, &shape.options.settings())?;
+        up::start(folder, &folder.processes()).await
+    };
+    each("take writes", clusters(&shape.dir)?, start).await
+}
+
+async fn up_on_host(fleet: &Path, host: &Host, create: bool) -> Result<()> {
+    let members_here = |folder: &Folder| -> Result<Vec<_>> {
+        let peers = folder.admin()?.peers.into_iter();
+        Ok(peers.filter(|peer| Host::of(&peer.log) == *host).map(|peer| peer.id).collect())
+    };
+    let mut folders = clusters(fleet)?;
+    folders.retain(|folder| !members_here(folder).is_ok_and(|members| members.is_empty()));
+    ensure!(!folders.is_empty(), "no member is placed on {host}: spell it as `fleet init` was given it");
+    let start = async |folder: &Folder| {
+        let members = members_here(folder)?;
+        if create {
+            members.iter().try_for_each(|&member| folder.found(&std::env::current_exe()?, member))?;
+        }
+        folder.start(&members.into_iter().flat_map(Process::of).collect::<Vec<_>>()).await
+    };
+    each(&format!("have their member on {host} running"), folders, start).await
+}
+
+fn init(shape: &Shape, machines: &[Machine]) -> Result<()> {
+    let plans = shape.plans()?;
+    let sizes: Vec<u8> = plans.iter().map(|(_, plan)| plan.hosts.len() as u8).collect();
+    let placed = placement::place(machines, &sizes).map_err(Usage)?;
+    let fragile = placed.iter().filter(|cluster| !cluster.survives_a_zone).count();
+    for ((folder, plan), placed) in plans.into_iter().zip(placed) {
+        folder.lay_out(&Plan { hosts: placed.hosts, ..plan })?;
+    }
+    if fragile > 0 {
+        eprintln!(
+            "note: {fragile} clusters would lose their majority with one zone; use 3 or 5 members in 3 zones"
+        );
+    }
+    let dir = shape.dir.display();
+    say!(
+        "Laid out {} clusters on {} machines. Copy {dir} to each, and run there:",
+        sizes.len(),
+        machines.len()
+    );
+    say!("  synod fleet up --dir {dir} --host HOST --create    # later starts go without --create");
+    say!("Then, wherever clients are to connect:");
+    say!("  synod fleet up --dir {dir} --routers");
+    Ok(())
+}
+
+/// Does `job` to every cluster, whatever becomes of the others, and says how many now `are` so.
+async fn each<T>(are: &str, folders: Vec<Folder>, job: impl AsyncFn(&Folder) -> Result<T>) -> Result<()> {
+    let named = async |folder: &Folder| job(folder).await.with_context(|| folder.to_string());
+    let mut outcomes = stream::iter(&folders).map(named).buffer_unordered(AT_ONCE);
+    let (mut done, total) = (0, folders.len());
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Ok(_) => done += 1,
+            Err(error) => eprintln!("{error:#}"),
+        }
+        if io::stderr().is_terminal() {
+            eprint!("{done} of {total}\r");
+        }
+    }
+    say!("{done} of {total} clusters {are}.");
+    ensure!(done == total, "{} failed, as shown above; running this again retries them", total - done);
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! `synod fleet status`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::commands::status::{or_dash, word};
+use crate::layout::Folder;
+use crate::remote::{Health, Remote, Report, Survey};
+
+/// One limit for all clusters, which leaves time to start and to print within two seconds.
+const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
+
+#[derive(Serialize)]
+struct Line {
+    cluster: String,
+    #[serde(flatten)]
+    report: Report,
+}
+
+pub async fn run(fleet: &Path, json: bool) -> Result<()> {
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    let looks: JoinSet<Line> =
+        super::clusters(fleet)?.into_iter().map(|folder| look(folder, deadline)).collect();
+    let mut lines = looks.join_all().await;
+    lines.sort_by(|a, b| (a.report.health, &a.cluster).cmp(&(b.report.health, &b.cluster)));
+    if json {
+        say!("{}", serde_json::to_string(&lines)?);
+        return Ok(());
+    }
+
+    let count =
+        |health| format!("{} {}", lines.iter().filter(|it| it.report.health == health).count(), word(health));
+    let counts = [Health::Unavailable, Health::Degraded, Health::Healthy].map(count);
+    say!("{} clusters: {}\n", lines.len(), counts.join(", "));
+    say!("cluster  health       members  primary       chosen");
+    for Line { cluster, report } in &lines {
+        let well = report.members.iter().filter(|member| member.is_healthy()).count();
+        let chosen = report.members.iter().filter_map(|member| member.chosen).max();
+        let (health, members) = (word(report.health), format!("{well}/{}", report.members.len()));
+        let (primary, chosen, advice) = (or_dash(report.primary), or_dash(chosen), report.advice.join(" "));
+        say!(
+            "{}",
+            format!("{cluster:<7}  {health:<11}  {members:<7}  {primary:<7}  {chosen:>11}  {advice}")
+                .trim_end()
+        );
+    }
+    Ok(())
+}
+
+/// One cluster's unreadable file must not hide the state of all the others.
+async fn look(folder: Folder, deadline: Instant) -> Line {
+    let report = match Remote::load(&folder.admin_file()) {
+        Ok(remote) => Report::of(&remote.survey(deadline.saturating_duration_since(Instant::now())).await),
+        Err(error) => {
+            Report { advice: vec![format!("{error:#}")], ..Report::of(&Survey(Default::default())) }
+        }
+    };
+    Line { cluster: folder.path().file_name().unwrap_or_default().to_string_lossy().into(), report }
+}

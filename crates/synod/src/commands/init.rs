@@ -1,0 +1,66 @@
+//! `synod init` and `synod hash-password`.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use synod_config::{PasswordHash, Ports};
+use synod_types::MemberId;
+
+use super::Usage;
+use super::options::{ClusterOptions, parse_ports};
+use crate::layout::{Folder, Host, Plan};
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  synod init --dir ledger --hosts db1.example,db2.example,db3.example")]
+pub struct Args {
+    /// The folder to write. Keep it: it has the certificate authority, which adding a member needs
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+    /// The machine of member 1, of member 2, and so on: names or IP addresses that the others can dial
+    #[arg(long, alias = "host", value_name = "HOST,...", value_delimiter = ',', required = true)]
+    hosts: Vec<Host>,
+    /// Names under which SQL clients reach a router, to be put in the members' certificates
+    #[arg(long = "alias", value_name = "HOST,...", value_delimiter = ',')]
+    aliases: Vec<Host>,
+    /// The first of the 50 ports to use on each machine
+    #[arg(long, default_value = "4400", value_parser = parse_ports)]
+    port: Ports,
+    #[command(flatten)]
+    options: ClusterOptions,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    ensure!(args.hosts.len() <= MemberId::MAX.into(), Usage("give at most 9 --hosts".into()));
+    let folder = Folder::new(args.dir);
+    let plan = Plan { hosts: args.hosts, aliases: args.aliases, ..Plan::local(0, args.port) };
+    let plan = args.options.apply_to(plan);
+    folder.lay_out(&plan)?;
+
+    say!("Wrote the configuration and certificates. Copy each member's folder to its machine:");
+    for (member, host) in folder.members().into_iter().zip(&plan.hosts) {
+        say!("  {} to {host}", folder.member_folder(member).display());
+    }
+    say!("In each copy, run:");
+    say!("  synod log --config synod.toml --create    # once, and never again");
+    say!("  synod log --config synod.toml");
+    say!("  synod store --config synod.toml");
+    say!("A router needs router.toml and tls/router:");
+    say!("  synod router --config router.toml");
+    say!("Then check with `synod status --dir {folder}`, log in as {}, and run:", plan.user);
+    say!("  CREATE DATABASE `{}`;", plan.database);
+    if plan.password.is_none() {
+        say!("The password is in {}.", folder.password_file().display());
+    }
+    Ok(())
+}
+
+pub fn hash_password() -> Result<()> {
+    if io::stdin().is_terminal() {
+        eprint!("Password (it will show): ");
+    }
+    let password = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(!password.is_empty(), Usage("give the password on standard input".into()));
+    say!("{}", String::from(PasswordHash::of(&password)));
+    Ok(())
+}

@@ -1,0 +1,65 @@
+//! `synod load`: finds the servers and the login, and leaves the rest to the benchmark's own crate.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer};
+
+use super::Usage;
+use crate::layout::Folder;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("servers").args(["dir", "config", "address"]).required(true).multiple(true))]
+pub struct Args {
+    /// The folder that `synod up` or `synod init` wrote; payments go straight to the primary
+    #[arg(long, value_name = "D", conflicts_with = "config")]
+    dir: Option<PathBuf>,
+    /// An admin.toml, or a member's synod.toml
+    #[arg(long, value_name = "F")]
+    config: Option<PathBuf>,
+    /// With --dir: go through the router on this machine
+    #[arg(long, requires = "dir", conflicts_with = "address")]
+    router: bool,
+    /// Any MySQL servers; of several, the one that takes writes is used
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    address: Vec<String>,
+    /// The SQL user [default: the one in admin.toml]
+    #[arg(long, value_name = "U")]
+    user: Option<String>,
+    /// That user's password
+    #[arg(long, value_name = "P", env = "MYSQL_PWD", hide_env_values = true)]
+    password: Option<String>,
+    /// Where to make the tables [default: the one in admin.toml, or else synod_load]
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
+    #[command(flatten)]
+    load: synod_load::Args,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let folder = args.dir.map(Folder::open).transpose()?;
+    let (peers, login) = match folder.as_ref().map(Folder::admin_file).or(args.config) {
+        Some(file) => read(file)?,
+        None => (Vec::new(), None),
+    };
+    let addresses = match folder {
+        _ if !args.address.is_empty() => args.address,
+        Some(folder) if args.router => vec![folder.ports()?.router().to_string()],
+        _ => peers.into_iter().map(|peer| peer.sql).collect(),
+    };
+    let database = args.database.or(login.as_ref().map(|login| login.database.clone()));
+    let (user, password) = match (args.user, login) {
+        (Some(user), Some(login)) if user == login.user => (user, args.password.unwrap_or(login.password)),
+        (Some(user), _) => (user, args.password.unwrap_or_default()),
+        (None, Some(login)) => (login.user, login.password),
+        (None, None) => anyhow::bail!(Usage("say who logs in, with --user and --password".into())),
+    };
+    synod_load::run(&args.load, &synod_load::Target { addresses, user, password, database })
+}
+
+fn read(file: PathBuf) -> Result<(Vec<Peer>, Option<Login>)> {
+    if crate::remote::is_members_file(&file) {
+        return Ok((Config::load(file)?.peers, None));
+    }
+    Ok(AdminConfig::load(file).map(|admin| (admin.peers, admin.login))?)
+}

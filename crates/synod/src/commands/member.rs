@@ -1,0 +1,239 @@
+//! `synod member add`, `remove` and `replace`.
+//!
+//! Each step is harmless to repeat, so a command that was interrupted is simply run again.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use synod_config::{Ports, units};
+use synod_types::{Addresses, MemberId};
+
+use super::options::parse_ports;
+use super::{Target, Usage, force, switchover};
+use crate::layout::{Folder, Host, Process};
+use crate::remote::{ANSWER_WITHIN, Remote, Report, Survey};
+
+/// For one change of membership to be chosen, through a failover or two.
+const PATIENCE: Duration = Duration::from_secs(60);
+const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a member; it catches up as a learner, and then gets its vote by itself
+    ///
+    /// With --dir this also writes its folder, and starts it if the cluster is on this machine.
+    Add {
+        /// Its number [default: the lowest that is free]
+        member: Option<MemberId>,
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+    /// Remove a member; if it is primary, it hands over first
+    ///
+    /// With --dir this also stops its processes on this machine, and sets its folder aside.
+    Remove {
+        /// Its number
+        member: MemberId,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Add a new member, wait until it votes, and remove the old one
+    ///
+    /// A member that has only lost its disk needs no replacing: start it, and it catches up.
+    Replace {
+        /// The member that is to go
+        member: MemberId,
+        /// The new member's number [default: the lowest that is free]
+        #[arg(long, value_name = "MEMBER")]
+        with: Option<MemberId>,
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+    /// Restore votes when no majority can form; acknowledged commits may be lost
+    ///
+    /// The last resort, for when most members' disks are gone for good. The cluster goes on from the best
+    /// log among the members that answer. It says what may be lost, and asks, before it changes anything.
+    Force(force::Args),
+}
+
+#[derive(clap::Args)]
+pub struct Newcomer {
+    /// The new member's machine [default: this one, for a cluster on loopback]
+    #[arg(long)]
+    host: Option<Host>,
+    /// Names under which SQL clients reach a router, to be put in its certificate
+    #[arg(long = "alias", value_name = "HOST,...", value_delimiter = ',', conflicts_with = "config")]
+    aliases: Vec<Host>,
+    /// With --config: the first of the cluster's 50 ports [default: 4400]
+    #[arg(long, value_parser = parse_ports, conflicts_with = "dir")]
+    port: Option<Ports>,
+    /// Leave starting its processes to me
+    #[arg(long)]
+    no_start: bool,
+    /// How long to wait for it to get its vote; it goes on catching up regardless
+    #[arg(long, default_value = "24h", value_parser = units::parse_duration)]
+    wait: Duration,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Add { member, target, newcomer } => {
+            let (id, is_started) = add(&target, member, &newcomer).await?;
+            if is_started { wait_for_vote(&target.remote()?, id, newcomer.wait).await } else { Ok(()) }
+        }
+        Command::Remove { member, target } => remove(&target, member).await,
+        Command::Replace { member, with, target, newcomer } => {
+            ensure!(with != Some(member), Usage("--with must name another member".into()));
+            survey(&target.remote()?).await?.member(member)?;
+            let (id, _) = add(&target, with, &newcomer).await?;
+            say!("If this is interrupted, finish with `synod member replace {member} --with {id}`.");
+            wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
+            remove(&target, member).await
+        }
+        Command::Force(args) => force::run(args).await,
+    }
+}
+
+/// A survey that knows the membership.
+async fn survey(remote: &Remote) -> Result<Survey> {
+    let survey = remote.survey(ANSWER_WITHIN).await;
+    survey.best_log_node()?;
+    survey.membership().context("no log node that answers has caught up yet: see `synod status`")?;
+    Ok(survey)
+}
+
+/// Returns the newcomer's number, and whether its processes were started here.
+async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<(MemberId, bool)> {
+    let (remote, folder) = (target.remote()?, target.folder()?);
+    let survey = survey(&remote).await?;
+    let lowest_free = (1..=MemberId::MAX).map(MemberId::new).find(|&id| survey.member(id).is_err());
+    let id = wanted.or(lowest_free).context("a cluster has at most 9 members: remove one first")?;
+    let addresses = match survey.member(id) {
+        Ok(seen) => {
+            let is_same_host =
+                newcomer.host.as_ref().is_none_or(|host| *host == Host::of(&seen.addresses.log));
+            ensure!(
+                is_same_host,
+                "member {id} exists already, at {}: choose another number",
+                seen.addresses.log
+            );
+            say!("Member {id} belongs to the cluster already.");
+            seen.addresses.clone()
+        }
+        Err(_) => {
+            let addresses = prepare(folder.as_ref(), &survey, id, newcomer)?;
+            remote.insist(PATIENCE, async |log| log.add_member(id, addresses.clone()).await).await?;
+            say!("Member {id} is a learner, at {}.", addresses.log);
+            addresses
+        }
+    };
+
+    let host = Host::of(&addresses.log);
+    let Some(folder) = folder else { return Ok((id, false)) };
+    if host.is_loopback() && !newcomer.no_start {
+        folder.start(&Process::of(id)).await?;
+        return Ok((id, true));
+    }
+    let own = folder.member_folder(id);
+    say!("Run `synod log` and `synod store` (without --create) on {host}, from {}.", own.display());
+    Ok((id, false))
+}
+
+/// Settles where a new member will listen, and writes its files if there is a folder for them.
+fn prepare(folder: Option<&Folder>, survey: &Survey, id: MemberId, newcomer: &Newcomer) -> Result<Addresses> {
+    let is_local = survey.members().all(|(_, seen)| Host::of(&seen.addresses.log).is_loopback());
+    let host = newcomer.host.clone().or((is_local && folder.is_some()).then(Host::loopback));
+    let host = host.ok_or_else(|| Usage("give the new member's machine with --host".into()))?;
+    let Some(folder) = folder else {
+        return Ok(host.peer(id, newcomer.port.unwrap_or(Ports(4400))).addresses());
+    };
+    folder.lay_out_member(id, &host, &newcomer.aliases)?;
+    Ok(host.peer(id, folder.ports()?).addresses())
+}
+
+async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> {
+    let (began, mut shown) = (Instant::now(), Instant::now());
+    loop {
+        let report = remote.report().await;
+        let member = report.member(id).with_context(|| format!("member {id} has been removed meanwhile"))?;
+        if member.is_healthy() {
+            say!("Member {id} has caught up, and votes.");
+            return Ok(());
+        }
+        ensure!(
+            began.elapsed() < patience,
+            "member {id} has not caught up yet: watch it with `synod status`"
+        );
+        if shown.elapsed() >= SHOW_PROGRESS_EVERY {
+            shown = Instant::now();
+            match (&member.progress, member.log_error.as_ref().or(member.store_error.as_ref())) {
+                (Some(progress), _) => say!("Member {id} is {progress}."),
+                (None, Some(error)) => say!("Waiting for member {id} to answer ({error})."),
+                (None, None) => say!("Waiting for member {id} to get its vote and serve."),
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+async fn remove(target: &Target, id: MemberId) -> Result<()> {
+    let (remote, folder) = (target.remote()?, target.folder()?);
+    let is_laid_out = folder.as_ref().is_some_and(|folder| folder.members().contains(&id));
+    let survey = survey(&remote).await?;
+    if !is_laid_out {
+        survey.member(id)?;
+    }
+    check_majority_without(&Report::of(&survey), id)?;
+    leave(&remote, id).await?;
+    say!("Member {id} is out of the cluster.");
+    match folder {
+        Some(folder) => retire(&folder, id).await,
+        None => Ok(()),
+    }
+}
+
+/// Removing a live member while another is down can leave too few votes even to undo it.
+fn check_majority_without(report: &Report, id: MemberId) -> Result<()> {
+    let others = report.members.iter().filter(|member| member.id != id && member.voter);
+    let (voters, present) =
+        (others.clone().count(), others.filter(|member| member.log_error.is_none()).count());
+    ensure!(voters > 0, "member {id} is the only voter: add another first");
+    ensure!(
+        present > voters / 2,
+        "without member {id}, only {present} of {voters} voters would answer: mend or remove those that are down first"
+    );
+    Ok(())
+}
+
+/// The lease can come to the member at any moment, so a refusal is met with another look.
+async fn leave(remote: &Remote, id: MemberId) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let outcome = if Report::of(&remote.survey(ANSWER_WITHIN).await).primary == Some(id) {
+            switchover::switch(remote, None).await
+        } else {
+            match remote.insist(PATIENCE, async |log| log.remove_member(id).await).await {
+                Ok(_) => return Ok(()),
+                Err(refusal) => Err(refusal),
+            }
+        };
+        if Instant::now() > deadline {
+            outcome?;
+            bail!("member {id} keeps becoming primary: stop its store, and try again");
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Stops a former member's processes, and sets its folder aside so that `synod up` leaves it alone.
+async fn retire(folder: &Folder, id: MemberId) -> Result<()> {
+    folder.stop(&Process::of(id)).await?;
+    if let Some(retired) = folder.retire_member(id)? {
+        say!("Its folder is now {}; delete that when you like.", retired.display());
+    }
+    Ok(())
+}

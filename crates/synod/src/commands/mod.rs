@@ -1,0 +1,127 @@
+//! The command line. Exit status 0 is success, 1 a failure, 2 wrong usage.
+
+mod down;
+mod fleet;
+mod force;
+mod init;
+mod load;
+mod member;
+mod options;
+mod serve;
+mod status;
+mod switchover;
+mod tail;
+mod target;
+mod txn;
+mod up;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use self::target::Target;
+use crate::system;
+
+/// A Paxos commit log that decides which transactions are committed, and a small row store that speaks MySQL
+#[derive(Parser)]
+#[command(name = "synod", version, max_term_width = 110, after_help = FIRST_STEPS)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+const FIRST_STEPS: &str = "First steps:
+  synod up --dir run/cluster        start three members, and print how to connect
+  synod status --dir run/cluster    see who is primary
+
+Exit status: 0 is success, 1 a failure, 2 wrong usage.";
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create or restart a cluster on this machine, in the background
+    ///
+    /// Returns once the cluster takes writes. On a folder that holds a cluster already, it starts only
+    /// the processes that are not running.
+    Up(up::Args),
+    /// Stop a cluster that `up` started, and keep its data
+    Down(down::Args),
+    /// Write configuration and certificates for members on separate machines
+    Init(init::Args),
+    /// Run a member's log node, in the foreground
+    Log(serve::LogArgs),
+    /// Run a member's store, in the foreground
+    ///
+    /// On SIGTERM a primary finishes its commits and hands over before it exits.
+    Store(serve::Args),
+    /// Run a router, a MySQL port that always leads to the primary, in the foreground
+    Router(serve::Args),
+    /// Show who is primary, who is behind, and what to do about it
+    ///
+    /// Answers within 2 s even if members are frozen. The exit status is 0 whatever it finds.
+    Status(status::Args),
+    /// Print the outcome of a transaction: committed, aborted, pending or forgotten
+    ///
+    /// The first two are final, and exit with 0. Asking about a transaction that has not begun to commit
+    /// aborts it.
+    Txn(txn::Args),
+    /// Print chosen row changes, one JSON line a transaction
+    Tail(tail::Args),
+    /// Compare all stores' rows at one position, while writes continue
+    ///
+    /// Exits with 1 and prints the first difference, if there is any.
+    Verify(verify::Args),
+    /// Have the primary finish its commits and hand over to another member
+    Switchover(switchover::Args),
+    /// Change who belongs to a cluster
+    #[command(subcommand)]
+    Member(member::Command),
+    /// Run the open-loop payment benchmark, and check the books afterwards
+    Load(load::Args),
+    /// Run many clusters at once
+    #[command(subcommand)]
+    Fleet(fleet::Command),
+    /// Read a password from standard input, and print its hash for [[users]]
+    HashPassword,
+}
+
+/// A mistake in the arguments that their parser could not see.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Usage(String);
+
+/// Runs the command that this process was started with.
+pub fn main() -> ExitCode {
+    system::abort_on_panic();
+    system::raise_open_file_limit();
+    let outcome = run(Cli::parse().command);
+    synod_telemetry::logging::flush();
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Up(args) => block_on(up::run(args)),
+        Command::Down(args) => block_on(down::run(args)),
+        Command::Init(args) => init::run(args),
+        Command::Log(args) => serve::log(args),
+        Command::Store(args) => serve::store(args),
+        Command::Router(args) => serve::router(args),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Txn(args) => block_on(txn::run(args)),
+        Command::Tail(args) => block_on(tail::run(args)),
+        Command::Verify(args) => block_on(verify::run(args)),
+        Command::Switchover(args) => block_on(switchover::run(args)),
+        Command::Member(command) => block_on(member::run(command)),
+        Command::Load(args) => load::run(args),
+        Command::Fleet(command) => system::run(16, fleet::run(command)),
+        Command::HashPassword => init::hash_password(),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    system::run(2, command)
+}

@@ -1,0 +1,75 @@
+//! `synod log`, `synod store` and `synod router`: one server each, in the foreground.
+//!
+//! Each runs until SIGTERM or SIGINT and then exits with 0, or until it cannot safely go on and
+//! then exits with 1, having said why.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use synod_config::{Config, ConfigFile, RouterConfig};
+use synod_replica::Replica;
+use synod_telemetry::{Metrics, logging};
+
+use crate::layout::PidFile;
+use crate::system;
+
+/// They serve history and metrics; consensus and the disk have threads of their own.
+const LOG_WORKERS: usize = 2;
+const ROUTER_WORKERS: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The configuration file, as docs/configuration.md describes it
+    #[arg(long, value_name = "F")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct LogArgs {
+    #[command(flatten)]
+    server: Args,
+    /// Write a founding member's first state, and exit. Only for a cluster that has never run: a
+    /// member that has lost its disk is simply started, and catches up
+    #[arg(long)]
+    create: bool,
+}
+
+pub fn log(args: LogArgs) -> Result<()> {
+    let config = Config::load(args.server.config)?;
+    if args.create {
+        return synod_node::create(&config);
+    }
+    let _claim = begin(config.log.pid_file.as_deref())?;
+    system::run(LOG_WORKERS, async { synod_node::run(config, system::termination()?).await })
+}
+
+pub fn store(args: Args) -> Result<()> {
+    let config = Config::load(args.config)?;
+    let _claim = begin(config.store.pid_file.as_deref())?;
+    system::run(config.store.thread_count(), async {
+        let (terminated, metrics) = (system::termination()?, Metrics::new());
+        let server = synod_mysql::Server::bind(&config)?;
+        let replica = Replica::start(&config, metrics.clone()).await?;
+        let mut retired = Ok(());
+        // Sessions stay open until the lease is handed over, so that every commit in flight is answered.
+        let retire = async {
+            terminated.await;
+            retired = replica.shut_down().await;
+        };
+        tokio::select! {
+            () = server.serve(replica.clone(), &metrics, retire) => Ok(retired?),
+            failure = replica.failed() => Err(failure.into()),
+        }
+    })
+}
+
+pub fn router(args: Args) -> Result<()> {
+    let config = RouterConfig::load(args.config)?;
+    let _claim = begin(config.pid_file.as_deref())?;
+    system::run(ROUTER_WORKERS, async { synod_router::run(config, system::termination()?).await })
+}
+
+fn begin(pid_file: Option<&Path>) -> Result<Option<PidFile>> {
+    logging::init();
+    pid_file.map(PidFile::claim).transpose()
+}

@@ -1,0 +1,81 @@
+//! `synod status`.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::Target;
+use crate::remote::{MemberReport, Report};
+
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Print it again every second
+    #[arg(long)]
+    watch: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let remote = args.target.remote()?;
+    let is_redrawn = args.watch && !args.json && io::stdout().is_terminal();
+    loop {
+        let next = tokio::time::sleep(WATCH_EVERY);
+        let report = remote.report().await;
+        let text = if args.json { serde_json::to_string(&report)? } else { describe(&report) };
+        let written = writeln!(io::stdout(), "{}{text}", if is_redrawn { CLEAR_SCREEN } else { "" });
+        if !args.watch || written.is_err() {
+            return Ok(());
+        }
+        next.await;
+    }
+}
+
+pub fn describe(report: &Report) -> String {
+    let primary = report.primary.map_or("no primary".into(), |id| format!("member {id} is primary"));
+    let lease = report.lease_ms.map(|ms| format!(" in epoch {}, lease {ms} ms", report.epoch));
+    let mut lines = vec![
+        format!("{}: {primary}{}\n", word(report.health), lease.unwrap_or_default()),
+        row(["member", "role", "vote", "chosen", "applied", "lag", "log", "sql"].map(String::from)),
+    ];
+    lines.extend(report.members.iter().map(member_row));
+    if !report.advice.is_empty() {
+        lines.push(format!("\n{}", report.advice.join("\n")));
+    }
+    lines.join("\n")
+}
+
+fn member_row(member: &MemberReport) -> String {
+    row([
+        member.id.to_string(),
+        word(member.role),
+        (if member.voter { "yes" } else { "no" }).into(),
+        or_dash(member.chosen),
+        or_dash(member.applied),
+        or_dash(member.lag),
+        or_dash(member.log_bytes.map(|bytes| format!("{} MiB", bytes >> 20))),
+        member.sql.clone(),
+    ])
+}
+
+fn row([id, role, vote, chosen, applied, lag, log, sql]: [String; 8]) -> String {
+    format!("{id:<6}  {role:<10}  {vote:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  {sql}")
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// The word that JSON has for a role or a state of health.
+pub fn word(value: impl Serialize) -> String {
+    serde_json::to_string(&value).unwrap_or_default().trim_matches('"').into()
+}

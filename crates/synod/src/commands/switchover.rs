@@ -1,0 +1,59 @@
+//! `synod switchover`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use synod_types::MemberId;
+
+use super::Target;
+use crate::remote::{ANSWER_WITHIN, Remote, Report};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The next primary [default: the member that is best placed]
+    #[arg(long, value_name = "MEMBER")]
+    to: Option<MemberId>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    switch(&args.target.remote()?, args.to).await
+}
+
+/// Moves the lease, and returns once the new primary takes writes.
+pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
+    let survey = remote.survey(ANSWER_WITHIN).await;
+    let (log, _) = survey.best_log_node()?;
+    let before = Report::of(&survey);
+    let from = before.primary.context("there is no primary to take over from: see `synod status`")?;
+    if let Some(to) = to {
+        survey.member(to)?;
+        if to == from {
+            say!("Member {to} is primary already.");
+            return Ok(());
+        }
+        let is_ready = before.member(to).is_some_and(|member| member.is_healthy());
+        ensure!(is_ready, "member {to} is down, behind or without a vote: see `synod status`");
+    }
+
+    // Sent once only: a repeat might move the lease twice. If the answer is lost, the survey tells.
+    let answer = tokio::time::timeout(PATIENCE, log.switchover(to)).await;
+    if let Ok(Err(refusal @ synod_client::Error::Refused(_))) = answer {
+        return Err(refusal.into());
+    }
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        let after = Report::of(&remote.survey(ANSWER_WITHIN).await);
+        if let Some(primary) = after.primary.filter(|_| after.epoch > before.epoch) {
+            let is_as_asked = to.map_or(primary != from, |to| primary == to);
+            ensure!(is_as_asked, "member {primary} won the election instead; nothing is lost, so try again");
+            say!("Member {primary} has taken over from member {from}, in epoch {}.", after.epoch);
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    bail!("no new primary has appeared: see `synod status`")
+}

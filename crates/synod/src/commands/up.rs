@@ -1,0 +1,191 @@
+//! `synod up`.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use synod_config::{Config, ConfigFile, Login, Ports, RouterConfig, Setting};
+use synod_types::MemberId;
+use synod_wire::client::{Connection, Options};
+use tokio::time::{sleep, timeout};
+
+use super::options::{ClusterOptions, parse_ports};
+use crate::layout::{Folder, Plan, Process, edit};
+
+const DEFAULT_MEMBERS: u8 = 3;
+const DEFAULT_PORTS: Ports = Ports(4400);
+/// Covers an election, and a store's replay of the log since its last flush.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// A store that takes longer than this to answer is probably frozen; the router will find another.
+const ATTEMPT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for the cluster's configuration and data
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+    /// How many members a new cluster has [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=9))]
+    members: Option<u8>,
+    /// The router's port, and the first of 50; member N's SQL port is PORT + N [default: 4400]
+    #[arg(long, value_parser = parse_ports)]
+    port: Option<Ports>,
+    #[command(flatten)]
+    options: ClusterOptions,
+    /// Make no certificates, and encrypt nothing
+    #[arg(long)]
+    no_tls: bool,
+    /// Create the cluster but start nothing, so that its files can be edited first
+    #[arg(long)]
+    no_start: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let folder = Folder::new(&args.dir);
+    if folder.exists() {
+        note_ignored(&args, &folder)?;
+        change_settings(&folder, &args.options.settings())?;
+    } else {
+        let plan = Plan::local(args.members.unwrap_or(DEFAULT_MEMBERS), args.port.unwrap_or(DEFAULT_PORTS));
+        create(&folder, &args.options.apply_to(Plan { tls: !args.no_tls, ..plan }))?;
+    }
+    if args.no_start {
+        say!("The cluster is in {folder}; `synod up --dir {folder}` starts it.");
+        return Ok(());
+    }
+    let started = start(&folder, &folder.processes()).await?;
+    describe(&folder, started, args.options.password.as_deref())
+}
+
+/// Lays out a local cluster and writes its members' founding state.
+pub fn create(folder: &Folder, plan: &Plan) -> Result<()> {
+    check_free(plan)?;
+    folder.lay_out(plan)?;
+    let binary = std::env::current_exe()?;
+    folder.members().into_iter().try_for_each(|member| folder.found(&binary, member))
+}
+
+/// Starts what is not running, waits until the cluster takes writes, and returns how many it started.
+pub async fn start(folder: &Folder, processes: &[Process]) -> Result<usize> {
+    let started = folder.start(processes).await?;
+    let (router, login) = (folder.address(Process::Router)?.to_string(), login(folder)?);
+    ensure_database(&router, &login).await.with_context(|| {
+        format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
+    })?;
+    Ok(started)
+}
+
+/// Waits until a primary answers at `address`, and has it create the database if that is missing.
+async fn ensure_database(address: &str, login: &Login) -> Result<()> {
+    let attempt = async || {
+        let mut connection = Connection::open(&Options::new(address, &login.user, &login.password)).await?;
+        let databases = connection.query("SET synod_read = 'latest'; SHOW DATABASES").await?.text();
+        if !databases.iter().flatten().any(|name| *name == login.database) {
+            connection.query(format!("CREATE DATABASE IF NOT EXISTS `{}`", login.database)).await?;
+        }
+        Ok::<_, synod_wire::client::Error>(())
+    };
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match timeout(ATTEMPT, attempt()).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) if Instant::now() > deadline || error.code() == Some(1045) => {
+                return Err(error.into());
+            }
+            Err(_) if Instant::now() > deadline => bail!("{address} does not answer"),
+            _ => sleep(Duration::from_millis(20)).await,
+        }
+    }
+}
+
+fn login(folder: &Folder) -> Result<Login> {
+    let missing = || format!("{} has no [login]: see docs/configuration.md", folder.admin_file().display());
+    folder.admin()?.login.with_context(missing)
+}
+
+/// Finding out now spares the user a half-made folder with the wrong ports in every file.
+fn check_free(plan: &Plan) -> Result<()> {
+    let ports = plan.ports;
+    let of_member = |id| {
+        [Ports::sql, Ports::log, Ports::store, Ports::log_metrics, Ports::store_metrics]
+            .map(|at| at(ports, id))
+    };
+    let members = (1..=plan.hosts.len() as u8).map(MemberId::new);
+    for address in [ports.router(), ports.router_metrics()].into_iter().chain(members.flat_map(of_member)) {
+        TcpListener::bind(address)
+            .map_err(|error| anyhow!("cannot use {address} ({error}): choose another --port"))?;
+    }
+    Ok(())
+}
+
+pub fn change_settings(folder: &Folder, settings: &[Setting]) -> Result<()> {
+    for member in folder.members() {
+        let old = Config::load_as_written(folder.member_file(member))?;
+        let new = old.with(settings).map_err(|problem| anyhow!(problem))?;
+        if new != old {
+            new.save(folder.member_file(member))?;
+            edit(&folder.router_file(), |router: &mut RouterConfig| router.lease = new.lease)?;
+            if Process::of(member).into_iter().any(|process| folder.pid(process).is_some()) {
+                eprintln!("note: member {member} keeps its old settings until it is restarted");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Repeating the command that made a cluster is fine; asking for a different one deserves a word.
+fn note_ignored(args: &Args, folder: &Folder) -> Result<()> {
+    let Some(&first) = folder.members().first() else { bail!("{folder} has no members left to start") };
+    let (config, options) = (folder.member(first)?, &args.options);
+    let user = config.users.first();
+    let hash = options.password.as_deref().map(synod_config::PasswordHash::of);
+    let differences = [
+        ("--members", args.members.is_some_and(|count| usize::from(count) != folder.members().len())),
+        ("--port", args.port.is_some() && args.port != Some(folder.ports()?)),
+        ("--user", options.user.is_some() && options.user.as_ref() != user.map(|user| &user.name)),
+        ("--password", hash.is_some() && hash != user.map(|user| user.password_hash)),
+        ("--database", options.database.is_some() && options.database != config.database),
+        ("--no-tls", args.no_tls && config.tls.is_some()),
+    ];
+    for (option, _) in differences.iter().filter(|(_, differs)| *differs) {
+        eprintln!("note: {option} is ignored, because {folder} already holds a cluster");
+    }
+    Ok(())
+}
+
+fn describe(folder: &Folder, started: usize, chosen_password: Option<&str>) -> Result<()> {
+    let (members, login) = (folder.members(), login(folder)?);
+    let router = folder.address(Process::Router)?;
+    let user = folder.member(members[0])?.users.first().map_or(login.user.clone(), |user| user.name.clone());
+    // A bare -p makes the client ask.
+    let password = if user == login.user { &login.password } else { chosen_password.unwrap_or_default() };
+    let sql_ports =
+        members.iter().map(|&member| Ok(folder.address(Process::Store(member))?.port().to_string()));
+
+    say!(
+        "Synod takes writes: {} members in {folder}, {started} process{} started. Connect with:\n",
+        members.len(),
+        if started == 1 { "" } else { "es" }
+    );
+    say!(
+        "  mysql -h {} -P {} -u {user} -p{} {}\n",
+        router.ip(),
+        router.port(),
+        quote(password),
+        login.database
+    );
+    say!(
+        "That port always leads to the primary. The members' own are {}.",
+        sql_ports.collect::<Result<Vec<_>>>()?.join(", ")
+    );
+    let binary = std::env::args().next().unwrap_or("synod".into());
+    say!("Look with `{binary} status --dir {folder}`; stop with `{binary} down --dir {folder}`.");
+    Ok(())
+}
+
+/// `word` as a shell has to be given it.
+fn quote(word: &str) -> String {
+    let is_plain = word.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}

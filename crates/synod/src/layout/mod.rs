@@ -1,0 +1,163 @@
+//! A cluster's folder: its configuration, its certificates and, for a local cluster, its processes.
+//!
+//! ```text
+//! admin.toml  router.toml  password  tls/{authority,admin,router}/  router.pid  router.out
+//! mN/  synod.toml  tls/  log/  store/  log.pid  store.pid  log.out  store.out
+//! ```
+//!
+//! Each `mN` stands alone, so it can be copied to the machine that member N runs on.
+
+mod certificates;
+mod pid_file;
+mod plan;
+mod processes;
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use synod_config::{AdminConfig, Config, ConfigFile};
+use synod_types::MemberId;
+
+pub use self::pid_file::PidFile;
+pub use self::plan::{Host, Plan};
+
+/// The folder of one cluster.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+/// One of a cluster's processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Process {
+    /// A member's log node.
+    Log(MemberId),
+    /// A member's store.
+    Store(MemberId),
+    /// The router.
+    Router,
+}
+
+impl Process {
+    /// Both of a member's processes.
+    pub fn of(member: MemberId) -> [Self; 2] {
+        [Self::Log(member), Self::Store(member)]
+    }
+
+    /// The command that runs it, which also names its files.
+    fn command(self) -> &'static str {
+        match self {
+            Self::Log(_) => "log",
+            Self::Store(_) => "store",
+            Self::Router => "router",
+        }
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Log(member) => write!(f, "member {member}'s log node"),
+            Self::Store(member) => write!(f, "member {member}'s store"),
+            Self::Router => f.write_str("the router"),
+        }
+    }
+}
+
+impl Folder {
+    /// The folder at `path`, which need not exist yet.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// The folder at `path`, which must hold a cluster.
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
+        let folder = Self::new(path);
+        ensure!(folder.exists(), "{folder} holds no cluster: check --dir, or run `synod up --dir {folder}`");
+        Ok(folder)
+    }
+
+    /// Whether a cluster has been laid out here.
+    pub fn exists(&self) -> bool {
+        self.admin_file().exists()
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The members that have a configuration here, in order.
+    pub fn members(&self) -> Vec<MemberId> {
+        (1..=MemberId::MAX).map(MemberId::new).filter(|&member| self.member_file(member).exists()).collect()
+    }
+
+    /// Every process that has a configuration here.
+    pub fn processes(&self) -> Vec<Process> {
+        let router = self.router_file().exists().then_some(Process::Router);
+        self.members().into_iter().flat_map(Process::of).chain(router).collect()
+    }
+
+    /// A member's own folder.
+    pub fn member_folder(&self, member: MemberId) -> PathBuf {
+        self.0.join(format!("m{member}"))
+    }
+
+    /// A member's configuration file.
+    pub fn member_file(&self, member: MemberId) -> PathBuf {
+        self.member_folder(member).join("synod.toml")
+    }
+
+    /// The router's configuration file.
+    pub fn router_file(&self) -> PathBuf {
+        self.0.join("router.toml")
+    }
+
+    /// The operator's configuration file.
+    pub fn admin_file(&self) -> PathBuf {
+        self.0.join("admin.toml")
+    }
+
+    /// Holds the SQL password, unless the operator chose it.
+    pub fn password_file(&self) -> PathBuf {
+        self.0.join("password")
+    }
+
+    /// A member's configuration.
+    pub fn member(&self, member: MemberId) -> Result<Config> {
+        Ok(Config::load(self.member_file(member))?)
+    }
+
+    /// The operator's configuration.
+    pub fn admin(&self) -> Result<AdminConfig> {
+        Ok(AdminConfig::load(self.admin_file())?)
+    }
+
+    /// Where a process's messages go.
+    pub fn output_file(&self, process: Process) -> PathBuf {
+        self.config_file(process).with_file_name(format!("{}.out", process.command()))
+    }
+
+    fn pid_file(&self, process: Process) -> PathBuf {
+        self.config_file(process).with_file_name(format!("{}.pid", process.command()))
+    }
+
+    fn config_file(&self, process: Process) -> PathBuf {
+        match process {
+            Process::Log(member) | Process::Store(member) => self.member_file(member),
+            Process::Router => self.router_file(),
+        }
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.display().fmt(f)
+    }
+}
+
+/// Changes a configuration file in place, keeping its relative paths relative.
+pub fn edit<C: ConfigFile>(file: &Path, change: impl FnOnce(&mut C)) -> Result<()> {
+    let mut config = C::load_as_written(file)?;
+    change(&mut config);
+    Ok(config.save(file)?)
+}

@@ -1,0 +1,48 @@
+//! A file that names a process, and that the process keeps locked for as long as it lives.
+//!
+//! Only the lock is believed. The number in the file may be left from before a reboot or a copy,
+//! and belong by now to some other program that must not be sent our signals.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk};
+
+/// This process's claim on a pid file.
+pub struct PidFile {
+    _locked: File,
+}
+
+impl PidFile {
+    /// Locks the file and writes this process's ID to it.
+    pub fn claim(path: &Path) -> Result<Self> {
+        let cannot = || format!("cannot write {}; mend `pid_file` in the configuration", path.display());
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(false).open(path).with_context(cannot)?;
+        if fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).is_err() {
+            let holder = holder(path).map_or("another process".into(), |pid| format!("process {pid}"));
+            bail!("this folder is already in use: {holder} holds {}; stop it first", path.display());
+        }
+        // Written over the old number, so that a script never reads an empty file. A full disk is no
+        // reason to stop here: the server that meets it next explains it better.
+        let line = format!("{}\n", std::process::id());
+        file.write_all(line.as_bytes()).and_then(|()| file.set_len(line.len() as u64)).ok();
+        Ok(Self { _locked: file })
+    }
+}
+
+/// The process that holds the file, if any does.
+pub(super) fn holder(path: &Path) -> Option<Pid> {
+    fcntl_getlk(File::open(path).ok()?, &Flock::from(FlockType::WriteLock)).ok()??.pid
+}
+
+/// Whether a process has been killed, though it may take a moment yet to let go of its files.
+pub(super) fn is_dying(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_none_or(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)
+}

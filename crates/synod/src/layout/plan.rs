@@ -1,0 +1,259 @@
+//! Laying out a new cluster, and adding a member to the layout or taking one from it.
+
+use std::fmt;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use synod_config::{
+    AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, User, VERSION,
+};
+use synod_net::{Authority, Identity};
+use synod_types::{ClusterId, MemberId};
+
+use super::certificates::{issue, write_secret};
+use super::{Folder, edit};
+
+/// Stands in for the operator in `admin.toml`, so that a chosen password is never written down.
+const TOOLS_USER: &str = "synod_tools";
+
+/// A machine's DNS name or IP address.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Host(String);
+
+impl Host {
+    /// This machine, unreachable from others.
+    pub fn loopback() -> Self {
+        Self(Ipv4Addr::LOCALHOST.to_string())
+    }
+
+    /// The host in `host:port`.
+    pub fn of(address: &str) -> Self {
+        Self(address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']).into())
+    }
+
+    /// Whether only this machine can reach it.
+    pub fn is_loopback(&self) -> bool {
+        self.listen_ip().is_loopback()
+    }
+
+    /// A member on this host, at its usual ports.
+    pub fn peer(&self, id: MemberId, ports: Ports) -> Peer {
+        let at = |local: SocketAddr| match self.0.parse() {
+            Ok(ip) => SocketAddr::new(ip, local.port()).to_string(),
+            Err(_) => format!("{self}:{}", local.port()),
+        };
+        Peer { id, log: at(ports.log(id)), store: at(ports.store(id)), sql: at(ports.sql(id)) }
+    }
+
+    /// Every interface, since the address that others dial need not be one of the machine's own.
+    fn listen_ip(&self) -> IpAddr {
+        match self.0.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) if self.0 == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        }
+    }
+}
+
+impl FromStr for Host {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_name =
+            !text.is_empty() && text.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+        let is_host = is_name || text.parse::<IpAddr>().is_ok();
+        is_host.then(|| Self(text.into())).ok_or("give a DNS name or an IP address, without a port")
+    }
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// What a new cluster is to look like.
+#[derive(Clone)]
+pub struct Plan {
+    /// The machine of each founding member, from member 1 on.
+    pub hosts: Vec<Host>,
+    /// More names for the members' certificates: those under which SQL clients reach a router.
+    pub aliases: Vec<Host>,
+    /// The ports, the same block on every machine.
+    pub ports: Ports,
+    /// Whether to make certificates and use them.
+    pub tls: bool,
+    /// The SQL user.
+    pub user: String,
+    /// That user's password; a random one if none.
+    pub password: Option<String>,
+    /// The default database.
+    pub database: String,
+    /// Changes to every member's configuration.
+    pub settings: Vec<Setting>,
+}
+
+impl Plan {
+    /// Members on this machine, with defaults for the rest.
+    pub fn local(members: u8, ports: Ports) -> Self {
+        Self {
+            hosts: vec![Host::loopback(); members.into()],
+            aliases: Vec::new(),
+            ports,
+            tls: true,
+            user: "synod".into(),
+            password: None,
+            database: "synod".into(),
+            settings: Vec::new(),
+        }
+    }
+
+    /// What the members' files have in common, as member 1 would have it on loopback.
+    fn template(&self, login: &Login) -> Result<Config> {
+        let ids = (1..=MemberId::MAX).map(MemberId::new);
+        let founders: Vec<Peer> = ids.zip(&self.hosts).map(|(id, host)| host.peer(id, self.ports)).collect();
+        let mut config = Config::local(ClusterId(rand::random()), MemberId::new(1), 0, self.ports);
+        config.database = Some(self.database.clone());
+        config.users.extend(self.password.iter().map(|password| User::new(&self.user, password)));
+        config.users.push(User::new(&login.user, &login.password));
+        config.log.pid_file = Some("log.pid".into());
+        config.store.pid_file = Some("store.pid".into());
+        (config.peers, config.founders) = (founders.clone(), founders);
+        config.with(&self.settings).map_err(|problem| anyhow!(problem))
+    }
+}
+
+impl Folder {
+    /// Writes a new cluster's configuration and certificates. Creates no data and starts nothing.
+    pub fn lay_out(&self, plan: &Plan) -> Result<()> {
+        ensure!(
+            !self.exists() && !self.path().join("tls").exists() && self.members().is_empty(),
+            "{self} already holds a cluster, or part of one: choose another --dir, or remove it"
+        );
+        let login = Login {
+            user: if plan.password.is_some() { TOOLS_USER.into() } else { plan.user.clone() },
+            password: Alphanumeric.sample_string(&mut rand::rng(), 20),
+            database: plan.database.clone(),
+        };
+        let template = plan.template(&login)?;
+        let authority = plan.tls.then(|| self.create_authority(template.cluster)).transpose()?;
+        for (peer, host) in template.peers.iter().zip(&plan.hosts) {
+            self.write_member(template.clone(), peer.id, host, plan, authority.as_ref())?;
+        }
+        if plan.password.is_none() {
+            write_secret(&self.password_file(), &format!("{}\n", login.password))?;
+        }
+
+        let certificate = |identity, folder| {
+            authority
+                .as_ref()
+                .map(|authority| issue(authority, identity, &[], self.path(), folder))
+                .transpose()
+        };
+        let mut router = RouterConfig::local(&template, plan.ports);
+        router.tls = certificate(Identity::Router, "tls/router")?;
+        router.pid_file = Some("router.pid".into());
+        listen_on(&plan.hosts[0], [Some(&mut router.listen), router.metrics.as_mut()]);
+        router.save(self.router_file())?;
+
+        // Last, because its presence says that the layout is complete.
+        let (cluster, peers, tls) =
+            (template.cluster, template.peers, certificate(Identity::Admin, "tls/admin")?);
+        Ok(AdminConfig { version: VERSION, cluster, tls, login: Some(login), peers }
+            .save(self.admin_file())?)
+    }
+
+    /// The block of ports that the cluster was laid out on.
+    pub fn ports(&self) -> Result<Ports> {
+        Ok(Ports(RouterConfig::load(self.router_file())?.listen.port()))
+    }
+
+    /// Writes the files of a member that is to join, with the settings of an existing one.
+    pub fn lay_out_member(&self, id: MemberId, host: &Host, aliases: &[Host]) -> Result<()> {
+        let model = *self.members().first().with_context(|| format!("{self} has no member to copy from"))?;
+        let mut template = Config::load_as_written(self.member_file(model))?;
+        let plan = Plan { aliases: aliases.into(), ..Plan::local(0, self.ports()?) };
+        let authority = template.tls.is_some().then(|| self.authority(template.cluster)).transpose()?;
+        template.founders.clear();
+        template.peers = self.admin()?.peers;
+        (template.log.dir, template.store.dir) = ("log".into(), "store".into());
+        self.write_member(template, id, host, &plan, authority.as_ref())?;
+        self.set_peer(id, Some(host.peer(id, plan.ports)))
+    }
+
+    /// Takes a stopped member out of the layout. Its data is kept, in the folder that is returned.
+    pub fn retire_member(&self, id: MemberId) -> Result<Option<PathBuf>> {
+        self.set_peer(id, None)?;
+        set_aside(&self.member_folder(id), "removed")
+    }
+
+    /// Leaves a stopped member with empty disks. Its data is kept, in the folders that are returned.
+    pub fn set_data_aside(&self, id: MemberId) -> Result<Vec<PathBuf>> {
+        let Config { log, store, .. } = self.member(id)?;
+        [log.dir, store.dir].iter().filter_map(|data| set_aside(data, "lost").transpose()).collect()
+    }
+
+    fn write_member(
+        &self,
+        mut config: Config,
+        id: MemberId,
+        host: &Host,
+        plan: &Plan,
+        authority: Option<&Authority>,
+    ) -> Result<()> {
+        let folder = self.member_folder(id);
+        fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        config.member = id;
+        place(&mut config, host, plan.ports);
+        if let Some(authority) = authority {
+            let names = [host.clone(), Host::loopback(), Host("localhost".into())];
+            let names: Vec<String> = names.iter().chain(&plan.aliases).map(Host::to_string).collect();
+            config.tls = Some(issue(authority, Identity::Member(id), &names, &folder, "tls")?);
+        }
+        Ok(config.save(self.member_file(id))?)
+    }
+
+    /// Sets or removes a member's entry in every file's `[[peers]]`.
+    fn set_peer(&self, id: MemberId, entry: Option<Peer>) -> Result<()> {
+        let change = |peers: &mut Vec<Peer>| {
+            peers.retain(|peer| peer.id != id);
+            peers.extend(entry.clone());
+            peers.sort_by_key(|peer| peer.id);
+        };
+        for member in self.members() {
+            edit(&self.member_file(member), |config: &mut Config| change(&mut config.peers))?;
+        }
+        edit(&self.router_file(), |config: &mut RouterConfig| change(&mut config.peers))?;
+        edit(&self.admin_file(), |config: &mut AdminConfig| change(&mut config.peers))
+    }
+}
+
+/// Gives a member the addresses that it listens on.
+fn place(config: &mut Config, host: &Host, ports: Ports) {
+    let Config { member, log, store, .. } = config;
+    (log.listen, log.metrics) = (ports.log(*member), Some(ports.log_metrics(*member)));
+    (store.listen, store.sql) = (ports.store(*member), ports.sql(*member));
+    store.metrics = Some(ports.store_metrics(*member));
+    listen_on(host, [Some(&mut log.listen), log.metrics.as_mut()]);
+    listen_on(host, [Some(&mut store.listen), Some(&mut store.sql), store.metrics.as_mut()]);
+    store.log = if host.is_loopback() { log.listen } else { ports.log(*member) }.to_string();
+}
+
+fn listen_on<const N: usize>(host: &Host, addresses: [Option<&mut SocketAddr>; N]) {
+    addresses.into_iter().flatten().for_each(|address| address.set_ip(host.listen_ip()));
+}
+
+fn set_aside(folder: &Path, why: &str) -> Result<Option<PathBuf>> {
+    if !folder.exists() {
+        return Ok(None);
+    }
+    let mut names = (1..).map(|count| folder.with_extension(format!("{why}-{count}")));
+    let name = names.find(|name| !name.exists()).expect("the names do not run out");
+    fs::rename(folder, &name).with_context(|| format!("cannot rename {}", folder.display()))?;
+    Ok(Some(name))
+}

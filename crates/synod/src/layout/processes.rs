@@ -1,0 +1,150 @@
+//! Starting and stopping a folder's processes on this machine.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{Read, Seek, SeekFrom};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process, setsid};
+use synod_config::{ConfigFile, RouterConfig};
+use synod_types::MemberId;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use super::{Folder, Process, pid_file};
+
+const POLL: Duration = Duration::from_millis(10);
+/// Enough for a store to open, or to hand over and flush, on a busy disk.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+impl Folder {
+    /// The ID of the process, if it is running.
+    pub fn pid(&self, process: Process) -> Option<Pid> {
+        pid_file::holder(&self.pid_file(process))
+    }
+
+    /// The command that runs a process from `binary`, with its messages appended to its output file.
+    pub fn command(&self, binary: &Path, process: Process) -> Result<Command> {
+        let path = self.output_file(process);
+        let output = OpenOptions::new().append(true).create(true).open(&path);
+        let output = output.with_context(|| format!("cannot write {}", path.display()))?;
+        let mut command = Command::new(binary);
+        command.args([process.command(), "--config"]).arg(std::path::absolute(self.config_file(process))?);
+        command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
+        Ok(command)
+    }
+
+    /// The address at which a process is called once it has started.
+    pub fn address(&self, process: Process) -> Result<SocketAddr> {
+        Ok(match process {
+            Process::Log(member) => self.member(member)?.log.listen,
+            Process::Store(member) => self.member(member)?.store.sql,
+            Process::Router => RouterConfig::load(self.router_file())?.listen,
+        })
+    }
+
+    /// Writes a founding member's first state. Only a cluster that has never run may be given it.
+    pub fn found(&self, binary: &Path, member: MemberId) -> Result<()> {
+        let status = self.command(binary, Process::Log(member))?.arg("--create").status()?;
+        ensure!(
+            status.success(),
+            "cannot create member {member}:\n{}",
+            self.last_words(Process::Log(member))
+        );
+        Ok(())
+    }
+
+    /// Starts in the background those that are not running, and returns how many, once they listen.
+    pub async fn start(&self, processes: &[Process]) -> Result<usize> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut children = Vec::new();
+        for &process in processes {
+            while self.pid(process).is_some_and(pid_file::is_dying) && Instant::now() < deadline {
+                sleep(POLL).await;
+            }
+            if self.pid(process).is_none() {
+                children.push((process, self.spawn(process)?));
+            }
+        }
+        for (process, child) in &mut children {
+            self.wait_until_listening(*process, child, deadline).await?;
+        }
+        Ok(children.len())
+    }
+
+    /// Stops those that are running, and returns how many were.
+    ///
+    /// Log nodes go last, because a store needs its own in order to finish the commits in flight.
+    pub async fn stop(&self, processes: &[Process]) -> Result<usize> {
+        let (logs, others): (Vec<_>, Vec<_>) = processes.iter().partition(|it| matches!(it, Process::Log(_)));
+        Ok(self.stop_together(&others).await? + self.stop_together(&logs).await?)
+    }
+
+    /// The end of a process's messages.
+    pub fn last_words(&self, process: Process) -> String {
+        let mut end = Vec::new();
+        if let Ok(mut file) = File::open(self.output_file(process)) {
+            file.seek(SeekFrom::End(-4096)).ok();
+            file.read_to_end(&mut end).ok();
+        }
+        let end = String::from_utf8_lossy(&end);
+        let lines: Vec<_> = end.lines().map(|line| format!("    {line}")).collect();
+        lines[lines.len().saturating_sub(5)..].join("\n")
+    }
+
+    fn spawn(&self, process: Process) -> Result<Child> {
+        let mut command = self.command(&std::env::current_exe()?, process)?;
+        // SAFETY: `setsid` is one system call, which may be made between fork and exec.
+        unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        command.spawn().with_context(|| format!("cannot start {process}"))
+    }
+
+    async fn wait_until_listening(
+        &self,
+        process: Process,
+        child: &mut Child,
+        deadline: Instant,
+    ) -> Result<()> {
+        let (address, output) = (self.address(process)?, self.output_file(process));
+        loop {
+            let is_listening = self.pid(process).is_some() && TcpStream::connect(address).await.is_ok();
+            if child.try_wait()?.is_some() {
+                bail!("{process} stopped at once; {} ends:\n{}", output.display(), self.last_words(process));
+            }
+            if is_listening {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "{process} is not listening yet: see {}", output.display());
+            sleep(POLL).await;
+        }
+    }
+
+    async fn stop_together(&self, processes: &[Process]) -> Result<usize> {
+        let running = || processes.iter().filter_map(|&process| Some((process, self.pid(process)?)));
+        let count = running().count();
+        for (_, pid) in running() {
+            // A frozen process would not notice until it is woken.
+            for signal in [Signal::TERM, Signal::CONT] {
+                kill_process(pid, signal).ok();
+            }
+        }
+        let deadline = Instant::now() + PATIENCE;
+        while let Some((process, pid)) = running().next() {
+            if Instant::now() > deadline {
+                kill_process(pid, Signal::KILL).ok();
+                bail!(
+                    "{process} did not stop within {PATIENCE:?}, and was killed; run this again for the rest"
+                );
+            }
+            sleep(POLL).await;
+        }
+        for &process in processes {
+            fs::remove_file(self.pid_file(process)).ok();
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,113 @@
+//! A running cluster, as an operator's command sees it over the network.
+//!
+//! Nothing here waits without a limit, since the members in question may well be frozen.
+
+mod advice;
+mod report;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use synod_client::{Client, Credentials, Error, Identity};
+use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, TlsFiles};
+use synod_types::{Addresses, ClusterId, MemberId};
+use tokio::time::{sleep, timeout};
+
+pub use self::report::{Health, MemberReport, Progress, Report, Role};
+pub use self::survey::{Sighting, Survey};
+
+/// How long a healthy member may take to say how it is. It includes a TLS handshake under load.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// How to reach one cluster.
+#[derive(Clone)]
+pub struct Remote {
+    /// Who the operator is.
+    pub credentials: Credentials,
+    /// How to log in over SQL, if the file says.
+    pub login: Option<Login>,
+    /// The file's own addresses, which win over the membership's.
+    peers: BTreeMap<MemberId, Addresses>,
+}
+
+impl Remote {
+    /// The cluster that an `admin.toml` or a member's `synod.toml` describes.
+    pub fn load(file: &Path) -> Result<Self> {
+        if is_members_file(file) {
+            let mut config = Config::load(file)?;
+            if config.peer(config.member).is_none() {
+                let (log, store, sql) = (&config.store.log, config.store.listen, config.store.sql);
+                let own = Addresses { log: log.clone(), store: store.to_string(), sql: sql.to_string() };
+                config.peers.push(Peer::new(config.member, own));
+            }
+            return Self::new(
+                config.cluster,
+                Identity::Member(config.member),
+                config.tls,
+                None,
+                &config.peers,
+            );
+        }
+        if RouterConfig::load(file).is_ok() {
+            bail!("{} is a router's file: give an admin.toml or a member's synod.toml", file.display());
+        }
+        let config = AdminConfig::load(file)?;
+        Self::new(config.cluster, Identity::Admin, config.tls, config.login, &config.peers)
+    }
+
+    fn new(
+        cluster: ClusterId,
+        identity: Identity,
+        tls: Option<TlsFiles>,
+        login: Option<Login>,
+        peers: &[Peer],
+    ) -> Result<Self> {
+        let credentials = match tls {
+            Some(files) => Credentials::from_files(cluster, identity, &files.ca, &files.cert, &files.key)?,
+            None => Credentials::plaintext(cluster, identity),
+        };
+        Ok(Self { credentials, login, peers: peers.iter().map(|peer| (peer.id, peer.addresses())).collect() })
+    }
+
+    /// A client of one member's log node.
+    pub fn client(&self, member: MemberId, addresses: &Addresses) -> Client {
+        Client::of_member(self.credentials.clone(), &addresses.log, member)
+    }
+
+    /// Puts a request to the best-informed log node, and to its successor if it dies meanwhile.
+    ///
+    /// The request must be harmless to repeat. A refusal is final.
+    pub async fn insist<T>(
+        &self,
+        patience: Duration,
+        request: impl AsyncFn(&Client) -> Result<T, Error>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let survey = self.survey(ANSWER_WITHIN).await;
+            let (client, status) = survey.best_log_node()?;
+            // Long enough for an election, short enough to get past a node that froze.
+            let attempt = status.view.lease * 3 + ANSWER_WITHIN;
+            let problem = match timeout(attempt, request(client)).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(Error::Disconnected(problem))) => problem,
+                Ok(Err(refusal)) => return Err(anyhow!(refusal)),
+                Err(_) => "it needs a majority of the voters, and had no answer from one".into(),
+            };
+            if Instant::now() > deadline {
+                bail!("gave up after {patience:?}: {problem}; `synod status` says what is wrong");
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// Tells a `synod.toml` by its `member` key, so that one with a mistake gets the right complaint.
+pub fn is_members_file(file: &Path) -> bool {
+    let text = std::fs::read_to_string(file).unwrap_or_default();
+    text.lines().any(|line| line.split('=').next().is_some_and(|key| key.trim() == "member"))
+}

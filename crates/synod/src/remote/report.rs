@@ -1,0 +1,234 @@
+//! What `synod status` says, worked out from surveys. `--json` prints these types as they are.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use synod_types::{Epoch, MemberId, Position};
+
+use super::{ANSWER_WITHIN, Remote, Sighting, Survey, advice};
+
+/// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
+const SECOND_LOOK: Duration = Duration::from_millis(600);
+/// At peak a healthy replica trails by up to 3,000 transactions, and the answers are not simultaneous.
+const BEHIND: u64 = 10_000;
+
+/// The state of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The highest epoch that any log node knows to be open.
+    pub epoch: Epoch,
+    /// The member that takes writes.
+    pub primary: Option<MemberId>,
+    /// The lease period; unknown if no log node answers.
+    pub lease_ms: Option<u64>,
+    /// All of it in one word.
+    pub health: Health,
+    /// The members, in order.
+    pub members: Vec<MemberReport>,
+    /// What is wrong and what to do about it, the most urgent first.
+    pub advice: Vec<String>,
+}
+
+/// How well a cluster is, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// It takes no writes.
+    Unavailable,
+    /// It takes writes, but some member is down, behind or without its vote.
+    Degraded,
+    /// Every member votes and is up to date.
+    Healthy,
+}
+
+/// The state of a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberReport {
+    /// Its number.
+    pub id: MemberId,
+    /// What it does now.
+    pub role: Role,
+    /// Whether it has a vote.
+    pub voter: bool,
+    /// Its SQL address.
+    pub sql: String,
+    /// The last position that its log node knows to be chosen.
+    pub chosen: Option<Position>,
+    /// The last position that its store has applied.
+    pub applied: Option<Position>,
+    /// How many chosen transactions its store has yet to apply.
+    pub lag: Option<u64>,
+    /// Whether its store reaches its log node, and that reaches a leader.
+    pub in_touch: bool,
+    /// The size of its log's files.
+    pub log_bytes: Option<u64>,
+    /// Why its log node gave no answer.
+    pub log_error: Option<String>,
+    /// Why its store gave no answer.
+    pub store_error: Option<String>,
+    /// How it is catching up, if it is.
+    pub progress: Option<Progress>,
+}
+
+/// What a member does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It takes writes.
+    Primary,
+    /// It serves reads.
+    Replica,
+    /// It runs, but serves nothing yet.
+    Recovering,
+    /// Its log node, its store or both gave no answer.
+    Down,
+}
+
+/// How far a member has got with catching up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// What it is doing.
+    pub task: String,
+    /// How much is done: bytes of a checkpoint, or else transactions.
+    pub done: u64,
+    /// Out of how much.
+    pub total: u64,
+    /// At the present pace; unknown while the gap is not closing.
+    pub seconds_left: Option<u64>,
+}
+
+impl Remote {
+    /// The cluster's state, within two seconds whatever its members do.
+    pub async fn report(&self) -> Report {
+        let began = Instant::now();
+        let first = Report::of(&self.survey(ANSWER_WITHIN).await);
+        let first_took = began.elapsed();
+        if first_took < ANSWER_WITHIN && first.members.iter().all(|member| member.progress.is_none()) {
+            return first;
+        }
+        // Look again: pace takes two samples, and while we waited for a frozen primary it was replaced.
+        tokio::time::sleep(SECOND_LOOK.saturating_sub(first_took)).await;
+        let between = began.elapsed();
+        let mut second = Report::of(&self.survey(SECOND_LOOK).await);
+        for member in &mut second.members {
+            let before = first.member(member.id).and_then(|member| member.progress.as_ref());
+            if let (Some(before), Some(now)) = (before, &mut member.progress) {
+                now.estimate(before, between);
+            }
+        }
+        second
+    }
+}
+
+impl Report {
+    /// What one survey shows.
+    pub fn of(survey: &Survey) -> Self {
+        let best = survey.best_log_node().ok().map(|(_, status)| status);
+        let members: Vec<_> = survey.members().map(|(id, seen)| MemberReport::of(id, seen, survey)).collect();
+        let primary = members.iter().find(|member| member.role == Role::Primary).map(|member| member.id);
+        let votes = survey.membership().map_or(members.len(), |membership| membership.voters().count());
+        let health = match primary {
+            None => Health::Unavailable,
+            Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
+            Some(_) => Health::Degraded,
+        };
+        Self {
+            epoch: best.map(|status| status.view.epoch).unwrap_or_default(),
+            lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
+            advice: advice::on(primary, votes, &members),
+            primary,
+            health,
+            members,
+        }
+    }
+
+    /// One member's part.
+    pub fn member(&self, id: MemberId) -> Option<&MemberReport> {
+        self.members.iter().find(|member| member.id == id)
+    }
+}
+
+impl MemberReport {
+    fn of(id: MemberId, seen: &Sighting, survey: &Survey) -> Self {
+        let (log, store) = (seen.log.as_ref().ok(), seen.store.as_ref().ok());
+        let head = survey.0.values().filter_map(|seen| Some(seen.log.as_ref().ok()?.chosen)).max();
+        let voter = match (survey.membership(), log) {
+            (Some(membership), Some(log)) => log.voter && membership.is_voter(log.node),
+            (Some(membership), None) => membership.get(id).is_some_and(|member| member.vote.is_some()),
+            (None, log) => log.is_none_or(|log| log.voter),
+        };
+        Self {
+            id,
+            role: role(id, seen, survey),
+            voter,
+            sql: seen.addresses.sql.clone(),
+            chosen: log.map(|log| log.chosen),
+            applied: store.map(|store| store.applied),
+            lag: head.zip(store).map(|(head, store)| head.since(store.applied)),
+            in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some()),
+            log_bytes: log.map(|log| log.history.bytes),
+            log_error: seen.log.clone().err(),
+            store_error: seen.store.clone().err(),
+            progress: head.and_then(|head| Progress::of(seen, head)),
+        }
+    }
+
+    /// Whether it votes, serves and is up to date.
+    pub fn is_healthy(&self) -> bool {
+        matches!(self.role, Role::Primary | Role::Replica)
+            && self.voter
+            && self.in_touch
+            && self.progress.is_none()
+    }
+}
+
+/// A deposed primary may not know it yet, so its word counts only in the highest epoch seen.
+fn role(id: MemberId, seen: &Sighting, survey: &Survey) -> Role {
+    let (Ok(log), Ok(store), Ok((_, best))) = (&seen.log, &seen.store, survey.best_log_node()) else {
+        return Role::Down;
+    };
+    let holds_lease = log.view.epoch == best.view.epoch && log.view.primary == Some(id);
+    match store.role {
+        synod_replica::Role::Primary if holds_lease => Role::Primary,
+        synod_replica::Role::Replica => Role::Replica,
+        _ => Role::Recovering,
+    }
+}
+
+impl Progress {
+    fn of(seen: &Sighting, head: Position) -> Option<Self> {
+        let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
+        let task = |task: &str, done, total| Self { task: task.into(), done, total, seconds_left: None };
+        let reported = |name, job: synod_replica::Progress| Self {
+            seconds_left: job.time_left.map(|left| left.as_secs()),
+            ..task(name, job.done, job.total)
+        };
+        if let Some(rebuild) = store.and_then(|store| store.rebuild) {
+            return Some(reported("copying a checkpoint", rebuild));
+        }
+        // The store can apply only what its log node has, so its lag is the measure of the whole.
+        if let Some(store) = store.filter(|store| head.since(store.applied) > BEHIND) {
+            let from_outside = || task("catching up", store.applied.0, head.0);
+            return Some(store.catch_up.map_or_else(from_outside, |job| reported("catching up", job)));
+        }
+        let kept = log.chosen.since(log.history.trimmed).max(log.history.missing);
+        (log.history.missing > 0).then(|| task("filling its log", kept - log.history.missing, kept))
+    }
+
+    fn estimate(&mut self, before: &Self, elapsed: Duration) {
+        let left = |progress: &Self| progress.total.saturating_sub(progress.done);
+        let closed = left(before).saturating_sub(left(self));
+        if self.seconds_left.is_none() && self.task == before.task && closed > 0 {
+            self.seconds_left =
+                Some((elapsed.as_secs_f64() * left(self) as f64 / closed as f64).ceil() as u64);
+        }
+    }
+}
+
+impl std::fmt::Display for Progress {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}, {}% done", self.task, u128::from(self.done) * 100 / u128::from(self.total.max(1)))?;
+        let Some(seconds) = self.seconds_left else { return Ok(()) };
+        write!(f, ", about {} left", humantime::format_duration(Duration::from_secs(seconds.max(1))))
+    }
+}

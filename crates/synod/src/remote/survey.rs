@@ -1,0 +1,113 @@
+//! Asking every process at once how it is.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use synod_client::{Client, Status};
+use synod_replica::admin::{self, StoreStatus};
+use synod_types::{Addresses, MemberId, Membership};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::Remote;
+
+/// What every member that we know of had to say.
+pub struct Survey(pub BTreeMap<MemberId, Sighting>);
+
+/// One member's answers, or why there was none.
+#[derive(Clone)]
+pub struct Sighting {
+    /// Where it was asked.
+    pub addresses: Addresses,
+    /// The way to its log node.
+    pub client: Client,
+    /// Its log node's answer.
+    pub log: Result<Status, String>,
+    /// Its store's answer.
+    pub store: Result<StoreStatus, String>,
+}
+
+enum Answer {
+    Log(Result<Status, String>),
+    Store(Result<StoreStatus, String>),
+}
+
+impl Remote {
+    /// Asks the members in the file, and any others that they name. Takes at most `patience`.
+    pub async fn survey(&self, patience: Duration) -> Survey {
+        let deadline = Instant::now() + patience;
+        let (mut survey, mut asking) = (Survey(BTreeMap::new()), JoinSet::new());
+        for (&id, addresses) in &self.peers {
+            survey.0.insert(id, self.ask(id, addresses, &mut asking));
+        }
+        while let Ok(Some(Ok((id, answer)))) = timeout_at(deadline, asking.join_next()).await {
+            if let Answer::Log(Ok(status)) = &answer {
+                for member in status.view.membership.members() {
+                    survey
+                        .0
+                        .entry(member.id)
+                        .or_insert_with(|| self.ask(member.id, &member.addresses, &mut asking));
+                }
+            }
+            survey.0.entry(id).and_modify(|sighting| match answer {
+                Answer::Log(answer) => sighting.log = answer,
+                Answer::Store(answer) => sighting.store = answer,
+            });
+        }
+        survey
+    }
+
+    fn ask(&self, id: MemberId, addresses: &Addresses, asking: &mut JoinSet<(MemberId, Answer)>) -> Sighting {
+        let client = self.client(id, addresses);
+        let (log, credentials, store) = (client.clone(), self.credentials.clone(), addresses.store.clone());
+        asking.spawn(async move { (id, Answer::Log(log.status().await.map_err(|error| error.to_string()))) });
+        asking.spawn(async move {
+            (
+                id,
+                Answer::Store(
+                    admin::status(&credentials, &store, id).await.map_err(|error| error.to_string()),
+                ),
+            )
+        });
+        let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
+        let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
+        Sighting { addresses: addresses.clone(), client, log, store }
+    }
+}
+
+impl Survey {
+    /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead.
+    pub fn best_log_node(&self) -> Result<(&Client, &Status)> {
+        let answered = self.0.values().filter_map(|seen| Some((&seen.client, seen.log.as_ref().ok()?)));
+        let rank = |status: &Status| {
+            let is_caught_up = !status.view.membership.members().is_empty();
+            (status.view.epoch, status.leader == Some(status.node.member), is_caught_up, status.chosen)
+        };
+        answered.max_by_key(|(_, status)| rank(status)).ok_or_else(|| {
+            let reason = self.0.values().find_map(|seen| seen.log.clone().err()).unwrap_or_default();
+            anyhow!("no log node answers ({reason}); if the cluster is stopped, `synod up` starts it")
+        })
+    }
+
+    /// The membership, according to that log node.
+    pub fn membership(&self) -> Option<&Membership> {
+        let (_, status) = self.best_log_node().ok()?;
+        Some(&status.view.membership).filter(|membership| !membership.members().is_empty())
+    }
+
+    /// Those in the membership, or if that is unknown, everyone who was asked.
+    pub fn members(&self) -> impl Iterator<Item = (MemberId, &Sighting)> {
+        let membership = self.membership();
+        let belongs = move |id| membership.is_none_or(|membership| membership.get(id).is_some());
+        self.0.iter().map(|(&id, sighting)| (id, sighting)).filter(move |(id, _)| belongs(*id))
+    }
+
+    /// One member's answers, or an error that names the members there are.
+    pub fn member(&self, id: MemberId) -> Result<&Sighting> {
+        self.members().find(|(other, _)| *other == id).map(|(_, sighting)| sighting).ok_or_else(|| {
+            let members: Vec<String> = self.members().map(|(id, _)| id.to_string()).collect();
+            anyhow!("there is no member {id}: choose from {}", members.join(", "))
+        })
+    }
+}

@@ -1,0 +1,51 @@
+//! What a process asks of the operating system before it does its job.
+
+use std::io;
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use synod_telemetry::logging;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// A panic is a broken invariant. A process that lived on without the thread might hold the lease
+/// while doing nothing, or vouch for state that it can no longer trust; a dead one is replaced.
+pub fn abort_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        // Through the queue, since a blocked pipe must not keep the process alive.
+        logging::init();
+        let thread = std::thread::current();
+        let trace = std::backtrace::Backtrace::force_capture();
+        tracing::error!("this is a bug in Synod: thread {} {panic}\n{trace}", thread.name().unwrap_or("?"));
+        logging::flush();
+        std::process::abort();
+    }));
+}
+
+/// The usual soft limit of 1,024 is less than one busy store's connections.
+pub fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).ok();
+}
+
+/// Does a process's `job` on a runtime with that many worker threads, or one a core if that is fewer.
+pub fn run(workers: usize, job: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let workers = workers.min(std::thread::available_parallelism().map_or(1, usize::from));
+    let runtime =
+        Builder::new_multi_thread().worker_threads(workers).thread_name("worker").enable_all().build()?;
+    let outcome = runtime.block_on(job);
+    // The process is about to end, and must not wait for a name lookup or a disk that hangs.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Completes on SIGTERM or SIGINT. Listens from the call onward, not from the first poll.
+pub fn termination() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
