@@ -1,0 +1,34 @@
+# Run with `promtool test rules alerts-test.yml`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a failover pages nobody, but silence from every store does
+    interval: 15s
+    input_series:
+      - {series: 'up{job="synod", cluster="a", process="store"}', values: "1x20"}
+      - {series: 'synod_store_primary{cluster="a"}', values: "1 1 0 1 1 1 1 1 stale"}
+    alert_rule_test:
+      - {alertname: SynodNoPrimary, eval_time: 45s, exp_alerts: []}
+      - alertname: SynodNoPrimary
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "a takes no writes. Run `synod status`."}
+
+  - name: two votes of three leave none to spare
+    interval: 1m
+    input_series:
+      - {series: 'up{job="synod", cluster="a", process="log", instance="1"}', values: "1x40"}
+      - {series: 'up{job="synod", cluster="a", process="log", instance="2"}', values: "1x40"}
+      - {series: 'up{job="synod", cluster="a", process="log", instance="3"}', values: "1x40"}
+      - {series: 'synod_log_voter{cluster="a", instance="1"}', values: "1x40"}
+      - {series: 'synod_log_voter{cluster="a", instance="2"}', values: "1x40"}
+      - {series: 'synod_log_voter{cluster="a", instance="3"}', values: "1x20 0x20"}
+    alert_rule_test:
+      - {alertname: SynodNoVoteToSpare, eval_time: 20m, exp_alerts: []}
+      - alertname: SynodNoVoteToSpare
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "One more failure stops writes in a."}

@@ -1,0 +1,66 @@
+# `page` means that payments are failing, or that one more fault would make them. The rest can wait for morning.
+# docs/runbook.md says what to do about each.
+groups:
+  - name: synod
+    rules:
+      - alert: SynodNoPrimary
+        # Written with `unless`, so that it also fires when no store answers at all.
+        expr: count by (cluster) (up{job="synod"}) unless max by (cluster) (synod_store_primary) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster }} takes no writes. Run `synod status`."
+
+      - alert: SynodNoVoteToSpare
+        expr: sum by (cluster) (synod_log_voter) - 1 <= count by (cluster) (up{job="synod", process="log"}) / 2
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure stops writes in {{ $labels.cluster }}."
+
+      - alert: SynodCommitsSlow
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(synod_store_commit_seconds_bucket[1m]))) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The slowest 1% of commits in {{ $labels.cluster }} take over 50 ms."
+
+      - alert: SynodDiskFilling
+        expr: synod_disk_free_bytes / synod_disk_size_bytes < 0.15
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk left, and will stop when it is full."
+
+      - alert: SynodProcessDown
+        expr: up{job="synod"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.process }} process at {{ $labels.instance }} does not answer."
+
+      - alert: SynodReplicaBehind
+        expr: synod_store_lag_transactions > 100000 or synod_store_recovering == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready to take over. `synod status` shows the time left."
+
+      - alert: SynodFrequentFailovers
+        expr: sum by (cluster) (increase(synod_store_promotions_total[30m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} keeps changing its primary. Its lease may be too short."
+
+      - alert: SynodFsyncSlow
+        expr: histogram_quantile(0.99, rate(synod_log_fsync_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log's disk at {{ $labels.instance }} takes over 20 ms for 1% of its syncs."
+
+      - alert: SynodDamageFound
+        expr: synod_store_damage_total > 0 or synod_log_damage_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data and repaired it from a peer. Suspect its disk."
