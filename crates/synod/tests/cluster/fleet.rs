@@ -1,0 +1,55 @@
+//! Many clusters at once.
+
+use serde_json::Value;
+use synod::layout::Folder;
+
+use crate::support::*;
+
+async fn health(home: &Home) -> Vec<String> {
+    let clusters: Vec<Value> =
+        serde_json::from_str(&synod(&format!("fleet status --json --dir {home}")).await.ok()).unwrap();
+    clusters.iter().map(|it| format!("{} {}", it["cluster"], it["health"]).replace('"', "")).collect()
+}
+
+#[tokio::test]
+async fn fleet_status_puts_the_unhealthy_first() {
+    let home = Home::new(3);
+    let up = format!("fleet up --dir {home} --clusters 3 --members 3,1 --port {}", home.port());
+    assert!(synod(&up).await.ok().contains("3 of 3"));
+
+    let cluster = |name| Folder::new(home.path().join(name));
+    cluster("c002").stop(&[log(1)]).await.unwrap();
+    rustix::process::kill_process(cluster("c003").pid(store(2)).unwrap(), rustix::process::Signal::STOP)
+        .unwrap();
+    let expected = ["c002 unavailable", "c003 degraded", "c001 healthy"];
+    wait_until("the harm to show", async || health(&home).await == expected).await;
+
+    synod(&format!("fleet down --dir {home}")).await.ok();
+    assert!(health(&home).await.iter().all(|line| line.ends_with("unavailable")));
+    synod(&format!("fleet up --dir {home}")).await.ok();
+    wait_until("health", async || health(&home).await.iter().all(|line| line.ends_with(" healthy"))).await;
+}
+
+#[tokio::test]
+async fn a_fleet_is_spread_over_zones_and_started_host_by_host() {
+    let home = Home::new(2);
+    let hosts = "127.0.0.2@east,127.0.0.3@east,127.0.0.4@west,127.0.0.5@north";
+    synod(&format!(
+        "fleet init --dir {home} --clusters 2 --members 3 --port {} --hosts {hosts}",
+        home.port()
+    ))
+    .await
+    .ok();
+    let start =
+        async |host| synod(&format!("fleet up --dir {home} --host 127.0.0.{host} --create")).await.ok();
+
+    // All of the east is missing, and both clusters take writes nonetheless.
+    start(4).await;
+    start(5).await;
+    synod(&format!("fleet up --dir {home} --routers")).await.ok();
+    assert_eq!(health(&home).await, ["c001 degraded", "c002 degraded"]);
+
+    assert!(start(2).await.contains("1 of 1"));
+    start(3).await;
+    wait_until("health", async || health(&home).await == ["c001 healthy", "c002 healthy"]).await;
+}

@@ -1,0 +1,171 @@
+//! Planned changes under load, through the command line: growing, shrinking, handing over, and force.
+
+use synod_types::MemberId;
+
+use crate::support::*;
+
+fn voters(report: &Report) -> Vec<u8> {
+    report.members.iter().filter(|member| member.voter).map(|member| member.id.get()).collect()
+}
+
+#[tokio::test]
+async fn a_cluster_grows_to_five_replaces_its_primary_and_shrinks() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    cluster.synod("member add").await.ok();
+    cluster.synod("member add").await.ok();
+    assert_eq!(voters(&cluster.status().await), [1, 2, 3, 4, 5]);
+
+    cluster.synod("switchover --to 1").await.ok();
+    cluster.synod("member replace 1").await.ok();
+    assert_eq!(voters(&cluster.status().await), [2, 3, 4, 5, 6]);
+
+    // No founder is left, so the router can only have followed the membership.
+    cluster.synod("member remove 2").await.ok();
+    cluster.synod("member remove 3").await.ok();
+    assert_eq!((voters(&cluster.status().await), cluster.members()), (vec![4, 5, 6], vec![4, 5, 6]));
+    payments.wait_for_more(100).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn changes_finish_though_the_primary_dies_midway() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    for (change, kill_at_size) in
+        [("add 4", 4), ("add 5", 5), ("replace 2 --with 6", 6), ("remove 3", 4), ("remove 4", 3)]
+    {
+        // Member 1 outlives every change, so it can always be started again.
+        cluster.synod("switchover --to 1").await.ok();
+        let sabotage = async {
+            cluster.wait_for("the change to begin", |report| report.members.len() == kill_at_size).await;
+            cluster.kill_member(1);
+            cluster.primary_other_than(1).await;
+            cluster.restart_member(1).await;
+        };
+        let command = format!("member {change}");
+        tokio::join!(cluster.synod(&command), sabotage).0.ok();
+        cluster.wait_until_settled().await;
+    }
+    assert_eq!(voters(&cluster.status().await), [1, 5, 6]);
+    payments.wait_for_more(100).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_dead_member_is_replaced_but_a_live_one_is_not_removed_meanwhile() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    cluster.kill_member(3);
+    cluster.synod("member remove 2").await.fails(1, "those that are down first");
+
+    cluster.synod("member replace 3").await.ok();
+    assert_eq!(voters(&cluster.status().await), [1, 2, 4]);
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_switchover_leaves_no_payment_in_doubt() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    for to in [2, 3, 1, 3] {
+        cluster.synod(&format!("switchover --to {to}")).await.ok();
+        assert_eq!(cluster.status().await.primary, Some(MemberId::new(to)));
+        payments.wait_for_more(50).await;
+    }
+    cluster.synod("switchover").await.ok();
+    assert_ne!(cluster.primary().await, 3);
+
+    let ledger = payments.finish().await;
+    ledger.check(&cluster).await;
+    // A session that is closed while idle leaves its next payment without an answer, but never commits it.
+    let stored = cluster.write("SELECT COUNT(*) FROM synod.payments").await.text();
+    assert_eq!(stored, [[ledger.acknowledged.len().to_string()]]);
+}
+
+#[tokio::test]
+async fn every_member_restarts_in_turn_under_load() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    for member in cluster.members() {
+        for process in [store(member), log(member)] {
+            assert!(cluster.stop(process).await.success(), "{process} did not stop cleanly");
+        }
+        payments.wait_for_more(50).await;
+        cluster.restart_member(member).await;
+        cluster.wait_until_settled().await;
+    }
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn force_says_what_may_be_lost_and_then_goes_on_with_one_member() {
+    let cluster = Cluster::start().await;
+    let ledger = cluster.pay().await.finish().await;
+    let safe = cluster.wait_until_settled().await.members[0].chosen.unwrap();
+    cluster.kill_member(2);
+    cluster.kill_member(3);
+    let stuck = cluster.wait_for("writes to stop", |report| report.primary.is_none()).await;
+    assert!(stuck.advice[0].contains("synod member force"));
+
+    let warning = cluster.synod("member force").await.fails(1, "nothing was changed").stdout;
+    assert!(
+        warning.contains(&format!("up to position {safe}")) && warning.contains("May be lost"),
+        "{warning}"
+    );
+    assert_eq!(cluster.status().await.primary, None);
+
+    cluster.synod("member force --yes").await.ok();
+    cluster.write("CREATE DATABASE IF NOT EXISTS afterwards").await;
+    assert!(!cluster.data(log(2)).exists(), "with their old disks, 2 and 3 could form a second cluster");
+    cluster.synod("up").await.ok();
+    assert_eq!(voters(&cluster.wait_until_settled().await), [1, 2, 3]);
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn force_restores_the_votes_of_members_that_came_back_empty() {
+    let cluster = Cluster::start().await;
+    let ledger = cluster.pay().await.finish().await;
+    cluster.wait_until_settled().await;
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    for process in [log(1), store(1), log(2), store(2)] {
+        std::fs::remove_dir_all(cluster.data(process)).unwrap();
+        cluster.restart(process).await;
+    }
+    cluster.wait_for("writes to stop", |report| report.primary.is_none() && voters(report) == [3]).await;
+
+    cluster.synod("member force --yes").await.ok();
+    assert_eq!(voters(&cluster.wait_until_settled().await), [1, 2, 3]);
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits() {
+    let cluster = Cluster::start().await;
+    cluster.write("CREATE TABLE synod.t (id INT PRIMARY KEY)").await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    cluster.write("BEGIN; DELETE FROM synod.t; INSERT INTO synod.t VALUES (1); COMMIT").await;
+    for member in [1, 2] {
+        cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM t").await.unwrap();
+    }
+    for member in [1, 2] {
+        cluster.stop(store(member)).await;
+    }
+    for member in [1, 2] {
+        cluster.kill(log(member));
+        std::fs::remove_dir_all(cluster.data(log(member))).unwrap();
+    }
+    for member in cluster.members() {
+        cluster.restart_member(member).await;
+    }
+
+    cluster.synod("member force --yes").await.ok();
+    cluster.write("BEGIN; DELETE FROM synod.t WHERE id = 2; INSERT INTO synod.t VALUES (2); COMMIT").await;
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        let rows = cluster.connect(member).await.query("SELECT id FROM t").await.unwrap().text();
+        assert_eq!(rows, [["2"]], "on member {member}");
+    }
+}

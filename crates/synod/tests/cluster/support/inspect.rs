@@ -1,0 +1,145 @@
+//! Talking to a cluster: commands, status, SQL, the log's own interface, and metrics.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use synod::remote::Remote;
+use synod_client::{Client, Credentials};
+use synod_types::{MemberId, Position};
+use synod_wire::client::{Connection, Options, Reply};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{Cluster, DATABASE, Health, PASSWORD, Process, Report, Run, USER, eventually, synod, wait_until};
+
+/// A login or a simple statement that takes longer has met a frozen process, and is tried again.
+const ATTEMPT: Duration = Duration::from_secs(5);
+
+impl Cluster {
+    /// Runs `synod` with the words of `line`, and `--dir` for this cluster.
+    pub async fn synod(&self, line: &str) -> Run {
+        synod(&format!("{line} --dir {}", self.folder)).await
+    }
+
+    /// What `synod status --json` says.
+    pub async fn status(&self) -> Report {
+        serde_json::from_str(&self.synod("status --json").await.ok()).unwrap()
+    }
+
+    /// Waits until the status meets `condition`.
+    pub async fn wait_for(&self, what: &str, condition: impl Fn(&Report) -> bool) -> Report {
+        let remote = self.remote();
+        eventually(what, async || Some(remote.report().await).filter(&condition)).await
+    }
+
+    /// Waits until there is a primary.
+    pub async fn primary(&self) -> u8 {
+        self.primary_other_than(0).await
+    }
+
+    /// Waits until a member other than `former` is primary.
+    pub async fn primary_other_than(&self, former: u8) -> u8 {
+        let is_new = |report: &Report| report.primary.is_some_and(|id| id.get() != former);
+        self.wait_for("a primary", is_new).await.primary.unwrap().get()
+    }
+
+    /// Waits until every member votes, serves, and has applied all that is chosen by now.
+    pub async fn wait_until_settled(&self) -> Report {
+        let is_healthy = |report: &Report| report.health == Health::Healthy;
+        let first = self.wait_for("every member to be healthy", is_healthy).await;
+        let head: Option<Position> = first.members.iter().filter_map(|member| member.chosen).max();
+        let has_applied = |report: &Report| report.members.iter().all(|member| member.applied >= head);
+        self.wait_for("every member to catch up", |report| is_healthy(report) && has_applied(report)).await
+    }
+
+    /// The operator's way to the cluster.
+    pub fn remote(&self) -> Remote {
+        Remote::load(&self.folder.admin_file()).unwrap()
+    }
+
+    /// A member's own credentials.
+    pub fn credentials(&self, member: u8) -> Credentials {
+        Remote::load(&self.folder.member_file(MemberId::new(member))).unwrap().credentials
+    }
+
+    /// A client of a member's log node, as its own store would have: same certificate, same link.
+    pub fn client(&self, member: u8) -> Client {
+        Client::new(self.credentials(member), self.config(member).store.log)
+    }
+
+    /// How to log in to one member.
+    pub fn options(&self, member: u8) -> Options {
+        Options::new(self.ports.sql(MemberId::new(member)), USER, PASSWORD).database(DATABASE)
+    }
+
+    /// How to log in to the primary, through the router.
+    pub fn router_options(&self) -> Options {
+        Options::new(self.ports.router(), USER, PASSWORD).database(DATABASE)
+    }
+
+    /// A session on one member, once it serves.
+    pub async fn connect(&self, member: u8) -> Connection {
+        connect(&self.options(member)).await
+    }
+
+    /// A session on the primary, through the router, once there is one.
+    pub async fn connect_primary(&self) -> Connection {
+        connect(&self.router_options()).await
+    }
+
+    /// Runs SQL on the primary, again and again through any failover. It must be harmless to repeat.
+    pub async fn write(&self, sql: &str) -> Reply {
+        let options = Options { database: None, ..self.router_options() };
+        let attempt = async || timeout(ATTEMPT, Connection::open(&options)).await.ok()?.ok();
+        eventually(sql, async || match attempt().await?.query(sql).await {
+            Err(error) if matches!(error.code(), None | Some(1040 | 1180 | 1205 | 1290)) => None,
+            answer => Some(answer.unwrap_or_else(|error| panic!("{sql}: {error}"))),
+        })
+        .await
+    }
+
+    /// The status and the body of the answer to a GET on a process's metrics port.
+    pub async fn get(&self, process: Process, path: &str) -> (u16, String) {
+        let address = match process {
+            Process::Log(member) => self.ports.log_metrics(member),
+            Process::Store(member) => self.ports.store_metrics(member),
+            Process::Router => self.ports.router_metrics(),
+        };
+        eventually(&format!("{process} to serve {path}"), async || http_get(address, path).await.ok()).await
+    }
+
+    /// The sum of a process's samples whose name, labels included, starts with `name`.
+    pub async fn metric(&self, process: Process, name: &str) -> f64 {
+        let (_, text) = self.get(process, "/metrics").await;
+        let samples = text.lines().filter(|line| line.starts_with(name));
+        let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+        values.reduce(|a, b| a + b).unwrap_or_else(|| panic!("{process} has no metric {name}"))
+    }
+
+    /// Waits until a process has said something that contains `words`.
+    pub async fn wait_for_output(&self, process: Process, words: &str) {
+        wait_until(&format!("{process} to say `{words}`"), async || self.output(process).contains(words))
+            .await;
+    }
+}
+
+async fn connect(options: &Options) -> Connection {
+    let attempt = async || {
+        let mut connection = Connection::open(options).await.ok()?;
+        let role = connection.scalar("SELECT synod_role()").await.ok()?.to_string();
+        (role != "recovering").then_some(connection)
+    };
+    eventually(&format!("{} to serve", options.address), async || timeout(ATTEMPT, attempt()).await.ok()?)
+        .await
+}
+
+/// The status and the body of the answer to a GET.
+pub async fn http_get(address: SocketAddr, path: &str) -> std::io::Result<(u16, String)> {
+    let mut stream = TcpStream::connect(address).await?;
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await?;
+    let parse = || Some((reply.split(' ').nth(1)?.parse().ok()?, reply.split_once("\r\n\r\n")?.1.into()));
+    parse().ok_or_else(|| std::io::Error::other(format!("not HTTP: {reply}")))
+}
