@@ -25,6 +25,10 @@ up: build ## Start a three-member cluster and print how to connect (DIR=run/clus
 down: ## Stop that cluster and keep its data
 	$(SYNOD) down --dir $(DIR)
 
+.PHONY: demo
+demo: build ## Pay, kill the primary, freeze the next one, and show that nothing was lost
+	@scripts/demo
+
 .PHONY: test
 test: ## Run every test
 	@scripts/packages build test
