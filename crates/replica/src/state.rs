@@ -81,7 +81,9 @@ impl Seat {
 pub(crate) struct Lag {
     /// Transactions chosen and not yet applied.
     pub meter: Meter,
-    /// The log node follows a leader, and all that it had chosen a period ago is applied.
+    /// What the log node had chosen at the look before last: at least a period ago.
+    pub due: Position,
+    /// The log node follows a leader, and what is due is applied.
     pub is_fresh: bool,
 }
 

@@ -6,11 +6,11 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use synod_client::{Attachment, Event, Lease, Subscription};
+use synod_client::{Attachment, Event, Lease, Reporter, Subscription};
 use synod_store::{Fault, Store};
 use synod_types::{Position, Tip};
 use tokio::sync::SetOnce;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Life, Memory, Setback};
 use crate::handle::confirm;
@@ -76,17 +76,10 @@ impl Follower<'_> {
 
     async fn acquire(&self, attachment: &mut Attachment) -> Result<Lease, Setback> {
         let (reporter, period) = (attachment.reporter(), attachment.period());
-        if !self.may_stand.get() {
-            tokio::select! {
-                caught_up = self.catch_up(period) => caught_up?,
-                // No grant can come before it stands, but the connection can end.
-                granted = next_grant(attachment) => return granted.and(Err(Setback::LeaseEnded)),
-            }
-            self.life.become_replica();
-            self.may_stand.set(true);
-        }
-        reporter.stand(true);
-        let lease = next_grant(attachment).await?;
+        let lease = tokio::select! {
+            Err(setback) = self.stand_while_near(&reporter, period) => return Err(setback),
+            granted = next_grant(attachment) => granted?,
+        };
         self.may_stand.set(false);
         tokio::select! {
             reached = self.reach(&lease, period) => reached.map(|()| lease),
@@ -94,6 +87,25 @@ impl Follower<'_> {
                 tracing::warn!("lost the lease of epoch {} before catching up with it", lease.epoch());
                 Err(ended)
             }
+        }
+    }
+
+    /// The log counts a lag in transactions, which says little when they are large. So a store
+    /// that has fallen a period behind withdraws by itself, until it has caught up again.
+    async fn stand_while_near(&self, reporter: &Reporter, period: Duration) -> Result<Infallible, Setback> {
+        loop {
+            if !self.may_stand.get() {
+                self.catch_up(period).await?;
+                self.life.become_replica();
+                self.may_stand.set(true);
+            }
+            reporter.stand(true);
+            while self.store.position() >= self.life.state.lag.lock().due {
+                sleep(period).await;
+            }
+            reporter.stand(false);
+            self.may_stand.set(false);
+            sleep(period / Reporter::REPORTS_PER_PERIOD).await;
         }
     }
 
