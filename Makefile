@@ -39,3 +39,12 @@ lint: ## Check the format, and run clippy with warnings denied
 	@scripts/packages build
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
+
+SEEDS ?= 1-4
+JOBS  ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: faults
+faults: build ## Check every promise on real processes under faults (SEEDS=1-4 FAULTS=--privileged)
+	@scripts/packages faults
+	cargo build --release --package synod-faults
+	target/release/synod-faults soak --seeds $(SEEDS) --jobs $(JOBS) $(FAULTS)

@@ -1,0 +1,89 @@
+// Preloaded into each process under test, so that faults need no hooks in the system itself.
+//
+// It gives the process's connections a source address that names it, or sends them through the harness's relay.
+// And it lets the harness slow the process's disk, fail it, or kill the process at a chosen disk operation.
+
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+// A file shared with the harness; the order is that of `Knob` in shim.rs.
+static struct {
+    atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, operations_left;
+} unset, *knobs = &unset;
+
+enum { CLUSTER_PORTS = 50 };
+
+#define REAL(name) ({ static typeof(name) *real; real ?: (real = dlsym(RTLD_NEXT, #name)); })
+
+__attribute__((constructor)) static void map_knobs(void) {
+    const char *path = getenv("SYNOD_FAULTS_KNOBS");
+    int file = path ? open(path, O_RDWR) : -1;
+    if (file < 0) return;
+    knobs = mmap(NULL, sizeof *knobs, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (knobs == MAP_FAILED) abort();
+    close(file);
+}
+
+// The source address becomes 127.1.PROCESS.(1 + the offset of the port that was dialled).
+int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
+    if (address.__sockaddr__->sa_family != AF_INET) return REAL(connect)(socket, address, length);
+    struct sockaddr_in to = *address.__sockaddr_in__;
+    int offset = ntohs(to.sin_port) - knobs->first_port, yes = 1;
+    if (knobs->first_port && offset >= 0 && offset < CLUSTER_PORTS) {
+        struct sockaddr_in from = {AF_INET, 0, {htonl(0x7f010001 + (knobs->process << 8) + offset)}, {0}};
+        setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
+        if (bind(socket, (struct sockaddr *)&from, sizeof from) < 0) return -1;
+        if (knobs->relay_port) to.sin_port = htons(knobs->relay_port);
+    }
+    return REAL(connect)(socket, (struct sockaddr *)&to, sizeof to);
+}
+
+static void crash_point(void) {
+    if (knobs->operations_left > 0 && atomic_fetch_sub(&knobs->operations_left, 1) == 1) kill(getpid(), SIGKILL);
+}
+
+static int fails_with(int error) {
+    if (error) errno = error;
+    return error;
+}
+
+static int sync_fails(void) {
+    crash_point();
+    if (knobs->sync_delay_ms) usleep(knobs->sync_delay_ms * 1000);
+    return fails_with(knobs->sync_error);
+}
+
+static int write_fails(int file) {
+    struct stat status;
+    if (!(knobs->write_error | knobs->sync_delay_ms | knobs->sync_error | knobs->operations_left)) return 0;
+    if (file <= STDERR_FILENO || fstat(file, &status) < 0 || !S_ISREG(status.st_mode)) return 0;
+    return ((fcntl(file, F_GETFL) & O_DSYNC) && sync_fails()) || fails_with(knobs->write_error);
+}
+
+int fsync(int file) { return sync_fails() ? -1 : REAL(fsync)(file); }
+int fdatasync(int file) { return sync_fails() ? -1 : REAL(fdatasync)(file); }
+
+ssize_t write(int file, const void *data, size_t size) { return write_fails(file) ? -1 : REAL(write)(file, data, size); }
+ssize_t writev(int file, const struct iovec *parts, int count) {
+    return write_fails(file) ? -1 : REAL(writev)(file, parts, count);
+}
+ssize_t pwrite(int file, const void *data, size_t size, off_t offset) {
+    return write_fails(file) ? -1 : REAL(pwrite)(file, data, size, offset);
+}
+ssize_t pwrite64(int file, const void *data, size_t size, off64_t offset) { return pwrite(file, data, size, offset); }
+
+int ftruncate(int file, off_t size) { return crash_point(), REAL(ftruncate)(file, size); }
+int ftruncate64(int file, off64_t size) { return ftruncate(file, size); }
+int rename(const char *from, const char *to) { return crash_point(), REAL(rename)(from, to); }
+int unlink(const char *path) { return crash_point(), REAL(unlink)(path); }
+int unlinkat(int folder, const char *path, int flags) { return crash_point(), REAL(unlinkat)(folder, path, flags); }

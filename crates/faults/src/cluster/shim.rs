@@ -1,0 +1,68 @@
+//! The harness's side of `shim.c`: a file of knobs for each process, which that process has mapped.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+
+use super::Process;
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+const KNOB_BYTES: usize = size_of::<i32>();
+
+/// One setting of one process. 0 is off.
+#[derive(Clone, Copy, Debug)]
+pub enum Knob {
+    /// The process's number, which goes into its source address.
+    Process,
+    /// The cluster's first port.
+    FirstPort,
+    /// Where connections to the cluster's ports go instead.
+    RelayPort,
+    /// How long each fsync sleeps first.
+    SyncDelayMs,
+    /// The errno with which fsyncs fail.
+    SyncError,
+    /// The errno with which writes to files fail.
+    WriteError,
+    /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
+    OperationsLeft,
+}
+
+/// The folder with the library and the knobs.
+#[derive(Clone)]
+pub struct Shim {
+    dir: PathBuf,
+    first_port: u16,
+    relay_port: Option<u16>,
+}
+
+impl Shim {
+    pub fn install(dir: &Path, first_port: u16, relay_port: Option<u16>) -> Result<Shim> {
+        std::fs::create_dir_all(dir)?;
+        std::fs::write(dir.join("shim.so"), LIBRARY)?;
+        Ok(Shim { dir: dir.into(), first_port, relay_port })
+    }
+
+    /// Makes `command` run as `process`, under the shim.
+    pub fn preload(&self, process: Process, command: &mut Command) -> Result<()> {
+        self.set(process, Knob::Process, process.number().into())?;
+        self.set(process, Knob::FirstPort, self.first_port.into())?;
+        self.set(process, Knob::RelayPort, self.relay_port.unwrap_or(0).into())?;
+        command.env("LD_PRELOAD", self.dir.join("shim.so")).env("SYNOD_FAULTS_KNOBS", self.path(process));
+        Ok(())
+    }
+
+    /// Takes effect at once, and outlasts restarts.
+    pub fn set(&self, process: Process, knob: Knob, value: i32) -> Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(self.path(process))?;
+        file.set_len(((Knob::OperationsLeft as usize + 1) * KNOB_BYTES) as u64)?;
+        Ok(file.write_all_at(&value.to_ne_bytes(), (knob as usize * KNOB_BYTES) as u64)?)
+    }
+
+    fn path(&self, process: Process) -> PathBuf {
+        self.dir.join(process.number().to_string())
+    }
+}

@@ -1,0 +1,243 @@
+//! The `synod-faults` command. docs/promises.md explains what it checks, and docs/fault-runs.md how to use it.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser, Subcommand};
+use synod_faults::cluster::{Rig, enter_namespaces};
+use synod_faults::report::Summary;
+use synod_faults::scenario::{self, Failure, Stage};
+use synod_faults::schedule::{self, Plan};
+use synod_faults::soak::soak;
+use synod_faults::target::Target;
+use synod_faults::trial::Trial;
+use synod_faults::witness::witness;
+use synod_faults::workload::Mix;
+
+/// Checks Synod's promises on real processes, under faults and load
+#[derive(Parser)]
+#[command(
+    after_help = "Exit status: 0 if every promise held, 1 if not or if the run could not finish, 2 for wrong usage."
+)]
+struct Cli {
+    /// The binary under test [default: the synod beside this program]
+    #[arg(long, global = true)]
+    synod: Option<PathBuf>,
+    /// The folder for results and evidence
+    #[arg(long, global = true, default_value = "run/faults")]
+    out: PathBuf,
+    #[command(subcommand)]
+    task: Task,
+}
+
+#[derive(Subcommand)]
+enum Task {
+    /// Run the faults that one seed draws, on 3 members if it is odd and on 5 if it is even
+    Run {
+        /// Decides the settings, the faults and their order
+        #[arg(long)]
+        seed: u64,
+        #[command(flatten)]
+        shape: Shape,
+    },
+    /// Run many seeds side by side, and add up the results
+    Soak {
+        /// Such as 1-8 or 3,17,20-24
+        #[arg(long, value_delimiter = ',', value_parser = parse_seeds, required = true)]
+        seeds: Vec<std::ops::RangeInclusive<u64>>,
+        /// How many at a time; each keeps about two cores busy
+        #[arg(long, default_value_t = 2)]
+        jobs: usize,
+        #[command(flatten)]
+        shape: Shape,
+    },
+    /// Play a named scenario at full size (needs root, for a network namespace)
+    Scenario {
+        /// How many members
+        #[arg(long, global = true, default_value_t = 3)]
+        members: u8,
+        /// Payments a second
+        #[arg(long, global = true, default_value_t = 30_000)]
+        rate: u64,
+        #[command(subcommand)]
+        scenario: Scenario,
+    },
+    /// Record and check a running cluster, while somebody else injects the faults
+    Record(Recording),
+    /// Judge a saved history.json again
+    Check {
+        /// The file
+        history: PathBuf,
+    },
+}
+
+#[derive(Args)]
+struct Shape {
+    /// How many episodes, of one or two faults each
+    #[arg(long, default_value_t = 20)]
+    episodes: usize,
+    /// Also drop real packets and cut power to real file systems (needs root, nftables and loop devices)
+    #[arg(long)]
+    privileged: bool,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// The primary freezes for 2 s, and wakes with 60,000 transactions in flight
+    StalePrimary,
+    /// A crashed primary returns with thousands of unagreed transactions, while another member catches up
+    ReturningPrimary,
+    /// Measure the gap in acknowledged writes when the primary fails
+    Failover {
+        /// How it fails
+        #[arg(long, value_delimiter = ',', default_value = "crash,freeze,cut-off")]
+        failures: Vec<Failure>,
+        /// Trials of each
+        #[arg(long, default_value_t = 20)]
+        trials: usize,
+    },
+    /// Stalls of 300 ms and 1% packet loss must cause no failover
+    Steady {
+        /// For how long
+        #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
+}
+
+#[derive(Args)]
+struct Recording {
+    /// The cluster's admin.toml; the members' SQL addresses are learned through it
+    #[arg(long)]
+    config: PathBuf,
+    /// The SQL user
+    #[arg(long, default_value = "synod")]
+    user: String,
+    /// Its password
+    #[arg(long)]
+    password: String,
+    /// The router's HOST:PORT; without one, clients find the primary themselves
+    #[arg(long, value_parser = resolve)]
+    router: Option<SocketAddr>,
+    /// The longest to record for
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+}
+
+fn main() -> ExitCode {
+    match perform(Cli::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
+    let synod = || find_synod(synod.clone());
+    match task {
+        Task::Run { seed, shape } => run(&synod()?, &out, seed, &shape),
+        Task::Soak { seeds, jobs, shape } => {
+            let (synod, seeds): (_, Vec<u64>) = (synod()?, seeds.into_iter().flatten().collect());
+            let result = soak(&seeds, jobs, &out, |seed| run_command(&synod, &out, seed, &shape))?;
+            print!("\n{} seeds, {}", seeds.len(), result.total);
+            result.failed.iter().for_each(|&seed| print_replay(&synod, &out, seed, &shape));
+            Ok(result.failed.is_empty())
+        }
+        Task::Scenario { members, rate, scenario } => {
+            let rig = Rig { synod: synod()?, members, packets: true, images: false, settings: vec![] };
+            play(&Stage { rig, rate, out }, scenario).map(announce)
+        }
+        Task::Record(recording) => record(synod()?, &out, recording).map(announce),
+        Task::Check { history } => {
+            let json =
+                std::fs::read(&history).with_context(|| format!("cannot read {}", history.display()))?;
+            Ok(announce(Summary::of(&serde_json::from_slice(&json)?)))
+        }
+    }
+}
+
+fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
+    let plan = Plan::draw(seed, shape.episodes, shape.privileged);
+    let Plan { members, packets, images, ref settings, .. } = plan;
+    if packets || images {
+        enter_namespaces()?;
+    }
+    let dir = out.join(format!("seed-{seed}"));
+    let rig = Rig { synod: synod.into(), members, packets, images, settings: settings.clone() };
+    let trial =
+        Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix: Mix::Full, seed };
+    let passed = trial.conduct(|cluster, context| schedule::execute(&plan, cluster, context)).map(announce);
+    println!("The verdicts, the plot and any evidence are in {}", dir.display());
+    if !matches!(passed, Ok(true)) {
+        print_replay(synod, out, seed, shape);
+    }
+    passed
+}
+
+fn play(stage: &Stage, scenario: Scenario) -> Result<Summary> {
+    enter_namespaces()?;
+    raise_file_limit();
+    match scenario {
+        Scenario::StalePrimary => scenario::stale_primary(stage),
+        Scenario::ReturningPrimary => scenario::returning_primary(stage),
+        Scenario::Failover { failures, trials } => scenario::failover(stage, &failures, trials),
+        Scenario::Steady { duration } => scenario::steady(stage, duration),
+    }
+}
+
+fn record(synod: PathBuf, out: &Path, recording: Recording) -> Result<Summary> {
+    let Recording { config, user, password, router, duration } = recording;
+    let database = format!("faults_{}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+    let selector = ["--config".into(), config.into()];
+    let target = Target { synod, selector, user, password, database, router, members: Default::default() };
+    witness(target, duration, &out.join("recording"))
+}
+
+fn announce(summary: Summary) -> bool {
+    print!("{summary}");
+    summary.passed()
+}
+
+fn run_command(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap_or_else(|_| "synod-faults".into()));
+    command.args(["run", "--seed", &seed.to_string(), "--episodes", &shape.episodes.to_string()]);
+    command.args(shape.privileged.then_some("--privileged")).arg("--synod").arg(synod).arg("--out").arg(out);
+    command
+}
+
+/// The replay gets a folder of its own, so that it spares the evidence.
+fn print_replay(synod: &Path, out: &Path, seed: u64, shape: &Shape) {
+    let command = run_command(synod, &out.join("replay"), seed, shape);
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    println!("Replay: {}", words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" "));
+}
+
+fn find_synod(given: Option<PathBuf>) -> Result<PathBuf> {
+    let path = given.unwrap_or(std::env::current_exe()?.with_file_name("synod"));
+    ensure!(path.is_file(), "{} does not exist; run `make build`, or pass --synod", path.display());
+    Ok(path.canonicalize()?)
+}
+
+/// A scenario holds thousands of sessions. If this fails, opening them says so.
+fn raise_file_limit() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls get a pointer to a live value of the right type.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+        libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: limit.rlim_max, ..limit });
+    }
+}
+
+fn parse_seeds(text: &str) -> Result<std::ops::RangeInclusive<u64>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    Ok(first.parse()?..=last.parse()?)
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    address.to_socket_addrs()?.next().context("it has no address")
+}

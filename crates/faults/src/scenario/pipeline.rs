@@ -1,0 +1,118 @@
+//! A session that sends transactions without waiting for their answers, so that thousands can be in flight.
+//!
+//! The client library logs in. What follows is too simple to need it: queries out, and OK or error packets back.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::history::{Answer, Effect, Key, Member, Table, Transaction};
+use crate::workload::session::{Failure, Session};
+use crate::workload::{Context, schema};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const COM_QUERY: u8 = 3;
+const MORE_RESULTS: u16 = 8;
+
+/// One such session.
+pub struct Pipeline<'a> {
+    context: &'a Context,
+    member: Member,
+    socket: TcpStream,
+    /// Those that have no answer yet, oldest first.
+    in_flight: VecDeque<Transaction>,
+}
+
+impl<'a> Pipeline<'a> {
+    /// Opens a session with a transaction that lacks only its COMMIT, and whose ID is known.
+    pub fn prepare(context: &'a Context, member: Member) -> Result<Self> {
+        let mut session = Session::open(&context.target, Some(member), PATIENCE)?;
+        let id = session.text("SELECT synod_txn_id()")?;
+        let first = Transaction { id: Some(id), ..new_transaction(context, member) };
+        let insert = schema::statement(&context.target.database, first.mark, first.writes[0], 0);
+        session.query(&format!("BEGIN; {insert}"))?;
+        Ok(Pipeline { context, member, socket: session.into_socket()?, in_flight: [first].into() })
+    }
+
+    /// The prepared transaction.
+    pub fn first(&self) -> &Transaction {
+        &self.in_flight[0]
+    }
+
+    /// Commits the prepared transaction.
+    pub fn send_commit(&mut self) -> io::Result<()> {
+        self.send("COMMIT")
+    }
+
+    /// Sends a further whole payment.
+    pub fn send_payment(&mut self) -> io::Result<()> {
+        let mut payment = new_transaction(self.context, self.member);
+        payment
+            .writes
+            .extend([(1, -1), (2, 1)].map(|(id, sum)| (Key(Table::Accounts, id), Effect::Add(sum))));
+        let sql = schema::one_request(&self.context.target.database, payment.mark, &payment.writes, 0);
+        self.in_flight.push_back(payment);
+        self.send(&sql)
+    }
+
+    /// Waits for the answers, records each transaction, and returns the answers.
+    pub fn collect(mut self) -> Vec<Answer> {
+        let (mut answers, mut lost) = (Vec::new(), false);
+        while let Some(mut transaction) = self.in_flight.pop_front() {
+            let response = if lost { None } else { self.receive().ok() };
+            lost = response.is_none();
+            transaction.answer = response.unwrap_or(Answer::Unknown);
+            transaction.span.ended = self.context.recorder.now();
+            answers.push(transaction.answer);
+            self.context.finished(transaction);
+        }
+        answers
+    }
+
+    fn send(&mut self, sql: &str) -> io::Result<()> {
+        // Three bytes of length and a sequence number of 0.
+        let header = (sql.len() as u32 + 1).to_le_bytes();
+        self.socket.write_all(&[&header, &[COM_QUERY][..], sql.as_bytes()].concat())
+    }
+
+    /// Reads the packets of one request, and returns what the last of them says.
+    fn receive(&mut self) -> io::Result<Answer> {
+        loop {
+            let mut header = [0; 4];
+            self.socket.read_exact(&mut header)?;
+            let mut packet = vec![0; u32::from_le_bytes([header[0], header[1], header[2], 0]) as usize];
+            self.socket.read_exact(&mut packet)?;
+            match packet[..] {
+                [0xff, low, high, ..] => {
+                    let failure = Failure::Error(u16::from_le_bytes([low, high]), String::new());
+                    return Ok(failure.refusal().map_or(Answer::Unknown, Answer::Refused));
+                }
+                // At most one row is affected and no ID generated, so both numbers take one byte.
+                [0, 0 | 1, 0, low, high, ..] if u16::from_le_bytes([low, high]) & MORE_RESULTS != 0 => {}
+                [0, 0 | 1, 0, ..] => return Ok(Answer::Committed(None)),
+                _ => return Err(io::Error::other(format!("unexpected packet {packet:?}"))),
+            }
+        }
+    }
+}
+
+fn new_transaction(context: &Context, member: Member) -> Transaction {
+    let mark = context.recorder.new_mark();
+    Transaction {
+        mark,
+        member: Some(member),
+        span: context.recorder.since(context.recorder.now()),
+        id: None,
+        findings: vec![],
+        writes: vec![(schema::payment_key(mark), Effect::Insert(1))],
+        answer: Answer::Unknown,
+    }
+}
+
+/// Prepares many sessions on one member.
+pub fn prepare_many(context: &Context, member: Member, count: usize) -> Result<Vec<Pipeline<'_>>> {
+    (0..count).map(|_| Pipeline::prepare(context, member)).collect()
+}

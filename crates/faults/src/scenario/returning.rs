@@ -1,0 +1,150 @@
+//! A crashed primary returns with thousands of unagreed transactions in its binlog, while another member is still
+//! catching up and writes continue.
+//!
+//! Six thousand sessions each have a transaction open. The primary is cut off from its peers, all of them commit, and
+//! it is killed before its lease runs out.
+
+use std::collections::HashMap;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::load::beside_load;
+use super::pipeline::{Pipeline, prepare_many};
+use super::{LEASE, Stage, primary};
+use crate::cluster::network::{Condition, Rule};
+use crate::cluster::{Cluster, Knob, Process, Undo};
+use crate::history::{Key, Member, Read, Row, Table};
+use crate::promise::Promise;
+use crate::recorder::wait_until;
+use crate::report::Summary;
+use crate::workload::session::Session;
+use crate::workload::{Context, HEALTH_PATIENCE, Mix, schema};
+
+const SESSIONS: usize = 6000;
+const LEAST_UNAGREED: u64 = 5000;
+/// How long the other member is down first.
+const LAG: Duration = Duration::from_secs(12);
+
+/// Plays it twice. First the store returns undisturbed, and must say how many it discarded. Then it is killed at its
+/// first disk operation, then at its second, and so on until it serves, which includes each step of discarding.
+pub fn returning_primary(stage: &Stage) -> Result<Summary> {
+    let play = |killed_again| {
+        move |cluster: &Cluster, context: &Context| {
+            beside_load(context, stage.rate, LAG * 2, || crash_and_return(cluster, context, killed_again))
+                .map(drop)
+        }
+    };
+    let mut summary = stage.trial("returning", Mix::Full, play(false))?;
+    summary.absorb(&stage.trial("returning-killed-again", Mix::Full, play(true))?);
+    Ok(summary)
+}
+
+fn crash_and_return(cluster: &Cluster, context: &Context, killed_again: bool) -> Result<()> {
+    let recorder = &context.recorder;
+    let old = primary(context)?;
+    let laggard = Process::of(&[old % context.target.member_list().len() as Member + 1]);
+    let pipelines = recorder.injecting("Kill", format!("{laggard:?}"), || {
+        let _down = cluster.kill(&laggard);
+        sleep(LAG);
+        prepare_many(context, old, SESSIONS)
+    })?;
+    let doomed: Vec<Key> = pipelines.iter().map(|pipeline| pipeline.first().writes[0].0).collect();
+
+    let store = [Process::Store(old)];
+    let said_before = cluster.supervisor.output(store[0]).len();
+    let _excused = killed_again.then(|| cluster.excuse(&store));
+    let store_down = recorder.injecting("CrashWithUnagreed", format!("member {old}"), || {
+        let _down = crash_with_unagreed(cluster, old, pipelines)?;
+        context.demand_write();
+        anyhow::Ok(cluster.kill(&store))
+    })?;
+    recorder.say(&format!("member {old} returns to {:?}", context.target.status()));
+
+    let serves = || read_if_serving(context, old, &doomed);
+    if killed_again {
+        let kills = recorder.injecting("CrashInDiskOperation", format!("{store:?}"), || {
+            kill_at_each_operation(cluster, store[0], store_down, serves)
+        })?;
+        recorder.say(&format!("its store was killed in {kills} successive disk operations before it served"));
+    } else {
+        drop(store_down);
+        let served = wait_until(HEALTH_PATIENCE, Duration::from_millis(2), serves);
+        recorder.require(Promise::Recovers, served, || format!("member {old} never served again"));
+    }
+
+    let discarded = discarded_counts(&cluster.supervisor.output(store[0])[said_before..]);
+    recorder.say(&format!("its store reports discarding {discarded:?}"));
+    // A store that is killed between discarding and saying so has nothing left to report.
+    let enough = discarded.iter().any(|&count| count >= LEAST_UNAGREED);
+    recorder.require(Promise::Refused, enough || killed_again, || format!("it discarded only {discarded:?}"));
+    Ok(())
+}
+
+/// Returns what holds the crashed member down.
+fn crash_with_unagreed<'a>(
+    cluster: &'a Cluster,
+    member: Member,
+    mut pipelines: Vec<Pipeline>,
+) -> Result<Undo<'a>> {
+    let links = |condition| Rule::both_ways(&Process::of(&[member]), &cluster.all_but(&[member]), condition);
+    let _cut = cluster.impose(links(Condition::Cut))?;
+    pipelines.iter_mut().try_for_each(Pipeline::send_commit)?;
+    sleep(LEASE / 4);
+    let down = cluster.kill(&Process::of(&[member]));
+    pipelines.into_iter().for_each(|pipeline| drop(pipeline.collect()));
+    // What is still on its way to the peers dies with the machine.
+    let _reset = cluster.impose(links(Condition::Reset))?;
+    sleep(LEASE);
+    Ok(down)
+}
+
+fn kill_at_each_operation(
+    cluster: &Cluster,
+    store: Process,
+    down: Undo,
+    serves: impl Fn() -> bool,
+) -> Result<u64> {
+    let (mut down, first_exit, mut kills) = (Some(down), cluster.supervisor.exits(store), 0);
+    loop {
+        let _armed = cluster.turn(&[store], Knob::OperationsLeft, kills as i32 + 1)?;
+        drop(down.take());
+        let died = || cluster.supervisor.exits(store) > first_exit + kills;
+        wait_until(HEALTH_PATIENCE, Duration::from_millis(2), || died() || serves());
+        if !died() {
+            return Ok(kills);
+        }
+        kills += 1;
+    }
+}
+
+/// Records the member's very first answer about the doomed rows, if it gives one.
+fn read_if_serving(context: &Context, member: Member, doomed: &[Key]) -> bool {
+    let began = context.recorder.now();
+    let Ok(mut session) = Session::open(&context.target, Some(member), LEASE) else { return false };
+    let Ok(position) = schema::begin_local_snapshot(context, &mut session) else { return false };
+    let filter = format!("WHERE id BETWEEN {} AND {}", doomed[0].1, doomed[doomed.len() - 1].1);
+    let Ok(found) = schema::select(context, &mut session, Table::Payments, &filter) else { return false };
+    let found: HashMap<Key, Row> = found.into_iter().collect();
+    let row = |key: &Key| (*key, found.get(key).copied());
+    let (span, rows) = (context.recorder.since(began), doomed.iter().map(row).collect());
+    context.recorder.history().reads.push(Read {
+        member: Some(member),
+        span,
+        strong: false,
+        minimum: 0,
+        position,
+        rows,
+    });
+    true
+}
+
+/// The number after the word in each line that tells of discarding.
+fn discarded_counts(output: &str) -> Vec<u64> {
+    let count = |line: &str| {
+        let (_, rest) = line.split_once("discarded")?;
+        rest.split(|c: char| !c.is_ascii_digit()).find_map(|word| word.parse().ok())
+    };
+    output.lines().filter_map(count).collect()
+}

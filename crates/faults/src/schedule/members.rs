@@ -1,0 +1,104 @@
+//! The planned changes. A command may fail while another fault is in place, but must succeed if it is repeated.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::Kind;
+use super::inject::Injector;
+use crate::cluster::Process;
+use crate::history::Member;
+use crate::promise::Promise;
+use crate::recorder::wait_until;
+use crate::workload::HEALTH_PATIENCE;
+
+const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
+const HIGHEST_MEMBER: Member = 9;
+
+impl Injector<'_> {
+    /// Keeps the cluster between three and five members, and within the member numbers that there are.
+    pub(super) fn adapt_member_change(&self) -> Kind {
+        let size = self.context.target.member_list().len();
+        let has_numbers = self.newcomer() <= HIGHEST_MEMBER;
+        match self.fault.kind {
+            Kind::AddMember if size < 5 && has_numbers => Kind::AddMember,
+            Kind::AddMember | Kind::RemoveMember if size > 3 => Kind::RemoveMember,
+            Kind::RemoveMember if has_numbers => Kind::AddMember,
+            Kind::ReplaceMember if has_numbers => Kind::ReplaceMember,
+            Kind::AddMember | Kind::RemoveMember | Kind::ReplaceMember => Kind::Switchover,
+            other => other,
+        }
+    }
+
+    pub(super) fn switch_over(&self) {
+        let successor = self.others.last().map(Member::to_string);
+        let args: Vec<&str> =
+            ["switchover"].into_iter().chain(successor.iter().flat_map(|to| ["--to", to])).collect();
+        let result = self.context.target.run(&args, COMMAND_PATIENCE);
+        if self.alone {
+            self.context
+                .recorder
+                .observe(Promise::Recovers, result.map(drop).map_err(|e| format!("{args:?} {e}")));
+        }
+    }
+
+    pub(super) fn add_member(&self) -> Result<()> {
+        self.admit(&["add"])
+    }
+
+    pub(super) fn remove_member(&self) -> Result<()> {
+        let leaver = self.victims[0];
+        self.dismiss(leaver, || {
+            Ok(self.change(&["remove", &leaver.to_string()], |members| !members.contains(&leaver)))
+        })
+    }
+
+    pub(super) fn replace_member(&self) -> Result<()> {
+        self.add_member()?;
+        self.remove_member()
+    }
+
+    fn newcomer(&self) -> Member {
+        let highest = self.context.target.member_list().into_iter().max().unwrap_or(0);
+        let mut last_added = self.ledger.last_added.lock();
+        *last_added = highest.max(*last_added);
+        *last_added + 1
+    }
+
+    fn admit(&self, command: &[&str]) -> Result<()> {
+        let newcomer = self.newcomer();
+        let number = newcomer.to_string();
+        if self.change(&[command, &[&number, "--no-start"]].concat(), |members| members.contains(&newcomer)) {
+            if self.cluster.has_images() {
+                self.cluster.disk(newcomer).format()?;
+            }
+            self.cluster.run_member(newcomer);
+        }
+        Ok(())
+    }
+
+    /// Once `remove` has succeeded, the leaver lingers for a while, and must do no harm.
+    fn dismiss(&self, leaver: Member, remove: impl FnOnce() -> Result<bool>) -> Result<()> {
+        let processes = Process::of(&[leaver]);
+        self.cluster.supervisor.excuse(&processes, true);
+        if remove()? {
+            std::thread::sleep(self.fault.lasts);
+            self.context.target.members.write().remove(&leaver);
+            self.cluster.supervisor.stop(&processes, libc::SIGKILL);
+        }
+        Ok(())
+    }
+
+    /// Repeats `synod member ARGS` until it succeeds, or until the list of members shows that an earlier try did.
+    fn change(&self, args: &[&str], done: impl Fn(&[Member]) -> bool) -> bool {
+        let target = &self.context.target;
+        let mut last = Ok(String::new());
+        let changed = wait_until(HEALTH_PATIENCE, Duration::from_millis(500), || {
+            last = target.run(&[&["member"], args].concat(), COMMAND_PATIENCE);
+            let listed = || target.status().ok().filter(|status| status.primary.is_some());
+            last.is_ok()
+                || listed().is_some_and(|status| done(&Vec::from_iter(status.members.iter().map(|m| m.id))))
+        });
+        self.context.recorder.require(Promise::Recovers, changed, || format!("member {args:?}: {last:?}"))
+    }
+}

@@ -1,0 +1,121 @@
+//! A client that reads from one member, or through the router, and records each answer.
+
+use std::time::Duration;
+
+use mysql::Value;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::Context;
+use super::schema::{ACCOUNTS, payment_key};
+use super::session::{Failure, Session, integers, malformed};
+use crate::history::{Key, Mark, Member, Position, Read, Row, Table};
+
+/// Longer than any freeze, so that a woken primary's answer is heard.
+const PATIENCE: Duration = Duration::from_secs(12);
+
+/// Reads until the workload stops. A long `pause` leaves a session idle while its primary is deposed, so that the
+/// next read arrives when a stale answer would be tempting.
+pub fn run(context: &Context, member: Option<Member>, pause: Duration, mut rng: StdRng) {
+    while context.running() {
+        if let Err(failure) = read_in_one_session(context, member, pause, &mut rng) {
+            context.met(&failure);
+        }
+        context.pause(Duration::from_millis(40), &mut rng);
+    }
+}
+
+fn read_in_one_session(
+    context: &Context,
+    member: Option<Member>,
+    pause: Duration,
+    rng: &mut StdRng,
+) -> Result<(), Failure> {
+    let mut session = Session::open(&context.target, member, PATIENCE)?;
+    session.query(&format!("SET synod_wait_ms = {}", rng.random_range(20..1000)))?;
+    let strong = match rng.random_range(0..5) {
+        0 => session.query("SET synod_read = 'latest'").map(|_| true)?,
+        1 => session.query("SET synod_read = 'local'").map(|_| false)?,
+        // The default on a primary, and a session that was opened on one never turns into a replica's.
+        _ => member.is_none() || session.is_primary()?,
+    };
+    let mut minimum = 0;
+    for _ in 0..rng.random_range(1..500) {
+        if !context.pause(pause, rng) {
+            break;
+        }
+        // Asking in every session would hide a position that goes backward.
+        if !strong && rng.random_ratio(1, 100) || minimum > 0 && rng.random() {
+            minimum = context.recorder.highest_acknowledged() + rng.random_range(0..20);
+            session.query(&format!("SET synod_min_position = {minimum}"))?;
+        }
+        let began = context.recorder.now();
+        match read(context, &mut session, rng) {
+            Ok((position, rows)) => {
+                let span = context.recorder.since(began);
+                context.recorder.history().reads.push(Read { member, span, strong, minimum, position, rows });
+            }
+            Err(failure) if context.survives(&failure, &mut session) => {}
+            Err(_) => break,
+        }
+    }
+    Ok(())
+}
+
+type Rows = Vec<(Key, Option<Row>)>;
+
+fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(Position, Rows), Failure> {
+    let select = |table: Table, filter: &str| {
+        format!(
+            "SELECT synod_position(), id, amount, writer FROM {}.{} {filter}",
+            context.target.database,
+            table.name()
+        )
+    };
+    let account = |id| Key(Table::Accounts, id);
+    let mut snapshot = Snapshot::default();
+    match rng.random_range(0..4) {
+        0 => snapshot
+            .add((1..=ACCOUNTS).map(account), &session.query(&select(Table::Accounts, ""))?.concat())?,
+        1 => snapshot.add([account(1)], &session.execute(&select(Table::Accounts, "WHERE id = ?"), &[1])?)?,
+        2 => {
+            let id = rng.random_range(2..=ACCOUNTS);
+            let rows = session.query(&select(Table::Accounts, &format!("WHERE id IN (1, {id})")))?;
+            snapshot.add([account(1), account(id)], &rows.concat())?;
+        }
+        _ => {
+            // Two requests, one snapshot. The youngest payments are the likeliest to be unagreed.
+            let rows =
+                session.query(&format!("BEGIN; {}", select(Table::Accounts, "WHERE id BETWEEN 1 AND 4")))?;
+            snapshot.add((1..=4).map(account), &rows.concat())?;
+            let last = context.recorder.last_mark();
+            let keys = (last.saturating_sub(12)..=last).map(payment_key);
+            let ids: Vec<String> = keys.clone().map(|key| key.1.to_string()).collect();
+            let filter = format!("WHERE id IN ({}); COMMIT", ids.join(", "));
+            snapshot.add(keys, &session.query(&select(Table::Payments, &filter))?.concat())?;
+        }
+    }
+    Ok((snapshot.position.ok_or_else(|| malformed("a read of accounts", &"no rows"))?, snapshot.rows))
+}
+
+#[derive(Default)]
+struct Snapshot {
+    position: Option<Position>,
+    rows: Rows,
+}
+
+impl Snapshot {
+    fn add(&mut self, asked: impl IntoIterator<Item = Key>, answer: &[Vec<Value>]) -> Result<(), Failure> {
+        let first = self.rows.len();
+        self.rows.extend(asked.into_iter().map(|key| (key, None)));
+        for row in answer {
+            let [position, id, amount, writer] = integers(row)?;
+            let same_snapshot = *self.position.get_or_insert(position as Position) == position as Position;
+            match self.rows[first..].iter_mut().find(|(key, seen)| key.1 == id && seen.is_none()) {
+                Some((_, seen)) if same_snapshot => *seen = Some(Row { amount, writer: writer as Mark }),
+                _ => return Err(malformed(&format!("a read at {:?}", self.position), &answer)),
+            }
+        }
+        Ok(())
+    }
+}
