@@ -11,6 +11,7 @@ pub struct Config {
     /// The longest that writes may stop when the primary fails, election included.
     pub lease: Duration,
     /// After a restart, catch up with a majority of the other members before voting.
+    /// To be sure of its effect, every member needs it.
     pub strict_rejoin: bool,
     /// Chosen entries kept in memory. A follower that needs older ones skips to a base.
     pub window_bytes: usize,

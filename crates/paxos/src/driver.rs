@@ -47,6 +47,8 @@ pub struct Core {
     pub(crate) promised: Epoch,
     /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
     pub(crate) owed_promise: Option<(MemberId, u64)>,
+    /// Likewise those who get an answer to their survey once a write is synced.
+    pub(crate) owed_surveys: Vec<((MemberId, u64), WriteId)>,
     pub(crate) log: Log,
     pub(crate) disk: Disk,
     pub(crate) saved: Saved,
@@ -77,6 +79,7 @@ impl Core {
             identity_saved: WriteId::default(),
             promised,
             owed_promise: None,
+            owed_surveys: Vec::new(),
             log,
             disk: Disk::new(reached, now),
             saved: Saved::default(),
@@ -107,7 +110,7 @@ impl Core {
         self.turn.highest_seen = self.turn.highest_seen.max(from.reached.promised);
         let (peer, my_nonce) = (from.node.member, self.me.nonce);
         match message {
-            Message::Survey => self.handle_survey(from),
+            Message::Survey => self.handle_survey(now, from),
             Message::Fetch { epoch, held } => self.handle_fetch(from, epoch, held),
             Message::Surveyed { nonce, promised, summary } if nonce == my_nonce => {
                 self.handle_surveyed(from, promised, summary);
@@ -165,6 +168,8 @@ impl Core {
             self.poll_election(now);
             self.poll_asking(now);
             self.poll_leader(now);
+            // A leader that has just resigned, or a candidate that stood back, may be due to stand.
+            self.poll_turn(now);
             self.poll_follower(now);
             self.poll_saved(now);
         }

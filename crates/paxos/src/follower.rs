@@ -174,7 +174,8 @@ impl Core {
                 whole: self.history_whole,
                 store: self.store.progress(now),
             };
-            self.send(leader, Message::Ack(ack));
+            let send = if self.config.strict_rejoin { Core::send_with_witnesses } else { Core::send };
+            send(self, leader, Message::Ack(ack));
         }
     }
 }

@@ -7,6 +7,7 @@
 
 use synod_types::{Incarnation, MemberId, Membership, NodeId, Witness};
 
+use crate::driver::State;
 use crate::{Core, Envelope, Event, Message, Output, Reason, Time};
 
 /// Room for every member's disk and a few former ones each. Non-voters are forgotten first.
@@ -66,6 +67,12 @@ impl Core {
         if exposed {
             self.renounce(now);
             return false;
+        }
+        if let State::Leader(leader) = &mut self.state {
+            leader
+                .peers
+                .iter_mut()
+                .for_each(|peer| peer.forget_unless(|claim| self.witnesses.bear_out(claim)));
         }
         let believed = self.witnesses.bear_out(&envelope.from);
         // Never in answer to a testimony, or two old disks would accuse each other for ever.

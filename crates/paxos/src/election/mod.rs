@@ -78,6 +78,12 @@ impl Core {
         if matches!(&self.state, State::Candidate(candidate) if now >= candidate.gives_up_at) {
             self.state = State::Follower;
         }
+        self.poll_turn(now);
+        self.poll_preparing(now);
+        self.poll_adopting(now);
+    }
+
+    pub(crate) fn poll_turn(&mut self, now: Time) {
         if let Some((at, vacant)) = self.stands_at(now)
             && now >= at
         {
@@ -88,8 +94,6 @@ impl Core {
             self.state = State::Candidate(Candidate { vacant, forced: None, gives_up_at, phase });
         }
         self.poll_probing(now);
-        self.poll_preparing(now);
-        self.poll_adopting(now);
     }
 
     fn poll_probing(&mut self, now: Time) {
@@ -109,7 +113,7 @@ impl Core {
             } else {
                 // The others have shown how far behind this store is. One of them will do better.
                 self.state = State::Follower;
-                self.turn.stand_back(count.best.chosen);
+                self.turn.stand_back(count.best.chosen, now + self.config.stagger());
             }
         } else if resend {
             self.canvass(&count.best.membership, &Message::Probe { vacant });

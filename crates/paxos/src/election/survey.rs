@@ -4,6 +4,11 @@
 //! But whatever this node helped to decide, it decided with others, and any majority of the
 //! *other* voters includes one of them. So before it votes again it takes over the highest
 //! promise and the highest log among such a majority. The price is that it must wait for them.
+//!
+//! That leaves decisions still in the making: a leader outside that majority may hold a vote that
+//! this node has forgotten, and be about to add to it one from a node just surveyed. So a node
+//! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
+//! every vote. The later vote then cancels the forgotten one.
 
 use synod_types::{Epoch, Witness};
 
@@ -31,10 +36,20 @@ impl Survey {
 
 impl Core {
     /// Answered in every state, or members that restart together would wait for each other.
-    pub(crate) fn handle_survey(&mut self, from: Witness) {
-        let answer =
-            Message::Surveyed { nonce: from.nonce, promised: self.promised, summary: self.log.summary() };
-        self.send_with_witnesses(from.node.member, answer);
+    pub(crate) fn handle_survey(&mut self, now: Time, from: Witness) {
+        let asker = (from.node.member, from.nonce);
+        if !self.owed_surveys.iter().any(|(owed, _)| *owed == asker) {
+            let witnessed = self.save(now);
+            self.owed_surveys.push((asker, witnessed));
+        }
+    }
+
+    fn answer_surveys(&mut self) {
+        let due: Vec<_> = self.owed_surveys.extract_if(.., |(_, id)| self.disk.has_synced(*id)).collect();
+        for ((asker, nonce), _) in due {
+            let answer = Message::Surveyed { nonce, promised: self.promised, summary: self.log.summary() };
+            self.send_with_witnesses(asker, answer);
+        }
     }
 
     pub(crate) fn handle_surveyed(&mut self, from: Witness, theirs: Epoch, summary: Summary) {
@@ -45,6 +60,11 @@ impl Core {
     }
 
     pub(crate) fn poll_survey(&mut self, now: Time) {
+        self.answer_surveys();
+        if matches!(self.state, State::Surveying(Survey::Adopting { gives_up_at, .. }) if now >= gives_up_at)
+        {
+            self.state = State::Surveying(Survey::new(now));
+        }
         if let State::Surveying(Survey::Asking { answers, promised, resend_at }) = &mut self.state {
             let count = answers.count(self.me.node, self.log.summary(), &self.witnesses);
             if count.covers_the_others() {
@@ -59,14 +79,11 @@ impl Core {
                 self.canvass(&count.best.membership, &Message::Survey);
             }
         }
-        if let State::Surveying(Survey::Adopting { adoption, gives_up_at }) = &self.state {
-            // No need to wait for the disk: every vote waits for all writes before it.
-            if adoption.is_done(&self.log) {
-                self.state = State::Follower;
-                self.tell(Event::Rejoined);
-            } else if now >= *gives_up_at {
-                self.state = State::Surveying(Survey::new(now));
-            }
+        // No need to wait for the disk: every vote waits for all writes before it.
+        if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.log))
+        {
+            self.state = State::Follower;
+            self.tell(Event::Rejoined);
         }
     }
 }

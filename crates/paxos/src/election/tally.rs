@@ -45,10 +45,12 @@ impl Count {
         membership.is_voter(self.me) && quorum::holds(membership, |voter| self.includes(&[voter]))
     }
 
-    /// Whether a majority of the voters other than this node have answered.
+    /// Whether a majority of the voters other than this node have answered. Where some have lost
+    /// their disks that may never be, and then an answer from every member is the best there is.
     pub fn covers_the_others(&self) -> bool {
         let others = self.best.membership.without(self.me.member);
-        others.voters().next().is_none() || quorum::holds(&others, |voter| self.includes(&[voter]))
+        let has_answered = |voter: NodeId| self.others.iter().any(|node| node.member == voter.member);
+        others.voters().all(has_answered) || quorum::holds(&others, |voter| self.includes(&[voter]))
     }
 
     pub fn includes(&self, nodes: &[NodeId]) -> bool {

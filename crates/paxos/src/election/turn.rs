@@ -33,7 +33,8 @@ impl Turn {
         *self = Self { highest_seen: self.highest_seen, ..Self::new(not_before) };
     }
 
-    pub fn stand_back(&mut self, chosen_elsewhere: Position) {
+    pub fn stand_back(&mut self, chosen_elsewhere: Position, not_before: Time) {
+        self.not_before = not_before;
         self.chosen_elsewhere = self.chosen_elsewhere.max(chosen_elsewhere);
     }
 }

@@ -10,7 +10,7 @@ use crate::{Ack, Config, PeerStatus, StoreProgress, Time};
 pub(crate) struct Progress {
     pub member: MemberId,
     /// The disk and the boot that all of the rest is about.
-    answering: Option<(NodeId, u64)>,
+    answering: Option<Witness>,
     /// `accepted <= matched`, and `matched <= sent` unless the leader has just backed up.
     pub sent: Slot,
     pub matched: Slot,
@@ -48,7 +48,7 @@ impl Progress {
     }
 
     pub fn node(&self) -> Option<NodeId> {
-        self.answering.map(|(node, _)| node)
+        self.answering.map(|from| from.node)
     }
 
     /// Whether it answers, and what is sent to it arrives. A large piece is given longer.
@@ -68,11 +68,14 @@ impl Progress {
 
     /// Forgets what another disk, or an earlier boot, had said.
     pub fn identify(&mut self, from: &Witness) {
-        let answering = (from.node, from.nonce);
-        if self.answering.is_some_and(|known| known != answering) {
+        self.forget_unless(|known| (known.node, known.nonce) == (from.node, from.nonce));
+        self.answering.get_or_insert(*from);
+    }
+
+    pub fn forget_unless(&mut self, is_current: impl FnOnce(&Witness) -> bool) {
+        if self.answering.is_some_and(|known| !is_current(&known)) {
             *self = Self { attempt: self.attempt, ..Self::new(self.member, self.sent, self.live_until) };
         }
-        self.answering = Some(answering);
     }
 
     pub fn has_room(&self, config: &Config) -> bool {
