@@ -139,16 +139,27 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts the processes of a member whose configuration exists, and shows it to the clients.
-    pub fn run_member(&self, member: Member) {
+    /// Gives a member that `synod member add` has configured a disk like the founders', and starts it.
+    pub fn run_newcomer(&self, member: Member) -> Result<()> {
+        let config = self.dir.join(format!("m{member}/synod.toml"));
+        std::fs::write(&config, std::fs::read_to_string(&config)?.replace("\ndir = \"", "\ndir = \"disk/"))?;
+        if self.rig.images {
+            self.disk(member).format()?;
+        }
+        self.run_member(member);
+        Ok(())
+    }
+
+    /// Starts a member's processes, and shows it to the clients.
+    fn run_member(&self, member: Member) {
         self.supervisor.adopt(&Process::of(&[member]));
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.port + u16::from(member)));
         self.target.members.write().insert(member, address);
     }
 
-    /// Whether disks can lose power.
-    pub fn has_images(&self) -> bool {
-        self.rig.images
+    /// The file that `--config` takes.
+    pub fn admin_config(&self) -> PathBuf {
+        self.dir.join("admin.toml")
     }
 
     /// A member's disk.

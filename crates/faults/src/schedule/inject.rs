@@ -111,7 +111,7 @@ impl<'a> Injector<'a> {
             self.keep_to_a_minority();
         }
         let Fault { who, parts, lasts, .. } = self.fault;
-        let detail = format!("{kind:?} of {who:?} {:?} ({parts:?}) for {lasts:?}", self.victims);
+        let detail = format!("of {who:?} {:?} ({parts:?}) for {lasts:?}: {kind:?}", self.victims);
         let context = self.context;
         context.recorder.injecting(&kind.name(), detail, || self.inject(kind))
     }
@@ -139,7 +139,7 @@ impl<'a> Injector<'a> {
             Kind::LoneCopy => self.lone_copy()?,
             Kind::Switchover => self.switch_over(),
             Kind::AddMember => self.add_member()?,
-            Kind::RemoveMember => self.remove_member()?,
+            Kind::RemoveMember => self.remove_member(),
             Kind::ReplaceMember => self.replace_member()?,
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The planned changes. A command may fail while another fault is in place, but must succeed if it is repeated.
 
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,6 +11,7 @@ use crate::cluster::Process;
 use crate::history::Member;
 use crate::promise::Promise;
 use crate::recorder::wait_until;
+use crate::target::{Output, finish};
 use crate::workload::HEALTH_PATIENCE;
 
 const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
@@ -43,19 +45,35 @@ impl Injector<'_> {
     }
 
     pub(super) fn add_member(&self) -> Result<()> {
-        self.admit(&["add"])
+        let newcomer = self.newcomer();
+        let mut add = self.context.target.command(&["member", "add", &newcomer.to_string(), "--no-start"]);
+        if self.change(&mut add, |members| members.contains(&newcomer)) {
+            self.cluster.run_newcomer(newcomer)?;
+        }
+        Ok(())
     }
 
-    pub(super) fn remove_member(&self) -> Result<()> {
+    /// The leaver's processes linger for a while, and must do no harm.
+    pub(super) fn remove_member(&self) {
         let leaver = self.victims[0];
-        self.dismiss(leaver, || {
-            Ok(self.change(&["remove", &leaver.to_string()], |members| !members.contains(&leaver)))
-        })
+        let processes = Process::of(&[leaver]);
+        self.cluster.supervisor.excuse(&processes, true);
+        // With --dir the command would stop them.
+        let mut remove = Command::new(&self.context.target.synod);
+        remove.args(["member", "remove", &leaver.to_string(), "--config"]).arg(self.cluster.admin_config());
+        if self.change(&mut remove, |members| !members.contains(&leaver)) {
+            std::thread::sleep(self.fault.lasts);
+            self.context.target.members.write().remove(&leaver);
+            self.cluster.supervisor.stop(&processes, libc::SIGKILL);
+        }
     }
 
     pub(super) fn replace_member(&self) -> Result<()> {
         self.add_member()?;
-        self.remove_member()
+        if self.context.demand_health() {
+            self.remove_member();
+        }
+        Ok(())
     }
 
     fn newcomer(&self) -> Member {
@@ -65,40 +83,15 @@ impl Injector<'_> {
         *last_added + 1
     }
 
-    fn admit(&self, command: &[&str]) -> Result<()> {
-        let newcomer = self.newcomer();
-        let number = newcomer.to_string();
-        if self.change(&[command, &[&number, "--no-start"]].concat(), |members| members.contains(&newcomer)) {
-            if self.cluster.has_images() {
-                self.cluster.disk(newcomer).format()?;
-            }
-            self.cluster.run_member(newcomer);
-        }
-        Ok(())
-    }
-
-    /// Once `remove` has succeeded, the leaver lingers for a while, and must do no harm.
-    fn dismiss(&self, leaver: Member, remove: impl FnOnce() -> Result<bool>) -> Result<()> {
-        let processes = Process::of(&[leaver]);
-        self.cluster.supervisor.excuse(&processes, true);
-        if remove()? {
-            std::thread::sleep(self.fault.lasts);
-            self.context.target.members.write().remove(&leaver);
-            self.cluster.supervisor.stop(&processes, libc::SIGKILL);
-        }
-        Ok(())
-    }
-
-    /// Repeats `synod member ARGS` until it succeeds, or until the list of members shows that an earlier try did.
-    fn change(&self, args: &[&str], done: impl Fn(&[Member]) -> bool) -> bool {
-        let target = &self.context.target;
+    /// Repeats a command until it succeeds, or until the list of members shows that an earlier try did.
+    fn change(&self, command: &mut Command, done: impl Fn(&[Member]) -> bool) -> bool {
         let mut last = Ok(String::new());
         let changed = wait_until(HEALTH_PATIENCE, Duration::from_millis(500), || {
-            last = target.run(&[&["member"], args].concat(), COMMAND_PATIENCE);
-            let listed = || target.status().ok().filter(|status| status.primary.is_some());
+            last = finish(command, COMMAND_PATIENCE).and_then(Output::into_result);
+            let listed = || self.context.target.status().ok().filter(|status| status.primary.is_some());
             last.is_ok()
                 || listed().is_some_and(|status| done(&Vec::from_iter(status.members.iter().map(|m| m.id))))
         });
-        self.context.recorder.require(Promise::Recovers, changed, || format!("member {args:?}: {last:?}"))
+        self.context.recorder.require(Promise::Recovers, changed, || format!("{command:?}: {last:?}"))
     }
 }

@@ -14,6 +14,8 @@ use crate::target::Target;
 pub const NOT_PRIMARY: u16 = 1290;
 /// The outcome is unknown.
 pub const UNKNOWN_OUTCOME: u16 = 1180;
+/// The server's last words on a session that it closes, as after a lookup of its transaction. They settle nothing.
+const SESSION_CLOSED: u16 = 1927;
 /// The key exists.
 pub const DUPLICATE_KEY: u16 = 1062;
 /// Overloaded or recovering: nothing was done.
@@ -47,7 +49,8 @@ impl Failure {
 
     /// Whether the interface says that a correct client may meet this.
     pub fn is_documented(&self) -> bool {
-        self.code().is_none_or(|code| code == UNKNOWN_OUTCOME) || self.refusal().is_some()
+        self.code().is_none_or(|code| code == UNKNOWN_OUTCOME || code == SESSION_CLOSED)
+            || self.refusal().is_some()
     }
 
     /// Whether the session is worth keeping.

@@ -120,12 +120,7 @@ fn parse_image(image: &Value) -> Result<Option<(i64, Row)>> {
     if image.is_null() {
         return Ok(None);
     }
-    let column = |index: usize, name: &str| {
-        image
-            .get(name)
-            .or(image.get(index))
-            .and_then(Value::as_i64)
-            .with_context(|| format!("no column {name}"))
-    };
-    Ok(Some((column(0, "id")?, Row { amount: column(1, "amount")?, writer: column(2, "writer")? as u64 })))
+    let column =
+        |name: &str| image.get(name).and_then(Value::as_i64).with_context(|| format!("no column {name}"));
+    Ok(Some((column("id")?, Row { amount: column("amount")?, writer: column("writer")? as u64 })))
 }
