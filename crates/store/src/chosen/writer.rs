@@ -63,7 +63,8 @@ impl Shared {
             |prefix| !self.has_enough(prefix.unwritten.len()) && !self.is_closed(),
             LINGER,
         );
-        prefix.unwritten.back().map(|last| last.layer.through())
+        // A flush by hand may have written them meanwhile, which is no reason to stop.
+        (!self.is_closed() || !prefix.unwritten.is_empty()).then_some(prefix.tip.position)
     }
 
     /// Writes layers until the engine holds `goal`, which must have been published.

@@ -142,16 +142,29 @@ async fn a_row_altered_behind_its_back_changes_the_digest() {
     assert!(after.0 == before.0 && after.1.hash != before.1.hash);
 }
 
-#[tokio::test]
-async fn a_quiet_store_flushes_by_the_clock() {
-    let bank =
-        Bank::open_with(Options { flush_every: Duration::from_millis(10), ..Options::default() }).await;
+async fn wait_until_flushed(store: &Store) {
     let flushed = async {
-        while bank.store().flushed() < bank.store().position() {
+        while store.flushed() < store.position() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), flushed).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(30), flushed).await.expect("the store never flushed");
+}
+
+#[tokio::test]
+async fn a_quiet_store_flushes_by_the_clock_even_after_a_flush_by_hand() {
+    let mut bank =
+        Bank::open_with(Options { flush_every: Duration::from_millis(10), ..Options::default() }).await;
+    for round in 0..5 {
+        // The writer is woken, and while it lingers its work is done for it.
+        bank.put(&[(1, round)]).await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        bank.store().flush().unwrap();
+        tokio::time::sleep(Duration::from_millis(60)).await;
+
+        bank.put(&[(2, round)]).await;
+        wait_until_flushed(bank.store()).await;
+    }
 }
 
 /// Runs this test again as a child, which writes until it is killed.
