@@ -5,7 +5,10 @@
 
 pub mod support;
 
+mod clients;
 mod commands;
 mod fleet;
 mod membership;
 mod monitoring;
+mod protocol;
+mod routing;

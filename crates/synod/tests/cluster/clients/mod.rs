@@ -1,0 +1,107 @@
+//! Stock clients, unchanged, through the router: the `mariadb` command, sysbench, PyMySQL and
+//! MariaDB Connector/J.
+
+use crate::support::*;
+
+const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clients");
+const TRANSFER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/peers/transfer.lua");
+
+/// Debian's own, which sees Debian's Python packages whatever else is on the path.
+const PYTHON: &str = "/usr/bin/python3";
+const CONNECTOR_J: &str = "/usr/share/java/mariadb-java-client.jar";
+
+fn authority(cluster: &Cluster) -> String {
+    cluster.config(1).tls.unwrap().ca.display().to_string()
+}
+
+async fn mariadb(cluster: &Cluster, options: &[&str], sql: &str) -> Run {
+    let login =
+        format!("--no-defaults -h127.0.0.1 -P{} -u{USER} -p{PASSWORD}", cluster.ports.router().port());
+    let args: Vec<&str> = login.split(' ').chain(options.iter().copied()).chain(["-NBe", sql]).collect();
+    run("mariadb", &args).await
+}
+
+async fn sysbench(script: &str, port: u16, command: &str) -> String {
+    let line = format!(
+        "--db-driver=mysql --mysql-host=127.0.0.1 --mysql-port={port} --mysql-user={USER} \
+         --mysql-password={PASSWORD} --mysql-db={DATABASE} {command}"
+    );
+    run("sysbench", &[script].into_iter().chain(line.split(' ')).collect::<Vec<_>>()).await.ok()
+}
+
+/// Runs one of the programs beside this file, which make their own assertions.
+async fn program(command: &[&str]) {
+    let cluster = Cluster::start().await;
+    let (port, authority) = (cluster.ports.router().port().to_string(), authority(&cluster));
+    let args = [&command[1..], &[&port, USER, PASSWORD, DATABASE, &authority]].concat();
+    assert_eq!(run(command[0], &args).await.ok(), "ok\n");
+}
+
+#[tokio::test]
+async fn the_mariadb_command() {
+    let cluster = Cluster::start().await;
+    let session = "CREATE DATABASE shop; USE shop; \
+        CREATE TABLE items (id INT PRIMARY KEY, name VARCHAR(20), price DECIMAL(6,2)); \
+        INSERT INTO items VALUES (1, 'tea', 2.5), (2, NULL, 4); \
+        BEGIN; UPDATE items SET price = price * 2; ROLLBACK; \
+        SHOW TABLES; SELECT * FROM items; SELECT DATABASE(), synod_role()";
+    let shown = mariadb(&cluster, &["--skip-ssl"], session).await.ok();
+    assert_eq!(shown, "items\n1\ttea\t2.50\n2\tNULL\t4.00\nshop\tprimary\n");
+
+    let verified = ["--ssl-verify-server-cert", "--ssl-ca", &authority(&cluster), "shop"];
+    let status = mariadb(&cluster, &verified, "status").await.ok();
+    assert!(status.contains("Cipher in use") && status.contains("shop"), "{status}");
+
+    for method in ["--default-auth=caching_sha2_password", "--default-auth=sha256_password"] {
+        assert_eq!(mariadb(&cluster, &[method], "SELECT 1").await.ok(), "1\n");
+    }
+    mariadb(&cluster, &["-pwrong"], "SELECT 1").await.fails(1, "ERROR 1045 (28000)");
+    mariadb(&cluster, &["nowhere"], "SELECT 1").await.fails(1, "ERROR 1049 (42000)");
+    mariadb(&cluster, &[], "SELEKT 1").await.fails(1, "ERROR 1064 (42000)");
+}
+
+#[tokio::test]
+async fn sysbench_pays_in_every_skew_and_style_and_every_member_agrees() {
+    let cluster = Cluster::start().await;
+    let router = cluster.ports.router().port();
+    sysbench(TRANSFER, router, "--accounts=5000 prepare").await;
+    for skew in ["uniform", "zipf", "hot"] {
+        for style in ["oneshot", "interactive"] {
+            let command = format!(
+                "--accounts=5000 --skew={skew} --style={style} --threads=8 --time=0 --events=500 run"
+            );
+            sysbench(TRANSFER, router, &command).await;
+        }
+    }
+
+    cluster.wait_until_settled().await;
+    for member in cluster.members() {
+        let verdict =
+            sysbench(TRANSFER, cluster.config(member).store.sql.port(), "--accounts=5000 verify").await;
+        assert!(verdict.contains("OK: 5000 accounts match 3000 payments from 6 runs"), "{verdict}");
+    }
+}
+
+#[tokio::test]
+async fn sysbench_reads_and_writes_with_prepared_statements() {
+    let cluster = Cluster::start().await;
+    let router = cluster.ports.router().port();
+    let table = "--table-size=1000 --auto_inc=off --create_secondary=off";
+    sysbench("oltp_write_only", router, &format!("{table} prepare")).await;
+    for script in ["oltp_write_only", "oltp_point_select"] {
+        sysbench(script, router, &format!("{table} --db-ps-mode=auto --threads=4 --time=0 --events=400 run"))
+            .await;
+    }
+    let rows = cluster.connect_primary().await.scalar("SELECT COUNT(*) FROM sbtest1").await.unwrap();
+    assert_eq!(rows.as_i64(), Some(1000));
+}
+
+#[tokio::test]
+async fn pymysql() {
+    program(&[PYTHON, &format!("{HERE}/with_pymysql.py")]).await;
+}
+
+#[tokio::test]
+async fn connector_j() {
+    program(&["java", "-cp", CONNECTOR_J, &format!("{HERE}/WithConnectorJ.java")]).await;
+}
