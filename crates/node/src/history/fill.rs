@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::peer::{Peer, Request};
 use super::policy::Policy;
-use super::{Shared, TICK, blocking_with};
+use super::{Shared, TICK, blocking_with, rest};
 
 /// After this long the peers are asked again what they hold, and who leads is looked at again.
 const ROUND: Duration = Duration::from_secs(5);
@@ -29,10 +29,11 @@ const SYNC_BYTES: usize = 4 << 20;
 
 pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
     let (mut failed_on, mut pause, mut next_attempt) = (Vec::new(), TICK, Instant::now());
+    let mut facts = shared.facts.clone();
     loop {
         let holes = wanted_holes(shared, &shared.policy());
         if holes.is_empty() || (holes == failed_on && Instant::now() < next_attempt) {
-            sleep(TICK).await;
+            rest(&mut facts).await;
         } else if round(shared).await? {
             failed_on.clear();
         } else {

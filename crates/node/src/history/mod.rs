@@ -36,8 +36,11 @@ pub use reader::Reader;
 /// Large enough to hide a round trip, small enough that a commit's write never waits long behind it.
 const READ_BYTES: usize = 1 << 20;
 
-/// How often the tasks look for work. None of them reads the disk to find that there is none.
+/// How often the tasks look for work while the log grows. None reads the disk to find that out.
 const TICK: Duration = Duration::from_millis(200);
+
+/// And while it does not: a machine may hold hundreds of idle members, and each wake-up counts.
+const IDLE_TICK: Duration = Duration::from_secs(2);
 
 /// What consensus knows, as of a moment ago.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -189,6 +192,13 @@ impl Shared {
             && holes.iter().all(|hole| self.is_flushed(Position(hole.through.key)));
         let state = State { whole, as_of, status };
         self.state.send_if_modified(|old| std::mem::replace(old, state) != state);
+    }
+}
+
+/// Waits until there may be new work.
+async fn rest(facts: &mut watch::Receiver<Facts>) {
+    if tokio::time::timeout(IDLE_TICK, facts.changed()).await.is_ok() {
+        tokio::time::sleep(TICK).await;
     }
 }
 

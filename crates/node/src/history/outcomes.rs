@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::peer::{Part, Peer, Request};
 use super::reader::{Fetched, Reader};
-use super::{Shared, TICK, blocking, blocking_with};
+use super::{Shared, TICK, blocking, blocking_with, rest};
 
 /// A restart reads this much history again, and the open page holds this much more than it should.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -25,11 +25,12 @@ const IDLE_SAVE_EVERY: Duration = Duration::from_secs(60);
 
 pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
     let (mut reader, mut saved_at, mut losses) = (None, Instant::now(), 0);
+    let mut facts = shared.facts.clone();
     loop {
         let outcomes = &shared.outcomes;
         if outcomes.through().index >= shared.files.chosen().0 {
             reader = None;
-            sleep(TICK).await;
+            rest(&mut facts).await;
         } else if !advance(shared, reader.get_or_insert_with(|| Reader::new(shared.clone()))).await? {
             sleep(5 * TICK).await;
         }

@@ -8,9 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use synod_segments::{Point, Seek};
 use synod_types::Slot;
 
-use super::{Shared, TICK, blocking, outcomes};
+use super::{Shared, blocking, outcomes, rest};
 
 pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
+    let mut facts = shared.facts.clone();
     loop {
         let policy = shared.policy();
         if let Some(spent) = policy.spent() {
@@ -19,7 +20,7 @@ pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
         }
         report_damage(shared);
         shared.publish();
-        tokio::time::sleep(TICK).await;
+        rest(&mut facts).await;
     }
 }
 
