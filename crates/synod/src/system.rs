@@ -28,6 +28,13 @@ pub fn raise_open_file_limit() {
     setrlimit(Resource::Nofile, limit).ok();
 }
 
+/// A write beyond a file size limit then fails with a message, as on a full disk, where the signal
+/// would end the process without a word.
+pub fn report_file_size_limit() {
+    // SAFETY: ignoring a signal installs no handler, so there is no code to run at a bad moment.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
+
 /// Does a process's `job` on a runtime with that many worker threads, or one a core if that is fewer.
 pub fn run(workers: usize, job: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let workers = workers.min(std::thread::available_parallelism().map_or(1, usize::from));

@@ -95,6 +95,7 @@ struct Usage(String);
 pub fn main() -> ExitCode {
     system::abort_on_panic();
     system::raise_open_file_limit();
+    system::report_file_size_limit();
     let outcome = run(Cli::parse().command);
     synod_telemetry::logging::flush();
     let Err(error) = outcome else { return ExitCode::SUCCESS };
