@@ -5,10 +5,13 @@
 
 pub mod support;
 
+mod catch_up;
 mod clients;
 mod commands;
 mod fleet;
+mod log_disk;
 mod membership;
 mod monitoring;
 mod protocol;
 mod routing;
+mod trimming;

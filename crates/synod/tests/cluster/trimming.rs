@@ -1,0 +1,99 @@
+//! The log's use of the disk levels off, and outcomes outlive the entries that are trimmed.
+
+use std::fs;
+
+use crate::support::*;
+
+const MIB: u64 = 1 << 20;
+const MEMO_BYTES: usize = 16 << 10;
+const PAYMENTS_PER_MIB: usize = 64;
+
+async fn with_a_short_log(budget: &str) -> Cluster {
+    let setup = Cluster::of(3).set("log.segment_size=256KiB").set("log.retention_minimum=1MiB");
+    setup.set(&format!("log.retention_budget={budget}")).set("store.flush_interval=200ms").start().await
+}
+
+fn log_bytes(cluster: &Cluster, member: u8) -> u64 {
+    let files = fs::read_dir(cluster.data(log(member))).unwrap();
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
+}
+
+/// Writes `mib` more, and then, with payments still flowing, sees each log come down to `limit`.
+async fn write_and_level_off(cluster: &Cluster, payments: &Payments, mib: usize, members: &[u8], limit: u64) {
+    payments.wait_for_more(mib * PAYMENTS_PER_MIB).await;
+    for &member in members {
+        wait_until("the log to be trimmed", async || log_bytes(cluster, member) <= limit).await;
+    }
+}
+
+#[tokio::test]
+async fn the_log_levels_off_far_below_its_budget_while_every_member_keeps_up() {
+    let cluster = with_a_short_log("64GiB").await;
+    let payments = cluster.pay_with(1, MEMO_BYTES).await;
+    for _ in 0..3 {
+        write_and_level_off(&cluster, &payments, 24, &[1, 2, 3], 16 * MIB).await;
+    }
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_dead_member_costs_no_more_than_the_budget_and_is_rebuilt_when_it_returns() {
+    let cluster = with_a_short_log("16MiB").await;
+    let payments = cluster.pay_with(1, MEMO_BYTES).await;
+    let dead = cluster.others(cluster.primary().await)[0];
+    cluster.kill_member(dead);
+    for _ in 0..3 {
+        write_and_level_off(&cluster, &payments, 24, &cluster.others(dead), 17 * MIB).await;
+    }
+    for member in cluster.others(dead) {
+        assert!(log_bytes(&cluster, member) >= 15 * MIB, "member {member} keeps nothing for the dead one");
+    }
+    cluster.restart_member(dead).await;
+    payments.finish().await.check(&cluster).await;
+    assert!(cluster.output(store(dead)).contains("checkpoint"));
+}
+
+#[tokio::test]
+async fn outcomes_outlive_trimming_restarts_and_the_loss_of_every_folder_in_turn() {
+    let cluster = with_a_short_log("4MiB").await;
+    cluster.write("CREATE TABLE early (id INT PRIMARY KEY)").await;
+    let mut outcomes = Vec::new();
+    for (row, end, outcome) in [(1, "COMMIT", "committed"), (2, "", "aborted")] {
+        let mut session = cluster.connect_primary().await;
+        let id = session.scalar("SELECT synod_txn_id()").await.unwrap().to_string();
+        session.query(format!("BEGIN; INSERT INTO early VALUES ({row}); {end}")).await.unwrap();
+        outcomes.push((id, outcome));
+    }
+    let payments = cluster.pay_with(1, MEMO_BYTES).await;
+    write_and_level_off(&cluster, &payments, 24, &[1, 2, 3], 16 * MIB).await;
+
+    for member in cluster.members() {
+        cluster.kill_member(member);
+        for process in [log(member), store(member)] {
+            fs::remove_dir_all(cluster.data(process)).unwrap();
+        }
+        cluster.restart_member(member).await;
+        cluster.wait_until_settled().await;
+        assert_outcomes(&cluster, member, &outcomes).await;
+    }
+    let ledger = payments.finish().await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    for member in cluster.members() {
+        cluster.restart_member(member).await;
+    }
+    for member in cluster.members() {
+        assert_outcomes(&cluster, member, &outcomes).await;
+    }
+    ledger.check(&cluster).await;
+}
+
+async fn assert_outcomes(cluster: &Cluster, member: u8, outcomes: &[(String, &str)]) {
+    for (id, outcome) in outcomes {
+        let ask = async || {
+            let answer =
+                cluster.connect(member).await.scalar(format!("SELECT synod_txn_status('{id}')")).await;
+            Some(answer.ok()?.to_string()).filter(|answer| answer != "pending")
+        };
+        assert_eq!(eventually("a final outcome", ask).await, *outcome, "{id} on member {member}");
+    }
+}
