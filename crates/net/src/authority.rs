@@ -31,7 +31,7 @@ pub struct Authority {
 impl Authority {
     /// A new authority, with a fresh key.
     pub fn generate(cluster: ClusterId) -> Result<Self, Error> {
-        let key = KeyPair::generate().map_err(unusable("new key"))?;
+        let key = new_key()?;
         let certificate = authority_params(cluster).self_signed(&key).map_err(unusable("new CA"))?;
         Self::load(cluster, Certificate { certificate: certificate.pem(), key: key.serialize_pem() })
     }
@@ -62,7 +62,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(unusable("new key"))?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(unusable("CA key"))?;
         Ok(Certificate { certificate: certificate.pem(), key: key.serialize_pem() })
     }
@@ -72,6 +72,11 @@ impl Authority {
         let Certificate { certificate, key } = self.issue(identity, &[])?;
         Credentials::from_pem(self.cluster, identity, &self.own.certificate, &certificate, &key)
     }
+}
+
+/// Not the library's default of P-384, with which each end of a handshake takes 4 ms of CPU.
+fn new_key() -> Result<KeyPair, Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable("new key"))
 }
 
 fn authority_params(cluster: ClusterId) -> CertificateParams {
