@@ -55,6 +55,8 @@ fn common() -> rocksdb::Options {
     db.set_skip_stats_update_on_db_open(true);
     db.set_max_file_opening_threads(2);
     db.set_max_manifest_file_size(32 << 20);
+    // The default of 4 MiB would be nearly all that an empty store takes, on a machine with hundreds.
+    db.set_manifest_preallocation_size(64 << 10);
     // An idle store should do nothing at all.
     db.set_stats_dump_period_sec(0);
     db.set_stats_persist_period_sec(0);
