@@ -37,31 +37,19 @@ pub fn place(machines: &[Machine], sizes: &[u8]) -> Result<Vec<Placed>, String> 
     if machines.iter().map(|machine| &machine.host).collect::<BTreeSet<_>>().len() < machines.len() {
         return Err("--hosts names a machine twice".into());
     }
-    let mut loads = vec![Load::default(); machines.len()];
+    let mut loads = vec![0; machines.len()];
     sizes.iter().map(|&size| place_one(machines, &mut loads, size.into())).collect()
 }
 
-#[derive(Clone, Default)]
-struct Load {
-    members: usize,
-    /// Member 1 wins a new cluster's first election, so these are spread too.
-    first_members: usize,
-}
-
-fn place_one(machines: &[Machine], loads: &mut [Load], size: usize) -> Result<Placed, String> {
+fn place_one(machines: &[Machine], loads: &mut [usize], size: usize) -> Result<Placed, String> {
     let (mut taken, mut in_zone) = (Vec::new(), BTreeMap::<&str, usize>::new());
-    for member in 0..size {
-        let crowding = |&index: &usize| {
-            let Load { members, first_members } = loads[index];
-            let neighbours = in_zone.get(machines[index].zone.as_str()).copied().unwrap_or(0);
-            (neighbours, if member == 0 { first_members } else { 0 }, members)
-        };
+    for _ in 0..size {
+        let neighbours = |index: usize| in_zone.get(machines[index].zone.as_str()).copied().unwrap_or(0);
         let free = (0..machines.len()).filter(|index| !taken.contains(index));
         let too_few =
             || format!("a cluster of {size} needs {size} machines: add --hosts, or lower --members");
-        let index = free.min_by_key(crowding).ok_or_else(too_few)?;
-        loads[index].members += 1;
-        loads[index].first_members += usize::from(member == 0);
+        let index = free.min_by_key(|&index| (neighbours(index), loads[index])).ok_or_else(too_few)?;
+        loads[index] += 1;
         *in_zone.entry(&machines[index].zone).or_default() += 1;
         taken.push(index);
     }

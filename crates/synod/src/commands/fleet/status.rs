@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::commands::status::{or_dash, word};
 use crate::layout::Folder;
-use crate::remote::{Health, Remote, Report, Survey};
+use crate::remote::{Health, MemberReport, Remote, Report, Role, Survey};
 
 /// One limit for all clusters, which leaves time to start and to print within two seconds.
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
@@ -37,19 +37,34 @@ pub async fn run(fleet: &Path, json: bool) -> Result<()> {
         |health| format!("{} {}", lines.iter().filter(|it| it.report.health == health).count(), word(health));
     let counts = [Health::Unavailable, Health::Degraded, Health::Healthy].map(count);
     say!("{} clusters: {}\n", lines.len(), counts.join(", "));
-    say!("cluster  health       members  primary       chosen");
-    for Line { cluster, report } in &lines {
-        let well = report.members.iter().filter(|member| member.is_healthy()).count();
-        let chosen = report.members.iter().filter_map(|member| member.chosen).max();
-        let (health, members) = (word(report.health), format!("{well}/{}", report.members.len()));
-        let (primary, chosen, advice) = (or_dash(report.primary), or_dash(chosen), report.advice.join(" "));
-        say!(
-            "{}",
-            format!("{cluster:<7}  {health:<11}  {members:<7}  {primary:<7}  {chosen:>11}  {advice}")
-                .trim_end()
-        );
+    say!("cluster  health       members  primary       chosen  trouble");
+    lines.iter().for_each(|line| say!("{}", line.row().trim_end()));
+    if let Some(worst) = lines.first().filter(|line| line.report.health != Health::Healthy) {
+        say!("\n`synod status --dir {}` says what to do.", fleet.join(&worst.cluster).display());
     }
     Ok(())
+}
+
+impl Line {
+    fn row(&self) -> String {
+        let Self { cluster, report: Report { members, primary, health, .. } } = self;
+        let unwell = members.iter().filter(|member| !member.is_healthy());
+        let trouble: Vec<String> =
+            unwell.map(|member| format!("{} is {}", member.id, trouble(member))).collect();
+        let well = format!("{}/{}", members.len() - trouble.len(), members.len());
+        let chosen = or_dash(members.iter().filter_map(|member| member.chosen).max());
+        let (health, primary, trouble) = (word(health), or_dash(*primary), trouble.join("; "));
+        format!("{cluster:<7}  {health:<11}  {well:<7}  {primary:<7}  {chosen:>11}  {trouble}")
+    }
+}
+
+fn trouble(member: &MemberReport) -> String {
+    match (member.role, &member.progress) {
+        (Role::Down, _) | (Role::Recovering, None) => word(member.role),
+        (_, Some(progress)) => progress.to_string(),
+        _ if !member.voter => "without a vote".into(),
+        _ => "out of touch".into(),
+    }
 }
 
 /// One cluster's unreadable file must not hide the state of all the others.
