@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::options::{ClusterOptions, parse_ports};
 use crate::layout::{Folder, Plan, Process, edit};
+use crate::remote::{ANSWER_WITHIN, MemberReport, Remote, Report};
 
 const DEFAULT_MEMBERS: u8 = 3;
 const DEFAULT_PORTS: Ports = Ports(4400);
@@ -19,6 +20,8 @@ const DEFAULT_PORTS: Ports = Ports(4400);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A store that takes longer than this to answer is probably frozen; the router will find another.
 const ATTEMPT: Duration = Duration::from_secs(3);
+const SETTLING: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,6 +47,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let folder = Folder::new(&args.dir);
     if folder.exists() {
+        check_created(&folder)?;
         note_ignored(&args, &folder)?;
         change_settings(&folder, &args.options.settings())?;
     } else {
@@ -55,7 +59,8 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let started = start(&folder, &folder.processes()).await?;
-    describe(&folder, started, args.options.password.as_deref())
+    let_replicas_settle(&folder, &started).await?;
+    describe(&folder, started.len(), args.options.password.as_deref())
 }
 
 /// Lays out a local cluster and writes its members' founding state.
@@ -66,14 +71,30 @@ pub fn create(folder: &Folder, plan: &Plan) -> Result<()> {
     folder.members().into_iter().try_for_each(|member| folder.found(&binary, member))
 }
 
-/// Starts what is not running, waits until the cluster takes writes, and returns how many it started.
-pub async fn start(folder: &Folder, processes: &[Process]) -> Result<usize> {
+/// Starts what is not running, waits until the cluster takes writes, and returns what it started.
+pub async fn start(folder: &Folder, processes: &[Process]) -> Result<Vec<Process>> {
     let started = folder.start(processes).await?;
     let (router, login) = (folder.address(Process::Router)?.to_string(), login(folder)?);
     ensure_database(&router, &login).await.with_context(|| {
         format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
     })?;
     Ok(started)
+}
+
+/// A script's next line may well read from a replica. One that needs longer is left to catch up.
+async fn let_replicas_settle(folder: &Folder, started: &[Process]) -> Result<()> {
+    let (remote, deadline) = (Remote::load(&folder.admin_file())?, Instant::now() + SETTLING);
+    let is_started = |member: &&MemberReport| Process::of(member.id).iter().any(|it| started.contains(it));
+    let mut goal = None;
+    while !started.is_empty() && Instant::now() < deadline {
+        let members = Report::of(&remote.survey(ANSWER_WITHIN).await).members;
+        goal = goal.or(members.iter().filter_map(|member| member.chosen).max());
+        if members.iter().filter(is_started).all(|member| member.is_healthy() && member.applied >= goal) {
+            break;
+        }
+        sleep(RETRY_AFTER).await;
+    }
+    Ok(())
 }
 
 /// Waits until a primary answers at `address`, and has it create the database if that is missing.
@@ -94,7 +115,7 @@ async fn ensure_database(address: &str, login: &Login) -> Result<()> {
                 return Err(error.into());
             }
             Err(_) if Instant::now() > deadline => bail!("{address} does not answer"),
-            _ => sleep(Duration::from_millis(20)).await,
+            _ => sleep(RETRY_AFTER).await,
         }
     }
 }
@@ -134,10 +155,22 @@ pub fn change_settings(folder: &Folder, settings: &[Setting]) -> Result<()> {
     Ok(())
 }
 
+/// `up` never creates twice: a cluster whose disks are all gone must not pass for a new one.
+fn check_created(folder: &Folder) -> Result<()> {
+    for member in folder.members() {
+        if folder.member(member)?.log.dir.exists() {
+            return Ok(());
+        }
+    }
+    bail!(
+        "no member in {folder} has a log. If `synod init` wrote it, start each member on its own machine, as \
+         docs/runbook.md shows; to begin anew here, remove {folder}"
+    )
+}
+
 /// Repeating the command that made a cluster is fine; asking for a different one deserves a word.
 fn note_ignored(args: &Args, folder: &Folder) -> Result<()> {
-    let Some(&first) = folder.members().first() else { bail!("{folder} has no members left to start") };
-    let (config, options) = (folder.member(first)?, &args.options);
+    let (config, options) = (folder.member(folder.members()[0])?, &args.options);
     let user = config.users.first();
     let hash = options.password.as_deref().map(synod_config::PasswordHash::of);
     let differences = [

@@ -58,8 +58,8 @@ impl Folder {
         Ok(())
     }
 
-    /// Starts in the background those that are not running, and returns how many, once they listen.
-    pub async fn start(&self, processes: &[Process]) -> Result<usize> {
+    /// Starts in the background those that are not running, and returns them once they listen.
+    pub async fn start(&self, processes: &[Process]) -> Result<Vec<Process>> {
         let deadline = Instant::now() + PATIENCE;
         let mut children = Vec::new();
         for &process in processes {
@@ -73,7 +73,7 @@ impl Folder {
         for (process, child) in &mut children {
             self.wait_until_listening(*process, child, deadline).await?;
         }
-        Ok(children.len())
+        Ok(children.into_iter().map(|(process, _)| process).collect())
     }
 
     /// Stops those that are running, and returns how many were.

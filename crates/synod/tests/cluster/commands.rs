@@ -157,6 +157,7 @@ async fn each_folder_that_init_writes_runs_where_it_is_copied() {
     let (home, machines) = (Home::new(1), [Home::new(1), Home::new(1), Home::new(1)]);
     let hosts = "127.0.0.2,127.0.0.3,127.0.0.4";
     synod(&format!("init --dir {home} --hosts {hosts} --port {}", home.port())).await.ok();
+    synod(&format!("up --dir {home}")).await.fails(1, "on its own machine");
     let mut servers = Vec::new();
     for (member, machine) in Folder::new(home.path()).members().into_iter().zip(&machines) {
         std::fs::rename(home.path().join(format!("m{member}")), machine.path().join("etc")).unwrap();

@@ -88,9 +88,9 @@ async fn health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas()
 
 #[tokio::test]
 async fn sigterm_on_a_primary_hands_over_first() {
-    // With so long a lease, only a hand-over can bring a new primary soon.
-    let cluster = Cluster::of(3).set("lease=60s").start().await;
-    let payments = cluster.pay().await;
+    // A lease that was left to lapse would stop writes for 15 s. Many payers keep commits in flight.
+    let cluster = Cluster::of(3).set("lease=20s").start().await;
+    let payments = cluster.pay_with(32, 0).await;
     let first = cluster.primary().await;
     assert!(cluster.stop(store(first)).await.success());
     payments.wait_for_more(100).await;
@@ -103,7 +103,7 @@ async fn sigterm_on_a_primary_hands_over_first() {
     cluster.restart(log(second)).await;
 
     let ledger = payments.finish().await;
-    assert!(ledger.longest_gap.as_secs() < 15, "writes waited {:?}", ledger.longest_gap);
+    assert!(ledger.longest_gap.as_secs() < 10, "writes waited {:?}", ledger.longest_gap);
     ledger.check(&cluster).await;
     let stored = cluster.write("SELECT COUNT(*) FROM synod.payments").await.text();
     assert_eq!(stored, [[ledger.acknowledged.len().to_string()]], "a commit was left without its answer");
