@@ -71,7 +71,11 @@ fn connect(context: &Context, manner: Manner, rng: &mut StdRng) -> Result<Option
     let open = |member| Session::open(&context.target, member, manner.patience);
     match manner.route {
         Route::Router if context.target.router.is_some() => open(None).map(Some),
-        Route::Stubborn(member) => open(Some(member)).map(Some),
+        Route::Stubborn(member) => {
+            // Its reads are held to the same freshness as other writers', which on a replica it must ask for.
+            let mut session = open(Some(member))?;
+            session.query("SET synod_read = 'latest'").map(|_| Some(session))
+        }
         Route::Router | Route::Primary => {
             let mut session = open(context.target.member_list().choose(rng).copied())?;
             Ok(session.is_primary()?.then_some(session))
@@ -249,7 +253,9 @@ impl Attempt<'_> {
     fn read(&mut self, key: Key, locking: &str) -> Result<i64, Failure> {
         let database = &self.context.target.database;
         let sql = format!("SELECT amount, writer FROM {database}.accounts WHERE id = {}{locking}", key.1);
-        let began = self.context.recorder.now();
+        // Plain reads share the snapshot of the first, and are only as fresh as that.
+        let snapshot = self.record.findings.first().filter(|_| locking.is_empty());
+        let began = snapshot.map_or_else(|| self.context.recorder.now(), |first| first.span.began);
         let rows = self.session.query(&sql)?.concat();
         let [row] = rows.as_slice() else { return Err(malformed(&sql, &rows)) };
         let [amount, writer] = integers(row)?;
