@@ -79,7 +79,7 @@ pub async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
 }
 
 fn done(node: &Shared) -> Answer {
-    Answer::Done(node.look(|node, _| node.view.borrow().clone()))
+    Answer::Done(node.look(|state, now| state.status(now, node).view))
 }
 
 async fn fence(node: &Shared, id: TxnId) -> Answer {
