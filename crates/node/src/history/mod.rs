@@ -28,7 +28,7 @@ use synod_paxos::Retention;
 use synod_storage::{Lookup, Outcomes};
 use synod_telemetry::{Counter, Metrics};
 use synod_types::{Base, Entry, MemberId, Position, Slot, TxnId};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use policy::Policy;
 pub use reader::Reader;
@@ -41,6 +41,9 @@ const TICK: Duration = Duration::from_millis(200);
 
 /// And while it does not: a machine may hold hundreds of idle members, and each wake-up counts.
 const IDLE_TICK: Duration = Duration::from_secs(2);
+
+/// Each takes a thread, and after a failover every session of a store may ask at once.
+const MAX_LOOKUPS: usize = 4;
 
 /// What consensus knows, as of a moment ago.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -74,6 +77,7 @@ struct Shared {
     config: LogConfig,
     files: synod_storage::History,
     outcomes: Arc<Outcomes>,
+    lookups: Semaphore,
     credentials: Credentials,
     facts: watch::Receiver<Facts>,
     state: watch::Sender<State>,
@@ -99,6 +103,7 @@ impl History {
         let shared = Arc::new(Shared {
             config: config.log.clone(),
             outcomes: Arc::new(files.open_outcomes().map_err(synod_storage::Error::from)?),
+            lookups: Semaphore::new(MAX_LOOKUPS),
             files,
             credentials,
             facts,
@@ -150,7 +155,7 @@ impl History {
 
     /// What is known here of a transaction ID.
     pub async fn lookup(&self, id: TxnId) -> Lookup {
-        let outcomes = self.0.outcomes.clone();
+        let (outcomes, _turn) = (self.0.outcomes.clone(), self.0.lookups.acquire().await);
         blocking(move || outcomes.lookup(id)).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot look up a transaction");
             Lookup::Absent { through: Position(0) }
