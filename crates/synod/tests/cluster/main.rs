@@ -9,6 +9,7 @@ mod catch_up;
 mod clients;
 mod commands;
 mod fleet;
+mod log;
 mod log_disk;
 mod membership;
 mod monitoring;
