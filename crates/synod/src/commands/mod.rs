@@ -5,6 +5,7 @@ mod fleet;
 mod force;
 mod init;
 mod load;
+mod load_log;
 mod member;
 mod options;
 mod serve;
@@ -79,6 +80,8 @@ enum Command {
     Member(member::Command),
     /// Run the open-loop payment benchmark, and check the books afterwards
     Load(load::Args),
+    /// Measure the log alone, on log nodes of its own, and check what it reads back
+    LoadLog(load_log::Args),
     /// Run many clusters at once
     #[command(subcommand)]
     Fleet(fleet::Command),
@@ -118,6 +121,7 @@ fn run(command: Command) -> Result<()> {
         Command::Switchover(args) => block_on(switchover::run(args)),
         Command::Member(command) => block_on(member::run(command)),
         Command::Load(args) => load::run(args),
+        Command::LoadLog(args) => system::run(4, load_log::run(args)),
         Command::Fleet(command) => system::run(16, fleet::run(command)),
         Command::HashPassword => init::hash_password(),
     }
