@@ -83,7 +83,7 @@ pub(crate) struct Lag {
     pub meter: Meter,
     /// What the log node had chosen at the look before last: at least a period ago.
     pub due: Position,
-    /// The log node follows a leader, and what is due is applied.
+    /// The log node hears from a primary, and what is due is applied.
     pub is_fresh: bool,
 }
 

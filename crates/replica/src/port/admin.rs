@@ -16,7 +16,7 @@ pub struct StoreStatus {
     pub applied: Position,
     /// The last position in its engine's files.
     pub flushed: Position,
-    /// Its log node follows a leader, and it is less than about a lease period behind that node.
+    /// Its log node hears from a primary, and it is less than about a lease period behind that node.
     pub is_fresh: bool,
     /// In transactions, while it is further behind than that.
     pub catch_up: Option<Progress>,
