@@ -45,6 +45,14 @@ impl Setup {
         self
     }
 
+    /// Keeps only a few MiB of log, however far a member lags.
+    pub fn trimming(self) -> Self {
+        self.set("log.segment_size=256KiB")
+            .set("log.retention_minimum=1MiB")
+            .set("log.retention_budget=4MiB")
+            .set("store.flush_interval=200ms")
+    }
+
     /// Does without certificates.
     pub fn no_tls(mut self) -> Self {
         self.plan.tls = false;

@@ -53,6 +53,19 @@ impl Cluster {
         self.wait_for("every member to catch up", |report| is_healthy(report) && has_applied(report)).await
     }
 
+    /// Waits until every log node that runs has trimmed beyond `position`, from its files and from
+    /// the recent entries that it keeps in memory.
+    pub async fn wait_until_trimmed(&self, position: Position) {
+        for member in self.members().into_iter().filter(|&member| self.pid(super::log(member)).is_some()) {
+            let client = self.client(member);
+            let is_trimmed = async || {
+                let Ok(mut subscription) = client.subscribe(position).await else { return false };
+                matches!(subscription.next().await, Err(synod_client::Error::Trimmed { .. }))
+            };
+            wait_until(&format!("member {member} to trim beyond {position}"), is_trimmed).await;
+        }
+    }
+
     /// The operator's way to the cluster.
     pub fn remote(&self) -> Remote {
         Remote::load(&self.folder.admin_file()).unwrap()

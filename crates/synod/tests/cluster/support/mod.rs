@@ -12,6 +12,7 @@
 //! the test failed, prints the end of their messages. `SYNOD_TEST_KEEP=1` keeps its folder.
 
 mod cluster;
+mod files;
 mod home;
 mod inspect;
 mod payments;
@@ -28,6 +29,7 @@ use synod_types::MemberId;
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::cluster::{Cluster, Link, Setup};
+pub use self::files::{bytes_in, copy_folder, files_in, flip_a_bit};
 pub use self::home::Home;
 pub use self::inspect::http_get;
 pub use self::payments::{Ledger, Payments};

@@ -23,6 +23,8 @@ pub struct Proxy {
 struct Flow {
     are_requests_held: bool,
     are_replies_held: bool,
+    /// Of each connection.
+    reply_limit: Option<u64>,
     resets: u64,
 }
 
@@ -53,9 +55,14 @@ impl Proxy {
         self.flow.send_modify(|flow| flow.are_replies_held = true);
     }
 
+    /// Holds back what the target sends on a connection once about that many bytes have passed.
+    pub fn cut_replies_after(&self, bytes: u64) {
+        self.flow.send_modify(|flow| flow.reply_limit = Some(bytes));
+    }
+
     /// Lets everything through again, starting with what was held.
     pub fn heal(&self) {
-        self.flow.send_modify(|flow| (flow.are_requests_held, flow.are_replies_held) = (false, false));
+        self.flow.send_modify(|flow| *flow = Flow { resets: flow.resets, ..Flow::default() });
     }
 
     /// Closes the connections that exist now, and loses whatever they hold.
@@ -79,8 +86,10 @@ async fn relay(mut caller: TcpStream, target: String, flow: watch::Receiver<Flow
         callee.set_nodelay(true)?;
         let ((requests, to_caller), (replies, to_callee)) = (caller.split(), callee.split());
         tokio::try_join!(
-            pump(requests, to_callee, flow.clone(), |flow| !flow.are_requests_held),
-            pump(replies, to_caller, flow.clone(), |flow| !flow.are_replies_held),
+            pump(requests, to_callee, flow.clone(), |flow, _| !flow.are_requests_held),
+            pump(replies, to_caller, flow.clone(), |flow, passed| {
+                !flow.are_replies_held && flow.reply_limit.is_none_or(|limit| passed < limit)
+            }),
         )
     };
     tokio::select! {
@@ -95,15 +104,18 @@ async fn pump(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
     mut flow: watch::Receiver<Flow>,
-    is_open: fn(&Flow) -> bool,
+    is_open: fn(&Flow, u64) -> bool,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
+    let (mut buffer, mut passed) = (vec![0; 64 << 10], 0);
     loop {
         let count = from.read(&mut buffer).await;
-        flow.wait_for(is_open).await.map(drop).map_err(io::Error::other)?;
+        flow.wait_for(|flow| is_open(flow, passed)).await.map(drop).map_err(io::Error::other)?;
         match count? {
             0 => return to.shutdown().await,
-            count => to.write_all(&buffer[..count]).await?,
+            count => {
+                to.write_all(&buffer[..count]).await?;
+                passed += count as u64;
+            }
         }
     }
 }

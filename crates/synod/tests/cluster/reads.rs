@@ -1,0 +1,184 @@
+//! What reads see, on the primary and on replicas, and what becomes of a commit whose answer is lost.
+
+use std::collections::HashSet;
+
+use synod_wire::client::Connection;
+
+use crate::support::*;
+
+async fn with_a_counter(setup: Setup) -> Cluster {
+    let cluster = setup.start().await;
+    cluster.write("CREATE TABLE IF NOT EXISTS synod.counter (id INT PRIMARY KEY, n BIGINT)").await;
+    cluster.write("BEGIN; DELETE FROM synod.counter; INSERT INTO synod.counter VALUES (1, 0); COMMIT").await;
+    cluster.wait_until_settled().await;
+    cluster
+}
+
+/// Sets the counter, and gives the position of that commit.
+async fn set(cluster: &Cluster, n: u64) -> u64 {
+    let sql = format!("UPDATE synod.counter SET n = {n} WHERE id = 1; SELECT synod_last_commit()");
+    cluster.write(&sql).await.text()[0][0].parse().unwrap()
+}
+
+/// The counter and the position at which it was read, or the error's code.
+async fn read(session: &mut Connection) -> Result<(u64, u64), Option<u16>> {
+    let reply =
+        session.query("SELECT n, synod_position() FROM counter").await.map_err(|error| error.code())?;
+    let [n, position] = [0, 1].map(|column| reply.text()[0][column].parse().unwrap());
+    assert_eq!(reply.position, Some(position), "the session state reports another position");
+    Ok((n, position))
+}
+
+async fn status(cluster: &Cluster, member: u8, txn: &str) -> String {
+    let sql = format!("SET synod_wait_ms = {}; SELECT synod_txn_status('{txn}')", PATIENCE.as_millis());
+    cluster.connect(member).await.scalar(sql).await.unwrap().to_string()
+}
+
+#[tokio::test]
+async fn every_member_holds_the_same_transactions_in_the_same_order() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    payments.wait_for_more(300).await;
+    let former = cluster.primary().await;
+    cluster.restart_member(former).await;
+    payments.wait_for_more(300).await;
+    let ledger = payments.finish().await;
+    ledger.check(&cluster).await;
+
+    let tail = cluster.synod("tail --member 1").await.ok();
+    for member in [2, 3] {
+        assert!(
+            cluster.synod(&format!("tail --member {member}")).await.ok() == tail,
+            "member {member} differs"
+        );
+    }
+    let (mut ids, mut paid) = (HashSet::new(), HashSet::new());
+    for (position, line) in (1..).zip(tail.lines()) {
+        let txn: serde_json::Value = serde_json::from_str(line).unwrap();
+        assert!(txn["position"] == position && ids.insert(txn["id"].to_string()), "{line}");
+        for change in txn["changes"].as_array().unwrap().iter().filter(|it| it["table"] == "synod.payments") {
+            assert!(paid.insert(change["after"]["id"].as_i64().unwrap()), "twice: {line}");
+        }
+    }
+    assert!(ledger.acknowledged.iter().all(|id| paid.contains(id)));
+}
+
+#[tokio::test]
+async fn a_strong_read_on_any_member_sees_the_commit_just_acknowledged() {
+    let cluster = with_a_counter(Cluster::of(3)).await;
+    let mut sessions = Vec::new();
+    for member in cluster.members() {
+        let mut session = cluster.connect(member).await;
+        session.query("SET synod_read = 'latest'").await.unwrap();
+        sessions.push(session);
+    }
+    let mut writer = cluster.connect_primary().await;
+    for n in 1..=600 {
+        let committed =
+            writer.query(format!("UPDATE counter SET n = {n} WHERE id = 1")).await.unwrap().position;
+        assert_eq!(read(&mut sessions[n as usize % 3]).await, Ok((n, committed.unwrap())));
+    }
+}
+
+#[tokio::test]
+async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read() {
+    let cluster = with_a_counter(Cluster::of(3).proxied()).await;
+    let former = cluster.primary().await;
+    let mut session = cluster.connect(former).await;
+    session.query("SET synod_wait_ms = 300").await.unwrap();
+    cluster.freeze_member(former);
+    cluster.isolate(former);
+    cluster.primary_other_than(former).await;
+    set(&cluster, 1).await;
+    session.send("SELECT n FROM counter");
+    session.flush().await.unwrap();
+    cluster.wake_member(former);
+    let answer = session.receive().await.and_then(|response| response.last());
+    assert!(answer.is_err(), "it answered {answer:?}");
+}
+
+#[tokio::test]
+async fn a_read_with_a_minimum_position_waits_or_is_refused() {
+    let cluster = with_a_counter(Cluster::of(3).proxied()).await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let mut session = cluster.connect(replica).await;
+    cluster.isolate(replica);
+    let committed = set(&cluster, 1).await;
+    assert_eq!(read(&mut session).await, Ok((0, committed - 1)), "a plain read is stale, and says so");
+    wait_until("the replica to own up", async || {
+        cluster.get(store(replica), "/health/replica").await.0 == 503
+    })
+    .await;
+
+    session.query(format!("SET synod_min_position = {committed}; SET synod_wait_ms = 100")).await.unwrap();
+    assert_eq!(read(&mut session).await, Err(Some(1205)));
+    session.query(format!("SET synod_wait_ms = {}", PATIENCE.as_millis())).await.unwrap();
+    let (answer, ()) = tokio::join!(read(&mut session), async { cluster.heal() });
+    assert_eq!(answer, Ok((1, committed)));
+}
+
+#[tokio::test]
+async fn a_replica_that_lost_what_it_had_shown_serves_nothing_until_it_has_it_again() {
+    // Nothing is flushed, so a kill takes the rows back to the start. So does the log node's loss.
+    let cluster = with_a_counter(Cluster::of(3).proxied().set("store.flush_interval=1h")).await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let committed = set(&cluster, 7).await;
+    let mut session = cluster.connect(replica).await;
+    wait_until("the replica to show it", async || read(&mut session).await == Ok((7, committed))).await;
+
+    cluster.isolate(replica);
+    cluster.restart_member(replica).await;
+    for _ in 0..40 {
+        let refusal = Connection::open(&cluster.options(replica)).await.expect_err("it serves too early");
+        assert_eq!(refusal.code(), Some(1040));
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    cluster.heal();
+    assert_eq!(read(&mut cluster.connect(replica).await).await, Ok((7, committed)));
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_was_lost_has_one_outcome_on_every_member_for_good() {
+    let cluster = with_a_counter(Cluster::of(3).proxied()).await;
+    let former = cluster.primary().await;
+    let witness = cluster.others(former)[0];
+    let (mut chosen, mut unsent) = (cluster.connect(former).await, cluster.connect(former).await);
+    let begin = async |session: &mut Connection, id| {
+        let sql = format!("BEGIN; INSERT INTO counter VALUES ({id}, 0); SELECT synod_txn_id()");
+        session.scalar(sql).await.unwrap().to_string()
+    };
+    let (chosen_id, unsent_id) = (begin(&mut chosen, 2).await, begin(&mut unsent, 3).await);
+
+    // The first commit is chosen, but its store never hears of that.
+    let mut reader = cluster.connect(witness).await;
+    cluster.link(Link::Own(former)).cut_replies();
+    chosen.send("COMMIT");
+    chosen.flush().await.unwrap();
+    let is_shown = async || reader.scalar("SELECT COUNT(*) FROM counter").await.unwrap().to_string() == "2";
+    wait_until("the commit to be chosen", is_shown).await;
+    cluster.kill(store(former));
+    cluster.heal();
+    assert!(chosen.receive().await.is_err());
+
+    for _ in 0..2 {
+        cluster.restart_member(former).await;
+        cluster.wait_until_settled().await;
+        for member in cluster.members() {
+            assert_eq!(status(&cluster, member, &chosen_id).await, "committed");
+            assert_eq!(status(&cluster, member, &unsent_id).await, "aborted");
+        }
+    }
+}
+
+#[tokio::test]
+async fn asking_about_an_open_transaction_aborts_it_for_good() {
+    let cluster = with_a_counter(Cluster::of(3)).await;
+    let primary = cluster.primary().await;
+    for member in cluster.members() {
+        let mut session = cluster.connect(primary).await;
+        let txn = session.scalar("BEGIN; UPDATE counter SET n = 9 WHERE id = 1; SELECT synod_txn_id()").await;
+        assert_eq!(status(&cluster, member, &txn.unwrap().to_string()).await, "aborted");
+        assert!(session.query("COMMIT").await.is_err());
+        assert_eq!(read(&mut cluster.connect(primary).await).await.unwrap().0, 0);
+    }
+}

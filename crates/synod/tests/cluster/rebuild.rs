@@ -1,0 +1,210 @@
+//! Trimming, and rebuilding a store that the log has left behind.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use synod_client::{Credentials, Identity};
+use synod_net::{Authority, Purpose, dial};
+use synod_types::{MemberId, Position};
+
+use crate::support::*;
+
+const MEMO_BYTES: usize = 32 << 10;
+const MIB: u64 = 1 << 20;
+
+/// A cluster under load whose log has been trimmed beyond what a replica's dead store holds.
+struct LeftBehind {
+    cluster: Cluster,
+    payments: Payments,
+    member: u8,
+}
+
+impl LeftBehind {
+    async fn new() -> Self {
+        let cluster = Cluster::of(3).trimming().proxied().start().await;
+        let payments = cluster.pay_with(4, MEMO_BYTES).await;
+        let member = cluster.others(cluster.primary().await)[0];
+        cluster.kill(store(member));
+        let position = cluster.client(member).status().await.unwrap().chosen;
+        cluster.wait_until_trimmed(position).await;
+        Self { cluster, payments, member }
+    }
+
+    /// Starts the store, and lets 2 MiB of a checkpoint through to it. Gives the lender.
+    async fn stall_transfer(&self) -> u8 {
+        let Self { cluster, member, .. } = self;
+        let lenders = cluster.others(*member);
+        lenders
+            .iter()
+            .for_each(|&lender| cluster.link(Link::Store(*member, lender)).cut_replies_after(2 * MIB));
+        cluster.restart(store(*member)).await;
+        wait_until("a part of it to arrive", async || bytes_in(&self.incoming()) > MIB / 2).await;
+        let is_lending =
+            |lender: &u8| cluster.data(store(*lender)).join(format!("outgoing/{member}")).exists();
+        lenders.into_iter().find(is_lending).unwrap()
+    }
+
+    fn incoming(&self) -> PathBuf {
+        self.cluster.data(store(self.member)).join("incoming")
+    }
+
+    /// For each transfer begun: the position of its checkpoint, and the bytes that were there already.
+    fn transfers(&self) -> Vec<(u64, u64)> {
+        let after = |line: &str, words| line.split_once(words)?.1.split(' ').next()?.parse().ok();
+        let transfer = |line| after(line, "fetching a checkpoint at position ").zip(after(line, ", with "));
+        self.cluster.output(store(self.member)).lines().filter_map(transfer).collect()
+    }
+
+    async fn expect_rebuilt(&self) {
+        self.cluster.connect(self.member).await;
+        assert!(self.cluster.metric(store(self.member), "synod_store_rebuilds_total").await >= 1.0);
+        wait_until("the leftovers to go", async || !self.incoming().exists()).await;
+    }
+
+    async fn expect_resumed(&self) {
+        self.expect_rebuilt().await;
+        let transfers = self.transfers();
+        let [(first, 0), (second, held), ..] = transfers[..] else { panic!("{transfers:?}") };
+        assert!(first == second && held > 0, "it started over: {transfers:?}");
+    }
+
+    async fn check(self) {
+        self.payments.finish().await.check(&self.cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn disk_use_levels_off_although_a_member_is_dead() {
+    let cluster = Cluster::of(3).trimming().start().await;
+    let payments = cluster.pay_with(4, MEMO_BYTES).await;
+    let primary = cluster.primary().await;
+    let dead = cluster.others(primary)[0];
+    cluster.kill_member(dead);
+    let mut folders = vec![cluster.data(store(primary)).join("binlog")];
+    folders.extend(cluster.others(dead).into_iter().map(|member| cluster.data(log(member))));
+    for _ in 0..3 {
+        payments.wait_for_more(16 * MIB as usize / MEMO_BYTES).await;
+        wait_until("trimming", async || folders.iter().all(|folder| bytes_in(folder) < 12 * MIB)).await;
+    }
+    cluster.restart_member(dead).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_store_behind_the_trim_point_is_rebuilt_and_can_lead() {
+    let behind = LeftBehind::new().await;
+    let (cluster, member) = (&behind.cluster, behind.member);
+    cluster.write("CREATE TABLE IF NOT EXISTS synod.marks (id INT PRIMARY KEY)").await;
+    let end_with = async |how: &str| {
+        let mut session = cluster.connect_primary().await;
+        let txn = session.scalar("BEGIN; INSERT INTO marks VALUES (1); SELECT synod_txn_id()").await;
+        (txn.unwrap(), session.query(how).await.unwrap().position.unwrap_or_default())
+    };
+    let ((rolled_back, _), (committed, position)) = (end_with("ROLLBACK").await, end_with("COMMIT").await);
+    cluster.wait_until_trimmed(Position(position)).await;
+
+    cluster.restart(store(member)).await;
+    behind.expect_rebuilt().await;
+    let sql = format!("SELECT synod_txn_status('{committed}'), synod_txn_status('{rolled_back}')");
+    assert_eq!(cluster.connect(member).await.query(sql).await.unwrap().text(), [["committed", "aborted"]]);
+    cluster.wait_until_settled().await;
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    behind.payments.wait_for_more(100).await;
+    behind.check().await;
+}
+
+#[tokio::test]
+async fn a_transfer_shows_its_progress_and_resumes_after_the_borrower_dies() {
+    let behind = LeftBehind::new().await;
+    let (cluster, member) = (&behind.cluster, behind.member);
+    behind.stall_transfer().await;
+    let report = cluster.status().await;
+    let shown = &report.members[usize::from(member) - 1];
+    let progress = shown.progress.as_ref().expect("no progress is shown");
+    assert!(shown.role == Role::Recovering && progress.done < progress.total, "{shown:?}");
+
+    cluster.kill(store(member));
+    cluster.heal();
+    cluster.restart(store(member)).await;
+    behind.expect_resumed().await;
+    behind.check().await;
+}
+
+#[tokio::test]
+async fn a_transfer_resumes_after_the_lender_restarts() {
+    let behind = LeftBehind::new().await;
+    let lender = behind.stall_transfer().await;
+    behind.cluster.restart(store(lender)).await;
+    behind.cluster.heal();
+    behind.expect_resumed().await;
+    behind.check().await;
+}
+
+#[tokio::test]
+async fn a_transfer_moves_to_another_lender_when_the_first_stays_dead() {
+    let behind = LeftBehind::new().await;
+    let lender = behind.stall_transfer().await;
+    behind.cluster.kill(store(lender));
+    behind.cluster.heal();
+    behind.expect_rebuilt().await;
+    behind.cluster.restart(store(lender)).await;
+    behind.check().await;
+}
+
+#[tokio::test]
+async fn a_part_that_was_damaged_between_two_runs_is_fetched_again() {
+    let behind = LeftBehind::new().await;
+    let (cluster, member) = (&behind.cluster, behind.member);
+    behind.stall_transfer().await;
+    let part = eventually("a file to be half fetched", async || {
+        let is_part = |path: &PathBuf| path.extension().is_some_and(|it| it == "part") && bytes_in(path) > 0;
+        files_in(&behind.incoming()).into_iter().find(is_part)
+    });
+    let part = part.await;
+    cluster.kill(store(member));
+    flip_a_bit(&part);
+    cluster.heal();
+    cluster.restart(store(member)).await;
+    behind.expect_rebuilt().await;
+    assert_eq!(
+        cluster.metric(store(member), "synod_store_damage_total").await,
+        0.0,
+        "the damage was installed"
+    );
+    behind.check().await;
+}
+
+/// The store's protocol as an intruder would write it down.
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Status,
+    Verify,
+    Borrow,
+}
+
+impl Purpose for Call {
+    const PROTOCOL: &'static str = "store/1";
+
+    fn permits(&self, _: Identity, _: Identity) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn only_another_member_can_fetch_a_checkpoint() {
+    let cluster = Cluster::start().await;
+    let (id, address) = (cluster.config(1).cluster, cluster.config(1).store.listen.to_string());
+    let borrow = async |credentials: Credentials| {
+        let mut connection = dial(&credentials, &address, None, &Call::Borrow, None).await.ok()?;
+        // The first kind of request, "open", with no transfer to resume. A manifest starts with numbers.
+        connection.sender.post(&(0u8, None::<u64>));
+        connection.receiver.recv::<Result<(u64, u64, Vec<(String, u64)>), String>>().await.ok()?.ok()
+    };
+    let member = Identity::Member(MemberId::new(2));
+    let forged = Authority::generate(id).unwrap().credentials(member).unwrap();
+    for stranger in [Credentials::plaintext(id, member), forged, cluster.remote().credentials] {
+        assert_eq!(borrow(stranger).await, None);
+    }
+    assert!(!cluster.data(store(1)).join("outgoing").exists());
+    assert!(borrow(cluster.credentials(2)).await.is_some_and(|(.., files)| !files.is_empty()));
+}

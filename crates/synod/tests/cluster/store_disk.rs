@@ -1,0 +1,222 @@
+//! A store whose folder is empty, old, foreign, damaged or full.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+
+use rustix::process::{Resource, Rlimit, setrlimit};
+use synod_types::Position;
+use synod_wire::client::Connection;
+
+use crate::support::*;
+
+async fn position(session: &mut Connection) -> u64 {
+    session.scalar("SELECT synod_position()").await.unwrap().to_string().parse().unwrap()
+}
+
+/// Brings the primary's `processes` back with an old copy of their folders, or with none.
+async fn come_back_with_less(processes: &[fn(u8) -> Process], has_copy: bool, is_trimmed: bool) {
+    let setup = if is_trimmed { Cluster::of(3).trimming() } else { Cluster::of(3) };
+    let cluster = setup.proxied().start().await;
+    let payments = cluster.pay_with(4, if is_trimmed { 16 << 10 } else { 0 }).await;
+    payments.wait_for_more(200).await;
+    let member = cluster.primary().await;
+    let folders: Vec<PathBuf> = processes.iter().map(|process| cluster.data(process(member))).collect();
+    cluster.stop(store(member)).await;
+    cluster.kill(log(member));
+    folders.iter().for_each(|folder| copy_folder(folder, &folder.with_extension("old")));
+    cluster.restart_member(member).await;
+    payments.wait_for_more(500).await;
+    cluster.wait_until_settled().await;
+    let shown = position(&mut cluster.connect(member).await).await;
+    if is_trimmed {
+        cluster.wait_until_trimmed(Position(shown)).await;
+    }
+
+    cluster.kill_member(member);
+    for folder in &folders {
+        std::fs::remove_dir_all(folder).unwrap();
+        if has_copy {
+            std::fs::rename(folder.with_extension("old"), folder).unwrap();
+        }
+    }
+    cluster.isolate(member);
+    cluster.restart_member(member).await;
+    payments.wait_for_more(500).await;
+    let refusal = Connection::open(&cluster.options(member)).await.expect_err("it serves too early");
+    assert_eq!(refusal.code(), Some(1040));
+    cluster.heal();
+    assert!(position(&mut cluster.connect(member).await).await >= shown, "its position went backward");
+    assert_eq!(cluster.metric(store(member), "synod_store_rebuilds_total").await > 0.0, is_trimmed);
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn an_empty_store_catches_up_from_the_log() {
+    come_back_with_less(&[store], false, false).await;
+}
+
+#[tokio::test]
+async fn an_empty_store_is_rebuilt_where_the_log_is_trimmed() {
+    come_back_with_less(&[store], false, true).await;
+}
+
+#[tokio::test]
+async fn an_old_store_catches_up_from_the_log() {
+    come_back_with_less(&[store], true, false).await;
+}
+
+#[tokio::test]
+async fn a_member_with_both_folders_empty_is_rebuilt() {
+    come_back_with_less(&[store, log], false, true).await;
+}
+
+#[tokio::test]
+async fn a_member_with_both_folders_old_catches_up() {
+    come_back_with_less(&[store, log], true, false).await;
+}
+
+#[tokio::test]
+async fn a_member_with_both_folders_old_is_rebuilt_where_the_log_is_trimmed() {
+    come_back_with_less(&[store, log], true, true).await;
+}
+
+#[tokio::test]
+async fn a_second_process_on_a_folder_is_refused() {
+    let cluster = Cluster::of(1).start().await;
+    let twin = cluster.folder.member_file(cluster.config(1).member).with_file_name("twin.toml");
+    std::fs::copy(cluster.folder.member_file(cluster.config(1).member), &twin).unwrap();
+    let elsewhere = PortBlock::claim(1);
+    synod::layout::edit(&twin, |config: &mut synod_config::Config| {
+        (config.store.sql, config.store.pid_file) = (elsewhere.ports.router(), None);
+    })
+    .unwrap();
+    synod(&format!("store --config {}", twin.display())).await.fails(1, "in use by another process");
+    cluster.write("CREATE DATABASE IF NOT EXISTS unharmed").await;
+}
+
+#[tokio::test]
+async fn another_clusters_folder_is_refused_and_its_rows_are_never_served() {
+    // Both are idle at the same position, so only the running checksum tells their rows apart.
+    let (ours, theirs) = (Cluster::start().await, Cluster::of(1).start().await);
+    for (cluster, whose) in [(&ours, "ours"), (&theirs, "theirs")] {
+        let sql =
+            format!("CREATE TABLE whose (name VARCHAR(9) PRIMARY KEY); INSERT INTO whose VALUES ('{whose}')");
+        cluster.connect_primary().await.query(sql).await.unwrap();
+    }
+    let member = ours.others(ours.primary().await)[0];
+    theirs.stop(store(1)).await;
+    ours.kill(store(member));
+    let folder = ours.data(store(member));
+    std::fs::remove_dir_all(&folder).unwrap();
+    copy_folder(&theirs.data(store(1)), &folder);
+
+    ours.spawn(store(member));
+    assert_eq!(ours.exit_status(store(member)).await.code(), Some(1));
+    ours.wait_for_output(store(member), "belongs to cluster").await;
+
+    std::fs::remove_file(folder.join("identity")).unwrap();
+    ours.restart(store(member)).await;
+    let name = ours.connect(member).await.scalar("SELECT name FROM whose").await.unwrap();
+    assert_eq!(name.to_string(), "ours");
+    ours.wait_for_output(store(member), "diverged from the log").await;
+    assert!(files_in(&folder).iter().any(|file| file.to_string_lossy().contains("diverged-")));
+}
+
+fn largest(folder: &Path, extension: Option<&str>) -> PathBuf {
+    let fits =
+        |file: &PathBuf| extension.is_none_or(|wanted| file.extension().is_some_and(|it| it == wanted));
+    files_in(folder).into_iter().filter(fits).max_by_key(|file| bytes_in(file)).expect("there is such a file")
+}
+
+fn truncate(file: &Path) {
+    std::fs::File::options().write(true).open(file).unwrap().set_len(bytes_in(file) / 2).unwrap();
+}
+
+fn delete(file: &Path) {
+    std::fs::remove_file(file).unwrap();
+}
+
+/// Does each kind of damage in turn to the file that `pick` finds in a stopped primary's folder.
+async fn survive_damage(setup: Setup, pick: fn(&Path) -> PathBuf) {
+    let cluster = setup.start().await;
+    let payments = cluster.pay_with(4, 4096).await;
+    for harm in [flip_a_bit, truncate, delete] {
+        let member = cluster.wait_until_settled().await.primary.unwrap().get();
+        payments.wait_for_more(700).await;
+        cluster.stop(store(member)).await;
+        harm(&pick(&cluster.data(store(member))));
+        cluster.restart(store(member)).await;
+        let is_found = async || cluster.metric(store(member), "synod_store_damage_total").await > 0.0;
+        wait_until("the damage to be found", is_found).await;
+    }
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn damaged_rows_are_found_and_rebuilt_from_a_peer() {
+    survive_damage(Cluster::of(3).trimming(), |folder| largest(&folder.join("engine"), Some("sst"))).await;
+}
+
+#[tokio::test]
+async fn a_damaged_binlog_is_found_and_costs_nothing() {
+    let setup = Cluster::of(3).set("log.segment_size=64MiB");
+    survive_damage(setup, |folder| largest(&folder.join("binlog"), None)).await;
+}
+
+#[tokio::test]
+async fn the_scrub_finds_damage_that_no_query_has_met() {
+    let cluster = Cluster::of(3).set("store.scrub_interval=200ms").start().await;
+    let payments = cluster.pay_with(4, 4096).await;
+    payments.wait_for_more(500).await;
+    let ledger = payments.finish().await;
+    let member = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    cluster.stop(store(member)).await;
+    cluster.restart(store(member)).await;
+    wait_until("a clean pass", async || {
+        cluster.metric(store(member), "synod_store_scrubs_total").await > 0.0
+    })
+    .await;
+
+    flip_a_bit(&largest(&cluster.data(store(member)).join("engine"), Some("sst")));
+    cluster.wait_for_output(store(member), "the rows are damaged").await;
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_store_whose_disk_is_full_stops_and_rejoins_once_there_is_room() {
+    let cluster = Cluster::of(3).set("store.flush_interval=1s").start().await;
+    let member = cluster.others(cluster.primary().await)[0];
+    let restart_with_a_limit = async || {
+        cluster.stop(store(member)).await;
+        cluster.spawn_with(store(member), limit_files);
+    };
+    let expect_a_stop_and_mend = async |payments: &Payments| {
+        assert_eq!(cluster.exit_status(store(member)).await.code(), Some(1));
+        let last_words = cluster.output(store(member)).lines().last().unwrap().to_owned();
+        assert!(last_words.contains("disk failed") && last_words.contains("too large"), "{last_words}");
+        payments.wait_for_more(100).await;
+        cluster.restart(store(member)).await;
+        cluster.wait_until_settled().await;
+    };
+
+    // On the primary it is most likely the binlog that meets the limit; on a replica, the engine.
+    restart_with_a_limit().await;
+    cluster.wait_until_settled().await;
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    let payments = cluster.pay_with(4, 16 << 10).await;
+    expect_a_stop_and_mend(&payments).await;
+    restart_with_a_limit().await;
+    expect_a_stop_and_mend(&payments).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+/// Makes writes fail beyond 512 KiB of any file: a full disk that needs no privileges.
+fn limit_files(command: &mut std::process::Command) {
+    let limit = || {
+        // SAFETY: ignoring a signal runs no code of ours.
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        Ok(setrlimit(Resource::Fsize, Rlimit { current: Some(512 << 10), maximum: None })?)
+    };
+    // SAFETY: these are two system calls, which may be made between fork and exec.
+    unsafe { command.pre_exec(limit) };
+}

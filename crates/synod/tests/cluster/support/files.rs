@@ -1,0 +1,35 @@
+//! Looking at a stopped or running process's files, and spoiling them.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// Every file at or below `path`. Files may come and go meanwhile.
+pub fn files_in(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_in(&entry.path())).collect(),
+        Err(_) => Vec::from_iter(path.is_file().then(|| path.into())),
+    }
+}
+
+/// The size of a file, or of all files in a folder.
+pub fn bytes_in(path: &Path) -> u64 {
+    files_in(path).iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+/// Copies a folder file by file.
+pub fn copy_folder(from: &Path, to: &Path) {
+    for file in files_in(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+}
+
+/// Flips one bit in the middle of a file, in place.
+pub fn flip_a_bit(path: &Path) {
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let (middle, mut byte) = (bytes_in(path) / 2, [0]);
+    file.read_exact_at(&mut byte, middle).unwrap();
+    file.write_all_at(&[byte[0] ^ 4], middle).unwrap();
+}

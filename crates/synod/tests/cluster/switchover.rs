@@ -1,0 +1,86 @@
+//! Planned changes of primary, and what must not cause an unplanned one.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+async fn total(cluster: &Cluster, metric: &str) -> f64 {
+    let mut total = 0.0;
+    for member in cluster.members() {
+        total += cluster.metric(store(member), metric).await;
+    }
+    total
+}
+
+#[tokio::test]
+async fn a_switchover_sees_every_sequenced_commit_through() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay_with(32, 0).await;
+    for _ in 0..6 {
+        let next = cluster.wait_until_settled().await.primary.unwrap().get() % 3 + 1;
+        cluster.synod(&format!("switchover --to {next}")).await.ok();
+        assert_eq!(cluster.primary().await, next);
+        payments.wait_for_more(200).await;
+    }
+    let ledger = payments.finish().await;
+    println!("longest gap: {:?}", ledger.longest_gap);
+    ledger.check(&cluster).await;
+    assert_eq!(total(&cluster, "synod_store_refused_transactions_total").await, 0.0);
+    assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
+}
+
+#[tokio::test]
+async fn a_primary_hands_over_before_it_stops() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay_with(32, 0).await;
+    let former = cluster.primary().await;
+    assert!(cluster.stop(store(former)).await.success());
+    cluster.primary_other_than(former).await;
+    payments.wait_for_more(200).await;
+    cluster.restart(store(former)).await;
+    payments.finish().await.check(&cluster).await;
+    assert!(cluster.output(store(former)).contains("the process is stopping"));
+    assert_eq!(total(&cluster, "synod_store_discarded_transactions_total").await, 0.0);
+}
+
+#[tokio::test]
+async fn every_member_is_restarted_in_turn_under_load() {
+    let cluster = Cluster::of(5).start().await;
+    let payments = cluster.pay_with(16, 0).await;
+    for member in cluster.members() {
+        for process in [store(member), log(member)] {
+            assert!(cluster.stop(process).await.success());
+        }
+        payments.wait_for_more(100).await;
+        cluster.restart_member(member).await;
+        cluster.wait_until_settled().await;
+    }
+    let ledger = payments.finish().await;
+    println!("longest gap: {:?}", ledger.longest_gap);
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease() {
+    let cluster = Cluster::of(3).set("lease=3s").start().await;
+    let payments = cluster.pay().await;
+    let before = cluster.wait_until_settled().await;
+    let primary = before.primary.unwrap().get();
+    let mut session = cluster.connect(primary).await;
+    session.query("CREATE TABLE large (id INT PRIMARY KEY, padding TEXT); BEGIN").await.unwrap();
+    let padding = "x".repeat(600);
+    for thousand in 0..100 {
+        let rows: Vec<_> = (0..1000).map(|row| format!("({}, '{padding}')", thousand * 1000 + row)).collect();
+        session.query(format!("INSERT INTO large VALUES {}", rows.join(","))).await.unwrap();
+    }
+    session.query("COMMIT").await.unwrap();
+    for process in [store(primary), log(primary)] {
+        payments.wait_for_more(100).await;
+        cluster.freeze(process);
+        tokio::time::sleep(Duration::from_millis(900)).await;
+        cluster.wake(process);
+    }
+    payments.wait_for_more(100).await;
+    payments.finish().await.check(&cluster).await;
+    assert_eq!(cluster.status().await.epoch, before.epoch);
+}
