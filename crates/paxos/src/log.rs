@@ -11,7 +11,6 @@
 
 use std::collections::VecDeque;
 
-use synod_types::planted::{self, Bug};
 use synod_types::{Base, Entry, Epoch, Membership, Position, Record, Slot, Tip};
 
 use crate::{Held, Piece, Summary};
@@ -136,20 +135,7 @@ impl Log {
 
     /// Whether `entry` continues the slots, the epochs and the chain of transactions.
     pub fn is_continued_by(&self, entry: &Entry) -> bool {
-        let same_epoch = entry.epoch == self.last_epoch();
-        entry.slot == self.end().next()
-            && match &entry.record {
-                Record::Epoch { .. } => {
-                    entry.epoch > self.last_epoch() && entry.position == self.tip.position
-                }
-                Record::Membership(_) => same_epoch && entry.position == self.tip.position,
-                Record::Batch(batch) => {
-                    same_epoch
-                        && batch.epoch() == entry.epoch
-                        && batch.through().position == entry.position
-                        && (batch.after() == self.tip || planted::is_on(Bug::NoPreviousIdCheck))
-                }
-            }
+        entry.follows(self.end(), self.last_epoch(), self.tip)
     }
 
     pub fn push(&mut self, entry: Entry) {

@@ -117,7 +117,9 @@ fn read_entries(log: &Log, base: &Base) -> io::Result<Vec<Entry>> {
         reader.read(Seek::Index(base.slot.next().0), log.end().index, READ_BYTES)?
     {
         for record in records {
-            let Some(entry) = point::decode(&record).filter(|entry| follows(entry, &base)) else {
+            let Some(entry) =
+                point::decode(&record).filter(|entry| entry.follows(base.slot, base.epoch(), base.tip))
+            else {
                 return Ok(entries);
             };
             base.advance(&entry);
@@ -125,10 +127,4 @@ fn read_entries(log: &Log, base: &Base) -> io::Result<Vec<Entry>> {
         }
     }
     Ok(entries)
-}
-
-fn follows(entry: &Entry, base: &Base) -> bool {
-    span_of(entry).after == end_of(base)
-        && entry.epoch >= base.epoch()
-        && entry.batch().is_none_or(|batch| batch.after() == base.tip)
 }

@@ -44,7 +44,7 @@ impl Base {
         assert_eq!(entry.slot, self.slot.next(), "a base advances one slot at a time");
         self.slot = entry.slot;
         match &entry.record {
-            &Record::Epoch { primary } => {
+            &Record::Epoch { primary, .. } => {
                 self.epochs.push(EpochStart {
                     epoch: entry.epoch,
                     slot: entry.slot,

@@ -2,13 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Epoch, MemberId, Membership, Position, Slot};
+use crate::planted::{self, Bug};
+use crate::{Batch, Epoch, MemberId, Membership, Position, Slot, Tip};
 
 /// The content of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record {
     /// The first record of every epoch. Once chosen, it closes all earlier epochs for good.
     Epoch {
+        /// The epoch of the slot before. With it, pieces of two logs can never pass for one.
+        previous: Epoch,
         /// Whose store holds the lease. Without one the epoch is *vacant*.
         primary: Option<MemberId>,
     },
@@ -40,8 +43,40 @@ impl Entry {
         }
     }
 
+    /// Whether it can come next in a log that ends with that slot, of that epoch, at that tip.
+    pub fn follows(&self, slot: Slot, epoch: Epoch, tip: Tip) -> bool {
+        self.slot == slot.next()
+            && match &self.record {
+                Record::Epoch { previous, .. } => {
+                    *previous == epoch && self.epoch > epoch && self.position == tip.position
+                }
+                Record::Membership(_) => self.epoch == epoch && self.position == tip.position,
+                Record::Batch(batch) => {
+                    (self.epoch, batch.epoch()) == (epoch, epoch)
+                        && batch.through().position == self.position
+                        && (batch.after() == tip || planted::is_on(Bug::NoPreviousIdCheck))
+                }
+            }
+    }
+
     /// Roughly the memory it takes, for bounding queues.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.batch().map_or(0, |batch| batch.body().len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Copying a folder over another can leave files of two logs, whose slots and positions line up.
+    #[test]
+    fn entries_of_another_log_do_not_follow() {
+        let entry =
+            |epoch, record| Entry { slot: Slot(3), epoch: Epoch(epoch), position: Position(0), record };
+        let follows = |entry: Entry| entry.follows(Slot(2), Epoch(21), Tip::default());
+        assert!(follows(entry(41, Record::Epoch { previous: Epoch(21), primary: None })));
+        assert!(!follows(entry(41, Record::Epoch { previous: Epoch(33), primary: None })));
+        assert!(!follows(entry(41, Record::Membership(Membership::default()))));
     }
 }

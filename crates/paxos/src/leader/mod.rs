@@ -62,7 +62,10 @@ impl Core {
         self.tell(Event::Leading { epoch, vacant: !has_primary, after });
         self.turn.settle(now);
         self.track_members(now);
-        self.propose(Record::Epoch { primary: has_primary.then_some(self.member()) });
+        self.propose(Record::Epoch {
+            previous: self.log.last_epoch(),
+            primary: has_primary.then_some(self.member()),
+        });
         if let Some(membership) = forced {
             self.propose_membership(now, membership);
         }

@@ -33,7 +33,7 @@ pub fn epoch_record(end: &Base, epoch: Epoch) -> Entry {
         slot: end.slot.next(),
         epoch,
         position: end.tip.position,
-        record: Record::Epoch { primary: None },
+        record: Record::Epoch { previous: end.epoch(), primary: None },
     }
 }
 
