@@ -2,6 +2,7 @@
 
 DIR  ?= run/cluster
 PORT ?= 4400
+SIM_SEEDS ?= 100000
 # An end-to-end test runs up to eleven servers against real timers, so each gets four cores.
 TEST_THREADS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
@@ -33,6 +34,14 @@ demo: build ## Pay, kill the primary, freeze the next one, and show that nothing
 test: ## Run every test
 	@scripts/packages build test
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast
+
+.PHONY: sim
+sim: ## Simulate the Paxos core under faults (SIM_SEEDS=100000)
+	cargo run --release --package synod-sim -- run --seeds $(SIM_SEEDS)
+
+.PHONY: planted
+planted: ## Show that the simulator catches each of six planted bugs
+	@scripts/planted
 
 .PHONY: lint
 lint: ## Check the format, and run clippy with warnings denied

@@ -1,0 +1,97 @@
+//! The model checker: every order of a few steps of the real core.
+//!
+//! Time stands still, and any node may stand for election at any moment. That covers every
+//! behaviour of every clock, since timers only ever start elections or make a node keep silent.
+//! For the same reason probes are left out, and beats unless reads are in the bounds.
+//!
+//! Messages arrive in any order or never. Duplicates are left to the simulator: they multiply the
+//! states, and take no path that a late message does not. A disk keeps any prefix of its unsynced
+//! writes, as the contract of `Write` allows; the simulator checks that the real files keep it.
+
+mod node;
+mod state;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::state::{Action, State};
+
+/// How much may happen in one run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, clap::Args)]
+pub struct Bounds {
+    /// Founding members.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
+    pub members: u8,
+    /// Begin with member 1 as the primary of a settled epoch.
+    #[arg(long)]
+    pub led: bool,
+    /// Elections begun.
+    #[arg(long, default_value_t = 0)]
+    pub elections: u8,
+    /// Transactions appended.
+    #[arg(long, default_value_t = 0)]
+    pub appends: u8,
+    /// Strong reads.
+    #[arg(long, default_value_t = 0)]
+    pub reads: u8,
+    /// Power cuts. While any are left, each fsync is a step of its own.
+    #[arg(long, default_value_t = 0)]
+    pub crashes: u8,
+    /// Disks replaced by empty ones. Their votes move by themselves.
+    #[arg(long, default_value_t = 0)]
+    pub wipes: u8,
+    /// Members removed, or one new member added.
+    #[arg(long, default_value_t = 0)]
+    pub changes: u8,
+}
+
+/// What a finished check covered.
+#[derive(Clone, Copy, Debug)]
+pub struct Explored {
+    /// Distinct states.
+    pub states: usize,
+    /// Steps in the longest run followed.
+    pub depth: usize,
+}
+
+const SAFE: &str = "safe";
+const USEFUL: &str = "every bound is used up, and something is chosen";
+
+impl Model for Bounds {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(*self)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        state.actions(actions);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        state.after(action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |_, state: &State| state.violation.is_none()),
+            Property::sometimes(USEFUL, |bounds: &Self, state: &State| state.has_done_all(bounds)),
+        ]
+    }
+}
+
+/// Explores every state within `bounds`. An error gives the steps to a violation.
+pub fn check(bounds: Bounds, threads: usize) -> Result<Explored, String> {
+    let checker =
+        bounds.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    if let Some(path) = checker.discovery(SAFE) {
+        let mut story = path.last_state().violation.clone().unwrap_or_default();
+        for (state, action) in path.into_vec() {
+            story.extend(action.map(|action| format!("\n  {}", state.describe(action))));
+        }
+        return Err(story);
+    }
+    // A model in which nothing can happen is safe too.
+    checker.discovery(USEFUL).ok_or(format!("no run was found in which {USEFUL}"))?;
+    Ok(Explored { states: checker.unique_state_count(), depth: checker.max_depth() })
+}

@@ -1,0 +1,86 @@
+//! A core on an ideal disk.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use synod_paxos::{Config, Core, StoreReport, Time, WriteId};
+use synod_types::{Durable, Epoch, Recovered, Tip, Write};
+
+pub(super) const NOW: Time = Duration::ZERO;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Node {
+    pub core: Core,
+    pub disk: Recovered,
+    pub unsynced: Vec<(WriteId, Write)>,
+    /// The store's epoch and the end of its chain, if it was ever granted the lease.
+    pub tenure: Option<(Epoch, Tip)>,
+}
+
+impl Node {
+    pub fn on_new_disk(durable: Durable) -> Self {
+        Self::start(Recovered { durable, entries: Vec::new() })
+    }
+
+    pub fn start(disk: Recovered) -> Self {
+        // One entry a message, so that a follower can hold any prefix of the leader's log.
+        let config = Config { piece_bytes: 1, ..Config::new(Duration::from_secs(1)) };
+        let nonce = disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
+        let mut core = Core::new(config, disk.clone(), nonce, NOW);
+        core.handle_store(NOW, Some(StoreReport { stands: true, ..StoreReport::default() }));
+        core.set_history_whole(true);
+        Self { core, disk, unsynced: Vec::new(), tenure: None }
+    }
+
+    /// Makes the oldest `count` unsynced writes durable, and returns the last of them.
+    pub fn persist(&mut self, count: usize) -> Option<WriteId> {
+        let Recovered { durable, entries } = &mut self.disk;
+        let persist = |(id, write)| {
+            match write {
+                Write::Append(more) => entries.extend(more),
+                Write::Cut { after } => entries.retain(|entry| entry.slot <= after),
+                Write::Save(saved) => *durable = *saved,
+                Write::Skip { durable: saved, .. } => (*durable, *entries) = (*saved, Vec::new()),
+            }
+            entries.retain(|entry| entry.slot > durable.base.slot);
+            id
+        };
+        self.unsynced.drain(..count).map(persist).fold(None, |_, id| Some(id))
+    }
+}
+
+/// A part of the state that most steps leave alone: cloned by reference and hashed once.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Shared<T> {
+    pub digest: u64,
+    value: Arc<T>,
+}
+
+impl<T: Hash> Shared<T> {
+    pub fn new(value: T) -> Self {
+        let mut hasher = DefaultHasher::new();
+        value.hash(&mut hasher);
+        Self { digest: hasher.finish(), value: Arc::new(value) }
+    }
+}
+
+impl<T> Clone for Shared<T> {
+    fn clone(&self) -> Self {
+        Self { digest: self.digest, value: self.value.clone() }
+    }
+}
+
+impl<T> Hash for Shared<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.digest.hash(hasher);
+    }
+}
+
+impl<T> std::ops::Deref for Shared<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}

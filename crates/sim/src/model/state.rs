@@ -1,0 +1,237 @@
+//! The states of the model, and the steps between them.
+
+use synod_paxos::{Change, Envelope, Message, Output};
+use synod_types::{Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership};
+
+use super::Bounds;
+use super::node::{NOW, Node, Shared};
+use crate::Oracle;
+
+/// How often a leader backs up for one follower. Each resend can be reordered again, without end.
+const MAX_BACK_UPS: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Deliver(usize),
+    Sync(MemberId),
+    Stand(MemberId),
+    Append(MemberId),
+    Read(MemberId),
+    /// So many of the unsynced writes survive.
+    Crash(MemberId, usize),
+    Wipe(MemberId),
+    /// The first adds the second, or removes it if it is a member.
+    Toggle(MemberId, MemberId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    nodes: Vec<Shared<Node>>,
+    /// In order of hash, so that the order of sending leaves no trace.
+    messages: Vec<Shared<(MemberId, Envelope)>>,
+    oracle: Shared<Oracle>,
+    left: Bounds,
+    has_beats: bool,
+    pub(super) violation: Option<String>,
+}
+
+fn index(member: MemberId) -> usize {
+    usize::from(member.get() - 1)
+}
+
+impl State {
+    pub(super) fn new(bounds: Bounds) -> Self {
+        let founders =
+            Membership::founding((1..=bounds.members).map(|n| (MemberId::new(n), Default::default())));
+        let disk = |n| match n <= bounds.members {
+            true => Durable::new(MemberId::new(n), Incarnation::FOUNDING, Base::founding(founders.clone())),
+            false => Durable::new(MemberId::new(n), Incarnation(2), Base::default()),
+        };
+        let machines = 1..=bounds.members + bounds.changes.min(1);
+        let mut state = Self {
+            nodes: machines.map(|n| Shared::new(Node::on_new_disk(disk(n)))).collect(),
+            messages: Vec::new(),
+            oracle: Shared::new(Oracle::new(founders)),
+            left: Bounds { crashes: 0, ..bounds },
+            has_beats: bounds.reads > 0,
+            violation: None,
+        };
+        for member in state.members() {
+            state.change(member, |_, _| Some(()));
+        }
+        if bounds.led {
+            state.stand(MemberId::new(1));
+            while !state.messages.is_empty() {
+                state.apply(Action::Deliver(0));
+            }
+        }
+        Self { left: bounds, ..state }
+    }
+
+    fn members(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (1..=self.nodes.len() as u8).map(MemberId::new)
+    }
+
+    pub(super) fn has_done_all(&self, bounds: &Bounds) -> bool {
+        let base = self.oracle.base();
+        self.left == Bounds { members: bounds.members, led: bounds.led, ..Bounds::default() }
+            && base.tip.position.0 == u64::from(bounds.appends)
+            && !base.epochs.is_empty()
+            && self.members().all(|member| !self.oracle.is_reading(member))
+    }
+
+    pub(super) fn actions(&self, actions: &mut Vec<Action>) {
+        actions.extend((0..self.messages.len()).map(Action::Deliver));
+        for (member, node) in self.members().zip(&self.nodes) {
+            let (left, leads) = (self.left, node.core.leader() == Some(member));
+            let mut offer = |allowed: bool, action| actions.extend(allowed.then_some(action));
+            offer(!node.unsynced.is_empty(), Action::Sync(member));
+            offer(left.elections > 0 && node.core.membership().get(member).is_some(), Action::Stand(member));
+            offer(left.appends > 0 && leads, Action::Append(member));
+            offer(left.reads > 0, Action::Read(member));
+            offer(left.wipes > 0, Action::Wipe(member));
+            (0..=node.unsynced.len()).for_each(|kept| offer(left.crashes > 0, Action::Crash(member, kept)));
+            self.members().for_each(|other| offer(left.changes > 0 && leads, Action::Toggle(member, other)));
+        }
+    }
+
+    pub(super) fn after(&self, action: Action) -> Option<Self> {
+        let mut next = self.clone();
+        next.apply(action).map(|()| next)
+    }
+
+    /// `None` if the core turns the action down, so that it uses up no bound.
+    fn apply(&mut self, action: Action) -> Option<()> {
+        match action {
+            Action::Deliver(at) => {
+                let (to, envelope) = (*self.messages.remove(at)).clone();
+                self.change(to, |node, _| {
+                    // A lease may seem to have run out at any moment.
+                    if let (Message::Prepare { .. }, Some(leader)) = (&envelope.message, node.core.leader()) {
+                        node.core.handle_peer_down(NOW, leader);
+                    }
+                    node.core.handle_message(NOW, envelope);
+                    Some(())
+                })
+            }
+            Action::Sync(member) => self.change(member, |node, _| {
+                node.persist(node.unsynced.len()).map(|id| node.core.handle_synced(NOW, id))
+            }),
+            Action::Stand(member) => {
+                self.left.elections -= 1;
+                self.stand(member)
+            }
+            Action::Append(member) => {
+                self.left.appends -= 1;
+                self.change(member, |node, _| {
+                    let (epoch, tip) = node.tenure.as_mut()?;
+                    let mut builder = BatchBuilder::new(*epoch, *tip);
+                    *tip = builder.push(tip.position.next().0, &[]);
+                    node.core.append(NOW, builder.take()?).ok()
+                })
+            }
+            Action::Read(member) => {
+                self.left.reads -= 1;
+                self.change(member, |node, oracle| {
+                    oracle.read(member, node.core.confirm());
+                    Some(())
+                })
+            }
+            Action::Crash(member, kept) => {
+                self.left.crashes -= 1;
+                self.change(member, |node, oracle| {
+                    node.persist(kept);
+                    *node = Node::start(node.disk.clone());
+                    oracle.forget_reads(member);
+                    Some(())
+                })
+            }
+            Action::Wipe(member) => {
+                self.left.wipes -= 1;
+                let incarnation = Incarnation(3 + u64::from(self.left.wipes));
+                self.change(member, |node, oracle| {
+                    *node = Node::on_new_disk(Durable::new(member, incarnation, Base::default()));
+                    oracle.forget_reads(member);
+                    Some(())
+                })
+            }
+            Action::Toggle(member, other) => {
+                self.left.changes -= 1;
+                self.change(member, |node, _| {
+                    let change = match node.core.membership().get(other) {
+                        Some(_) => Change::Remove(other),
+                        None => Change::Add(other, Default::default()),
+                    };
+                    node.core.change_membership(NOW, change).ok().map(drop)
+                })
+            }
+        }
+    }
+
+    fn stand(&mut self, member: MemberId) -> Option<()> {
+        self.change(member, |node, _| {
+            node.core.campaign(NOW);
+            Some(())
+        })
+    }
+
+    /// Does something to one node, polls it, and carries out what it asks for.
+    fn change(
+        &mut self,
+        member: MemberId,
+        act: impl FnOnce(&mut Node, &mut Oracle) -> Option<()>,
+    ) -> Option<()> {
+        let (mut node, mut oracle) = ((*self.nodes[index(member)]).clone(), (*self.oracle).clone());
+        act(&mut node, &mut oracle)?;
+        loop {
+            let mut outputs = Vec::new();
+            node.core.poll(NOW, &mut outputs);
+            self.violation = self.violation.take().or(oracle.observe(&node.core, &outputs).err());
+            for output in outputs {
+                match output {
+                    Output::Send { to, envelope } => self.messages.push(Shared::new((to, envelope))),
+                    Output::Write { id, write } => node.unsynced.push((id, write)),
+                    Output::Granted { epoch, tip } => node.tenure = Some((epoch, tip)),
+                    _ => {}
+                }
+            }
+            // Without a crash to come, a slow disk shows only as slow messages.
+            let at_once = if self.left.crashes == 0 { node.unsynced.len() } else { 0 };
+            let Some(id) = node.persist(at_once) else { break };
+            node.core.handle_synced(NOW, id);
+        }
+        (self.nodes[index(member)], self.oracle) = (Shared::new(node), Shared::new(oracle));
+        let messages = std::mem::take(&mut self.messages);
+        self.messages = messages.into_iter().filter(|message| self.matters(message.0, &message.1)).collect();
+        self.messages.sort_by_key(|message| message.digest);
+        self.messages.dedup();
+        Some(())
+    }
+
+    /// False for messages that are left out, and for those that their receiver will only ignore.
+    /// Promises never go back, so a message of an epoch below the durable promise stays useless.
+    fn matters(&self, to: MemberId, envelope: &Envelope) -> bool {
+        let promised =
+            if self.left.wipes > 0 { Epoch(0) } else { self.nodes[index(to)].disk.durable.promised };
+        match &envelope.message {
+            Message::Probe { .. } => false,
+            Message::Beat(_) => self.has_beats,
+            Message::Prepare { epoch, .. } | Message::Promise { epoch, .. } => *epoch > promised,
+            Message::Reject { attempt, .. } if *attempt >= MAX_BACK_UPS => false,
+            Message::Ack(ack) => ack.epoch >= promised,
+            Message::Reject { epoch, .. } | Message::Fetch { epoch, .. } | Message::Fetched { epoch, .. } => {
+                *epoch >= promised
+            }
+            // It can only make a leader resign, which is no different from its falling silent.
+            Message::Outranked { .. } => false,
+            _ => true,
+        }
+    }
+
+    pub(super) fn describe(&self, action: Action) -> String {
+        let Action::Deliver(at) = action else { return format!("{action:?}") };
+        let (to, envelope) = &*self.messages[at];
+        let message: String = format!("{:?}", envelope.message).chars().take(120).collect();
+        format!("{} -> {to}: {message}", envelope.from.node)
+    }
+}

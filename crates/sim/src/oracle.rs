@@ -1,0 +1,174 @@
+//! The safety properties, checked against every output of every node.
+//!
+//! The oracle keeps the one true log: whatever any node first calls chosen. It checks the chain
+//! with its own code, so that a mistake in the core's check is not made twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use synod_paxos::{Core, Event, Halt, Output, Ticket};
+use synod_types::{Base, Entry, Epoch, MemberId, Membership, Position, Record, Slot, TxnId};
+
+/// `Err` says which property broke.
+pub type Verdict = Result<(), String>;
+
+macro_rules! ensure {
+    ($holds:expr, $($why:tt)+) => {
+        if !$holds {
+            return Err(format!($($why)+));
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Everything that has been decided, by anyone, so far.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Oracle {
+    base: Base,
+    entries: Vec<Entry>,
+    ids: BTreeSet<TxnId>,
+    led: BTreeSet<Epoch>,
+    /// For each unanswered read, what had been chosen when it began.
+    reads: BTreeMap<(MemberId, Ticket), Position>,
+}
+
+impl Oracle {
+    /// For a cluster that has just been created.
+    pub fn new(founders: Membership) -> Self {
+        let (entries, ids, led, reads) = Default::default();
+        Self { base: Base::founding(founders), entries, ids, led, reads }
+    }
+
+    /// The true log, summed up.
+    pub fn base(&self) -> &Base {
+        &self.base
+    }
+
+    /// The entry that is chosen in a slot.
+    pub fn entry(&self, slot: Slot) -> Option<&Entry> {
+        self.entries.get(slot.0.checked_sub(Base::FOUNDING_SLOT.next().0)? as usize)
+    }
+
+    /// Whether that transaction is chosen.
+    pub fn is_committed(&self, id: TxnId) -> bool {
+        self.ids.contains(&id)
+    }
+
+    /// A strong read begins.
+    pub fn read(&mut self, member: MemberId, ticket: Ticket) {
+        self.reads.insert((member, ticket), self.base.tip.position);
+    }
+
+    /// Whether a read of that member's is unanswered.
+    pub fn is_reading(&self, member: MemberId) -> bool {
+        self.reads.keys().any(|(reader, _)| *reader == member)
+    }
+
+    /// That member's log node has died, and its reads with it.
+    pub fn forget_reads(&mut self, member: MemberId) {
+        self.reads.retain(|(reader, _), _| *reader != member);
+    }
+
+    /// Judges one poll of a core.
+    pub fn observe(&mut self, core: &Core, outputs: &[Output]) -> Verdict {
+        let member = core.node().member;
+        for output in outputs {
+            self.observe_one(member, output).map_err(|why| format!("member {member}: {why}"))?;
+        }
+        self.check_base(core.base()).map_err(|why| format!("member {member}: {why}"))
+    }
+
+    fn observe_one(&mut self, member: MemberId, output: &Output) -> Verdict {
+        match *output {
+            Output::Chosen(ref entry) => match self.entry(entry.slot) {
+                Some(first) => ensure!(
+                    first == entry,
+                    "slot {} was chosen in epoch {}, and now again with an entry of epoch {}",
+                    entry.slot,
+                    first.epoch,
+                    entry.epoch
+                ),
+                None => self.extend(entry)?,
+            },
+            Output::Event(Event::Leading { epoch, after, .. }) => {
+                ensure!(self.led.insert(epoch), "epoch {epoch} was opened twice");
+                let chosen = self.base.tip.position;
+                ensure!(
+                    epoch < self.base.epoch() || after >= chosen,
+                    "opened epoch {epoch} after position {after}, though {chosen} is chosen"
+                );
+            }
+            Output::Granted { epoch, tip } => {
+                let start = self.base.epochs.iter().find(|start| start.epoch == epoch);
+                ensure!(
+                    start.is_some_and(|start| start.primary == Some(member) && start.after == tip.position),
+                    "granted a lease for epoch {epoch} that the chosen log does not bear out"
+                );
+            }
+            Output::Confirmed { through, position } => {
+                let answered = self.reads.extract_if((member, Ticket(0))..=(member, through), |_, _| true);
+                let owed = answered.map(|(_, chosen)| chosen).max().unwrap_or_default();
+                ensure!(position >= owed, "confirmed position {position} to a read that began at {owed}");
+                ensure!(
+                    position <= self.base.tip.position,
+                    "confirmed position {position}, which is not chosen"
+                );
+            }
+            // Nobody is forced here, so no node has a right to differ.
+            Output::Halt(Halt::Diverged { chosen }) => {
+                return Err(format!("a leader contradicts its chosen log, which ends at slot {chosen}"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn extend(&mut self, entry: &Entry) -> Verdict {
+        let slot = entry.slot;
+        ensure!(
+            slot == self.base.slot.next(),
+            "slot {slot} was chosen before slot {}",
+            self.base.slot.next()
+        );
+        match &entry.record {
+            Record::Epoch { .. } => ensure!(entry.epoch > self.base.epoch(), "epochs go back at slot {slot}"),
+            Record::Membership(next) => {
+                let (before, after): (BTreeSet<_>, BTreeSet<_>) =
+                    (self.base.membership.voters().collect(), next.voters().collect());
+                ensure!(before.symmetric_difference(&after).count() <= 1, "slot {slot} moves several votes");
+            }
+            Record::Batch(batch) => {
+                let open = self.base.epochs.last().filter(|start| start.primary.is_some());
+                ensure!(
+                    open.is_some_and(|start| start.epoch == batch.epoch()),
+                    "slot {slot} holds transactions of epoch {}, which has no primary there",
+                    batch.epoch()
+                );
+                let mut tip = self.base.tip;
+                for txn in batch.txns() {
+                    ensure!(self.ids.insert(txn.id), "transaction {} is in the log twice", txn.id);
+                    tip = tip.then(txn.id, txn.payload);
+                }
+                ensure!(
+                    batch.after() == self.base.tip && batch.through() == tip,
+                    "the chain breaks at slot {slot}"
+                );
+            }
+        }
+        self.base.advance(entry);
+        self.entries.push(entry.clone());
+        Ok(())
+    }
+
+    /// The epoch table answers "which of my transactions were never agreed", so it must be the
+    /// true one even on a node that skipped to a base or read it back from disk.
+    fn check_base(&self, base: &Base) -> Verdict {
+        let position = self.entry(base.slot).map(|entry| entry.position).unwrap_or_default();
+        let epochs = self.base.epochs.iter().take_while(|start| start.slot <= base.slot);
+        ensure!(
+            base.slot <= self.base.slot && base.tip.position == position && base.epochs.iter().eq(epochs),
+            "its base at slot {} is not the chosen log's",
+            base.slot
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! A stand-in for the database beside a log node, with worse manners than a real one.
+//!
+//! It sends each batch from a random earlier point, cut at a random place. It goes on appending
+//! and renewing after its lease has ended, until it learns that its epoch is closed.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use synod_paxos::{Core, StoreReport};
+use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip, TxnId};
+
+use crate::oracle::ensure;
+use crate::{Oracle, Verdict};
+
+/// It sequences no more while this many are unacknowledged.
+const MAX_UNACKNOWLEDGED: usize = 24;
+
+#[derive(Default)]
+pub(super) struct Database {
+    applied: Position,
+    tenure: Option<Tenure>,
+}
+
+struct Tenure {
+    epoch: Epoch,
+    began: Tip,
+    /// The tip after each transaction sequenced.
+    tips: Vec<Tip>,
+    acknowledged: usize,
+}
+
+fn payload(id: TxnId) -> Vec<u8> {
+    vec![id.number as u8; (id.number * 37 % 150) as usize]
+}
+
+impl Tenure {
+    fn batch(&self, from: usize, to: usize) -> Option<Batch> {
+        let mut builder =
+            BatchBuilder::new(self.epoch, self.tips[..from].last().copied().unwrap_or(self.began));
+        for tip in &self.tips[from..to] {
+            builder.push(tip.id.number, &payload(tip.id));
+        }
+        builder.take()
+    }
+}
+
+impl Database {
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.tenure.as_ref().map(|tenure| tenure.epoch)
+    }
+
+    pub fn grant(&mut self, epoch: Epoch, began: Tip) {
+        self.tenure = Some(Tenure { epoch, began, tips: Vec::new(), acknowledged: 0 });
+    }
+
+    /// Applies some or all of what is chosen, and says so.
+    pub fn report(&mut self, core: &Core, random: &mut SmallRng) -> StoreReport {
+        let behind = core.base().tip.position.since(self.applied);
+        self.applied.0 += if random.random_bool(0.7) { behind } else { behind / 2 };
+        let applied = self.applied;
+        StoreReport { stands: self.tenure.is_none(), applied, flushed: applied, needed: applied }
+    }
+
+    /// Sequences a few transactions, and returns batches that hold them and some earlier ones.
+    pub fn write(&mut self, random: &mut SmallRng) -> Vec<Batch> {
+        let Some(tenure) = &mut self.tenure else { return Vec::new() };
+        let sent = tenure.tips.len();
+        while tenure.tips.len() < tenure.acknowledged + MAX_UNACKNOWLEDGED && random.random_bool(0.7) {
+            // IDs need not be in log order.
+            let id = TxnId { epoch: tenure.epoch, number: (tenure.tips.len() as u64 + 2) ^ 1 };
+            tenure.tips.push(tenure.tips.last().unwrap_or(&tenure.began).then(id, &payload(id)));
+        }
+        let from = if random.random_bool(0.5) { sent } else { tenure.acknowledged.saturating_sub(2) };
+        let middle = random.random_range(from..=tenure.tips.len());
+        [tenure.batch(from, middle), tenure.batch(middle, tenure.tips.len())].into_iter().flatten().collect()
+    }
+
+    /// A batch at the right position that names another previous transaction.
+    pub fn forge(&self, tip: Tip) -> Option<Batch> {
+        let id = TxnId { number: tip.id.number + 1, ..tip.id };
+        let mut builder = BatchBuilder::new(self.epoch()?, Tip { id, ..tip });
+        builder.push(0, b"forged");
+        builder.take()
+    }
+
+    /// Tells its clients what its own log node knows, and returns how many are (committed, refused).
+    pub fn answer(&mut self, core: &Core, oracle: &Oracle) -> Result<(u64, u64), String> {
+        let Some(tenure) = &mut self.tenure else { return Ok((0, 0)) };
+        let closed_at = core.base().closed_at(tenure.epoch);
+        let chosen = closed_at.unwrap_or(core.base().tip.position).since(tenure.began.position) as usize;
+        let waiting = &tenure.tips[tenure.acknowledged..];
+        let (committed, rest) =
+            waiting.split_at(chosen.saturating_sub(tenure.acknowledged).min(waiting.len()));
+        let refused = if closed_at.is_some() { rest } else { &[] };
+        check_fate(committed, true, oracle)?;
+        check_fate(refused, false, oracle)?;
+        let counts = (committed.len() as u64, refused.len() as u64);
+        tenure.acknowledged += committed.len();
+        self.tenure.take_if(|_| closed_at.is_some());
+        Ok(counts)
+    }
+}
+
+fn check_fate(answered: &[Tip], committed: bool, oracle: &Oracle) -> Verdict {
+    for Tip { id, .. } in answered {
+        ensure!(oracle.is_committed(*id) == committed, "the client of {id} was told committed = {committed}");
+    }
+    Ok(())
+}

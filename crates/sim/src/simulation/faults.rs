@@ -1,0 +1,260 @@
+//! What can go wrong, and mending it.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use synod_paxos::Change;
+use synod_segments::SimDisk;
+use synod_storage::Error;
+use synod_types::MemberId;
+
+use super::plan::{Kind, LEASE, Plan, around, pick};
+use super::world::{Input, Step, World};
+use crate::Verdict;
+use crate::oracle::ensure;
+
+/// One fault on one member. A duration says how long it lasts.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// Unsynced writes are lost or torn.
+    PowerCut(Duration),
+    /// The process dies; its peers notice, and its unsynced writes stay.
+    Kill(Duration),
+    /// The power fails after so many more operations on the disk.
+    FailMidWrite(u64),
+    /// Nothing runs. If `true`, not even the clock.
+    Pause(Duration, bool),
+    /// The clock leaps ahead.
+    ClockJump(Duration),
+    /// No message gets in or out.
+    Isolate(Duration),
+    /// Its messages to that member are lost.
+    CutTo(MemberId, Duration),
+    /// Each fsync takes about a third of a period.
+    SlowDisk(Duration),
+    /// The database dies, and the log node sees it.
+    KillDatabase(Duration),
+    /// The database stops, unnoticed.
+    FreezeDatabase(Duration),
+    /// The primary hands over to that member.
+    Switchover(MemberId),
+    /// An image of the disk is put aside.
+    BackUp,
+    /// The machine comes back with another disk, or a damaged one.
+    LoseDisk(DiskFault, Duration),
+    /// If it leads, it is asked to add that member, or to remove it if it is one.
+    Toggle(MemberId),
+}
+
+/// What a disk may be like when its machine comes back.
+#[derive(Clone, Copy, Debug)]
+pub enum DiskFault {
+    /// New.
+    Empty,
+    /// The backup, copied file by file.
+    Copied,
+    /// The backup, copied over the files that were there.
+    Overwritten,
+    /// The backup, block for block: nothing on it shows that it is old.
+    RolledBack,
+    /// A bit flipped, a file shortened or a file gone.
+    Damaged,
+}
+
+impl World {
+    /// Lets a fault strike now.
+    pub fn inject(&mut self, member: MemberId, fault: Fault) -> Verdict {
+        self.note(|| format!("{member} !! {fault:?}"));
+        self.counts.faults += 1;
+        let (now, members) = (self.now, self.members());
+        let machine = self.machine(member);
+        match fault {
+            Fault::PowerCut(time) => {
+                machine.disk.crash();
+                self.stop(member, time);
+            }
+            Fault::Kill(time) => {
+                machine.disk.kill();
+                self.stop(member, time);
+                members
+                    .into_iter()
+                    .for_each(|peer| self.input_in(LEASE / 200, peer, Input::PeerDown(member)));
+            }
+            Fault::FailMidWrite(operations) => machine.disk.fail_after(operations),
+            Fault::Pause(time, clock_too) => {
+                machine.paused_until = now + time;
+                if clock_too {
+                    machine.clock.stand_still(now, now + time);
+                }
+            }
+            Fault::ClockJump(ahead) => machine.clock.jump(ahead),
+            Fault::Isolate(time) => members.into_iter().for_each(|peer| {
+                self.network.cut(member, peer, now + time);
+                self.network.cut(peer, member, now + time);
+            }),
+            Fault::CutTo(peer, time) => self.network.cut(member, peer, now + time),
+            Fault::SlowDisk(time) => machine.disk_slow_until = now + time,
+            Fault::FreezeDatabase(time) => machine.database_stopped_until = now + time,
+            Fault::BackUp => machine.backup = Some(machine.disk.snapshot()),
+            Fault::LoseDisk(fault, time) => {
+                machine.disk.crash();
+                self.stop(member, time);
+                self.swap_disk(member, fault);
+            }
+            Fault::KillDatabase(_) | Fault::Switchover(_) | Fault::Toggle(_) => {
+                return self.operate(member, fault);
+            }
+        }
+        Ok(())
+    }
+
+    /// The faults that are calls on a running core.
+    fn operate(&mut self, member: MemberId, fault: Fault) -> Verdict {
+        let true_now = self.now;
+        let machine = self.machine(member);
+        let Some(process) = machine.process.as_mut().filter(|_| true_now >= machine.paused_until) else {
+            return Ok(());
+        };
+        let (core, now) = (&mut process.core, machine.clock.read(true_now));
+        match fault {
+            Fault::KillDatabase(time) => {
+                (process.database, machine.database_stopped_until) = (None, true_now + time);
+                core.handle_store(now, None);
+            }
+            Fault::Switchover(to) if core.prefer(now, to) => core.release(now, core.promised()),
+            Fault::Toggle(other) if core.membership().get(other).is_none() => {
+                core.change_membership(now, Change::Add(other, Default::default())).ok();
+            }
+            Fault::Toggle(other) if core.membership().voters().count() > 3 => {
+                core.change_membership(now, Change::Remove(other)).ok();
+            }
+            _ => {}
+        }
+        self.poll(member)
+    }
+
+    fn stop(&mut self, member: MemberId, time: Duration) {
+        let until = self.now + time;
+        let machine = self.machine(member);
+        (machine.process, machine.down_until, machine.paused_until) = (None, until, Duration::ZERO);
+        self.oracle.forget_reads(member);
+        self.schedule(until, Step::Start(member));
+    }
+
+    fn swap_disk(&mut self, member: MemberId, fault: DiskFault) {
+        let (machine, random) = (&mut self.machines[usize::from(member.get() - 1)], &mut self.random);
+        machine.is_tampered = true;
+        match (fault, machine.backup.take()) {
+            (DiskFault::Copied, Some(backup)) => machine.disk = backup.copy(),
+            (DiskFault::Overwritten, Some(backup)) => machine.disk.overwrite_with(&backup),
+            (DiskFault::RolledBack, Some(backup)) => machine.disk = backup,
+            (DiskFault::Damaged, _) => match (machine.disk.files().choose(random), random.random_range(0..3))
+            {
+                (Some((name, size)), 0) => machine.disk.flip_bit(name, random.random_range(0..=size * 8)),
+                (Some((name, size)), 1) => machine.disk.truncate(name, random.random_range(0..=*size)),
+                (Some((name, _)), _) => machine.disk.delete(name),
+                (None, _) => {}
+            },
+            _ => machine.disk = SimDisk::new(random.random()),
+        }
+    }
+
+    /// A real node stops at its first disk error. Only injected ones are expected.
+    pub(super) fn handle_disk_error(&mut self, member: MemberId, error: &Error) -> Verdict {
+        ensure!(error.to_string().contains("simulated disk failed"), "member {member}'s disk: {error}");
+        let time = self.draw_duration();
+        self.inject(member, Fault::PowerCut(time))
+    }
+
+    /// Ends all faults among `members`, for good, and cuts the others off.
+    pub fn heal(&mut self, members: &[MemberId]) {
+        self.note(|| format!("healing {members:?}"));
+        self.plan = Plan { config: self.plan.config.clone(), seed: self.plan.seed, ..Plan::calm(0) };
+        let (now, everyone) = (self.now, self.members());
+        for (&from, &to) in everyone.iter().flat_map(|from| everyone.iter().map(move |to| (from, to))) {
+            let is_healed = members.contains(&from) && members.contains(&to);
+            self.network.cut(from, to, if is_healed { now } else { Duration::MAX });
+        }
+        for &member in members {
+            let machine = self.machine(member);
+            (machine.down_until, machine.disk_slow_until, machine.database_stopped_until) = (now, now, now);
+            machine.clock.set_rate(now, 1.0);
+            machine.disk.fail_after(u64::MAX / 2);
+            self.schedule(now, Step::Start(member));
+        }
+    }
+
+    pub(super) fn strike_at_random(&mut self) -> Verdict {
+        let Some(&kind) = self.plan.kinds.choose(&mut self.random) else { return Ok(()) };
+        let gap = around(&mut self.random, self.plan.gap);
+        self.schedule(self.now + gap, Step::Strike);
+        let leader = self.oracle.base().epoch().proposer();
+        let is_for_leader =
+            matches!(kind, Kind::Switchover | Kind::ChangeMembers) || self.random.random_bool(0.4);
+        let anyone = self.draw_member();
+        self.strike(leader.filter(|_| is_for_leader).unwrap_or(anyone), kind)
+    }
+
+    /// A fault on a node that has just done something that matters.
+    pub(super) fn ambush(&mut self, member: MemberId) -> Verdict {
+        let Some(&kind) = self.plan.kinds.choose(&mut self.random) else { return Ok(()) };
+        self.strike(member, kind)
+    }
+
+    fn strike(&mut self, member: MemberId, kind: Kind) -> Verdict {
+        let (time, other) = (self.draw_duration(), self.draw_member());
+        let fault = match kind {
+            Kind::PowerCut => Fault::PowerCut(time),
+            Kind::Kill => Fault::Kill(time),
+            Kind::FailMidWrite => Fault::FailMidWrite(self.random.random_range(0..12)),
+            Kind::Pause => Fault::Pause(time, self.random.random()),
+            Kind::ClockJump => Fault::ClockJump(time),
+            Kind::Isolate => Fault::Isolate(time),
+            Kind::SlowDisk => Fault::SlowDisk(time),
+            Kind::KillDatabase => Fault::KillDatabase(time),
+            Kind::FreezeDatabase => Fault::FreezeDatabase(time),
+            Kind::Switchover => Fault::Switchover(other),
+            Kind::ChangeMembers => Fault::Toggle(other),
+            Kind::LoseDisk => self.draw_disk_fault(member, time),
+            Kind::PowerCutEverywhere => {
+                return self.members().into_iter().try_for_each(|member| self.strike(member, Kind::PowerCut));
+            }
+            Kind::CutLinks => {
+                for peer in self.members() {
+                    for (from, to) in [(member, peer), (peer, member)] {
+                        if self.random.random() {
+                            self.inject(from, Fault::CutTo(to, time))?;
+                        }
+                    }
+                }
+                return Ok(());
+            }
+        };
+        self.inject(member, fault)
+    }
+
+    fn draw_disk_fault(&mut self, member: MemberId, time: Duration) -> Fault {
+        use DiskFault::*;
+        // One disk at a time is what the promises cover: the next goes once the last is mended.
+        let may_lose = self.plan.loses_majority_of_disks || self.everyone_votes();
+        if !may_lose || self.machine(member).backup.is_none() {
+            return Fault::BackUp;
+        }
+        // Only strict rejoin promises to survive a disk that nothing can tell from a good one.
+        let fault = match self.plan.config.strict_rejoin && !self.plan.loses_majority_of_disks {
+            true => RolledBack,
+            false => pick(&mut self.random, &[Empty, Copied, Overwritten, Damaged, Damaged]),
+        };
+        Fault::LoseDisk(fault, time)
+    }
+
+    fn draw_member(&mut self) -> MemberId {
+        MemberId::new(self.random.random_range(1..=self.machines.len() as u8))
+    }
+
+    fn draw_duration(&mut self) -> Duration {
+        let mean = pick(&mut self.random, &[LEASE / 500, LEASE / 10, LEASE]);
+        around(&mut self.random, mean)
+    }
+}

@@ -1,0 +1,104 @@
+//! The seeded simulator.
+//!
+//! A seed picks a cluster, its limits and a mix of faults ([`Plan`]). The run then has three acts:
+//!
+//! 1. **Chaos**, with safety checked at every step.
+//! 2. **A bare majority** is healed, and must commit and confirm reads.
+//! 3. **Everyone** is healed, and must end up voting, with the same log on disk.
+
+mod database;
+mod faults;
+mod machine;
+mod network;
+mod plan;
+mod world;
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, OnceLock};
+
+use rand::seq::SliceRandom;
+use synod_types::MemberId;
+
+pub use self::faults::{DiskFault, Fault};
+pub use self::plan::{LEASE, Plan};
+pub use self::world::{Counts, World};
+use crate::Verdict;
+
+/// How long a healed cluster gets. Elections back off to four periods under slow disks.
+const PATIENCE: u32 = 30;
+
+/// Runs one seed, and says what happened in it or what broke.
+pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {
+    let mut world = World::new(Plan::draw(seed));
+    world.trace = trace;
+    if trace {
+        println!("{:#?}", world.plan);
+    }
+    let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut world)));
+    verdict.unwrap_or_else(|_| Err("an assertion failed".into())).map(|()| world.counts).map_err(|why| {
+        let at = world.now.as_secs_f64();
+        format!("seed {seed} failed at {at:.6} s: {why}")
+    })
+}
+
+fn play(world: &mut World) -> Verdict {
+    world.run_for(world.plan.chaos)?;
+    if world.plan.loses_majority_of_disks {
+        // Such a cluster may rightly wait for ever, but must still never be wrong.
+        world.heal(&world.members());
+        return world.run_for(3 * LEASE);
+    }
+    if world.plan.a_majority_suffices() {
+        let mut majority = world.members();
+        majority.shuffle(&mut world.random);
+        majority.truncate(majority.len() / 2 + 1);
+        world.heal(&majority);
+        demand_progress(world, &majority)?;
+    }
+    world.heal(&world.members());
+    world.run_until("every member to vote", PATIENCE * LEASE, World::everyone_votes)?;
+    let members: Vec<_> = world.oracle.base().membership.members().iter().map(|member| member.id).collect();
+    demand_progress(world, &members)?;
+    members.iter().try_for_each(|&member| world.audit_disk(member))
+}
+
+/// A new transaction must commit, and each of `members` must learn of it and confirm a read.
+fn demand_progress(world: &mut World, members: &[MemberId]) -> Verdict {
+    let before = world.counts.acknowledged;
+    world.run_until("a commit", PATIENCE * LEASE, |world| world.counts.acknowledged > before)?;
+    let chosen = world.oracle.base().slot;
+    members.iter().try_for_each(|&member| world.read(member))?;
+    world.run_until("everyone to learn and to confirm a read", PATIENCE * LEASE, |world| {
+        members.iter().all(|&member| {
+            world.core(member).is_some_and(|core| core.base().slot >= chosen)
+                && !world.oracle.is_reading(member)
+        })
+    })
+}
+
+/// Runs many seeds on several threads, and stops at the first failure, with its seed.
+pub fn run_many(seeds: Range<u64>, threads: usize) -> Result<Counts, (u64, String)> {
+    let (next, total, failure) =
+        (AtomicU64::new(seeds.start), Mutex::new(Counts::default()), OnceLock::new());
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+                for seed in mine.take_while(|seed| seeds.contains(seed) && failure.get().is_none()) {
+                    match run(seed, false) {
+                        Ok(counts) => total.lock().expect("no thread panics").add(counts),
+                        Err(why) => drop(failure.set((seed, why))),
+                    }
+                }
+            });
+        }
+    });
+    failure.into_inner().map_or_else(|| Ok(total.into_inner().expect("no thread panics")), Err)
+}
+
+/// The command that shows a seed step by step.
+pub fn replay_command(seed: u64) -> String {
+    format!("cargo run --release -p synod-sim -- replay {seed}")
+}

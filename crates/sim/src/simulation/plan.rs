@@ -1,0 +1,160 @@
+//! What a seed decides before the run begins.
+//!
+//! Each kind of fault is left out of about half the runs. A run with every kind at once mostly
+//! shows a cluster that is down, and a cluster that is down is never wrong.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use synod_paxos::Config;
+
+/// The lease period of every simulated cluster.
+pub const LEASE: Duration = Duration::from_secs(1);
+
+/// A kind of fault; the details are drawn when it strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    PowerCut,
+    Kill,
+    FailMidWrite,
+    PowerCutEverywhere,
+    Pause,
+    ClockJump,
+    Isolate,
+    CutLinks,
+    SlowDisk,
+    KillDatabase,
+    FreezeDatabase,
+    Switchover,
+    LoseDisk,
+    ChangeMembers,
+}
+
+/// One run's cluster, and the weather it will meet.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub(super) seed: u64,
+    pub(super) founders: u8,
+    /// Machines that can be added to the cluster later.
+    pub(super) spares: u8,
+    /// The settings of every core.
+    pub config: Config,
+    pub(super) segment_bytes: u64,
+    pub(super) chaos: Duration,
+    pub(super) kinds: Vec<Kind>,
+    /// The mean time between faults.
+    pub(super) gap: Duration,
+    /// The chance of a fault right after a step that matters, such as a promise or a choice.
+    pub(super) ambush: f64,
+    pub(super) loses_majority_of_disks: bool,
+    pub(super) loss: f64,
+    pub(super) duplication: f64,
+    /// The chance that a message is held back for up to two periods.
+    pub(super) straggling: f64,
+    pub(super) latency: Duration,
+    pub(super) fsync: Duration,
+    /// How far a clock's rate may be from true.
+    pub(super) drift: f64,
+    /// The mean time between a primary's batches.
+    pub(super) think: Duration,
+}
+
+impl Plan {
+    /// A healthy cluster, for tests that inject faults of their own.
+    pub fn calm(founders: u8) -> Self {
+        Self {
+            seed: 0,
+            founders,
+            spares: 0,
+            config: Config::new(LEASE),
+            segment_bytes: 1 << 20,
+            chaos: Duration::ZERO,
+            kinds: Vec::new(),
+            gap: LEASE,
+            ambush: 0.0,
+            loses_majority_of_disks: false,
+            loss: 0.0,
+            duplication: 0.0,
+            straggling: 0.0,
+            latency: Duration::from_millis(1),
+            fsync: Duration::from_millis(1),
+            drift: 0.0,
+            think: Duration::from_millis(20),
+        }
+    }
+
+    /// The same, with machines that can be added.
+    pub fn with_spares(self, spares: u8) -> Self {
+        Self { spares, ..self }
+    }
+
+    /// The plan of a seed.
+    pub fn draw(seed: u64) -> Self {
+        use Kind::*;
+        let random = &mut SmallRng::seed_from_u64(!seed);
+        let all = [
+            PowerCut,
+            Kill,
+            FailMidWrite,
+            PowerCutEverywhere,
+            Pause,
+            ClockJump,
+            Isolate,
+            CutLinks,
+            SlowDisk,
+            KillDatabase,
+            FreezeDatabase,
+            Switchover,
+            LoseDisk,
+            ChangeMembers,
+        ];
+        let kinds: Vec<_> = all.into_iter().filter(|_| random.random_bool(0.45)).collect();
+        let millis = Duration::from_millis;
+        // Tiny limits bring skipping, back-pressure and piecewise fetches within reach of a short run.
+        let config = Config {
+            strict_rejoin: random.random_bool(0.15),
+            window_bytes: pick(random, &[0, 1 << 10, 16 << 10, 1 << 20]),
+            backlog_bytes: pick(random, &[1 << 10, 1 << 20]),
+            in_flight_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
+            piece_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
+            ready_lag: pick(random, &[5, 100_000]),
+            ..Config::new(LEASE)
+        };
+        Self {
+            seed,
+            founders: pick(random, &[3, 5]),
+            spares: if kinds.contains(&ChangeMembers) { 2 } else { 0 },
+            config,
+            segment_bytes: pick(random, &[2 << 10, 16 << 10]),
+            chaos: LEASE * random.random_range(3..10),
+            gap: millis(pick(random, &[80, 300, 1000])),
+            ambush: pick(random, &[0.0, 0.1, 0.4]),
+            loses_majority_of_disks: kinds.contains(&LoseDisk) && random.random_bool(0.2),
+            kinds,
+            loss: pick(random, &[0.0, 0.02, 0.2]),
+            duplication: pick(random, &[0.0, 0.02, 0.2]),
+            straggling: pick(random, &[0.0, 0.01, 0.1]),
+            latency: millis(pick(random, &[1, 5, 30])),
+            fsync: millis(pick(random, &[1, 5, 40])),
+            drift: pick(random, &[0.0, 0.05, 0.5]),
+            think: millis(pick(random, &[15, 50, 200])),
+        }
+    }
+
+    /// Whether any majority of the founders is sure to be a quorum when the chaos ends.
+    pub(super) fn a_majority_suffices(&self) -> bool {
+        !self.config.strict_rejoin
+            && !self.kinds.iter().any(|kind| matches!(kind, Kind::LoseDisk | Kind::ChangeMembers))
+    }
+}
+
+pub(super) fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(random).expect("there is a choice")
+}
+
+/// Anything from nothing to twice `mean`.
+pub(super) fn around(random: &mut SmallRng, mean: Duration) -> Duration {
+    mean.mul_f64(random.random_range(0.0..2.0))
+}

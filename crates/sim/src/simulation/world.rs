@@ -1,0 +1,428 @@
+//! The event loop: one queue, in true time, for every machine and link.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use synod_paxos::{Core, Envelope, Event, Message, Output, WriteId};
+use synod_segments::Seek;
+use synod_storage::{Read, Storage};
+use synod_types::{Base, Batch, MemberId, Membership, Slot};
+
+use super::machine::{Machine, Process};
+use super::network::{Network, delays};
+use super::plan::{LEASE, Plan, around};
+use crate::oracle::ensure;
+use crate::{Oracle, Verdict};
+
+/// What a run went through. A simulator that stopped reaching these would prove nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Counts {
+    pub steps: u64,
+    pub faults: u64,
+    pub epochs: u64,
+    pub acknowledged: u64,
+    pub refused: u64,
+    pub reads: u64,
+    pub cuts: u64,
+    pub skips: u64,
+    pub votes_given: u64,
+    pub old_disks_exposed: u64,
+}
+
+impl Counts {
+    pub(super) fn add(&mut self, other: Self) {
+        self.steps += other.steps;
+        self.faults += other.faults;
+        self.epochs += other.epochs;
+        self.acknowledged += other.acknowledged;
+        self.refused += other.refused;
+        self.reads += other.reads;
+        self.cuts += other.cuts;
+        self.skips += other.skips;
+        self.votes_given += other.votes_given;
+        self.old_disks_exposed += other.old_disks_exposed;
+    }
+}
+
+/// Something that happens to a running log node.
+#[derive(Debug)]
+pub(super) enum Input {
+    Wake,
+    Deliver(Box<Envelope>),
+    Synced(WriteId),
+    PeerDown(MemberId),
+    Report,
+    Work,
+    Append(Batch),
+}
+
+pub(super) enum Step {
+    /// For whichever process is running, or (`Some`) for that life alone.
+    Input(MemberId, Option<u64>, Input),
+    Start(MemberId),
+    Strike,
+}
+
+/// A cluster, its network and its clients.
+pub struct World {
+    /// The true time.
+    pub now: Duration,
+    /// What has been decided.
+    pub oracle: Oracle,
+    /// What has happened.
+    pub counts: Counts,
+    pub(super) trace: bool,
+    pub(super) plan: Plan,
+    pub(super) random: SmallRng,
+    pub(super) network: Network,
+    pub(super) machines: Vec<Machine>,
+    queue: BTreeMap<(Duration, u64), Step>,
+    scheduled: u64,
+}
+
+impl World {
+    /// Creates the cluster. Its machines start when it first runs.
+    pub fn new(plan: Plan) -> Self {
+        let mut random = SmallRng::seed_from_u64(plan.seed);
+        let founders =
+            Membership::founding((1..=plan.founders).map(|n| (MemberId::new(n), Default::default())));
+        let numbers = 1..=plan.founders + plan.spares;
+        let machines: Vec<_> = numbers.map(|n| Machine::new(MemberId::new(n), &plan, &mut random)).collect();
+        for machine in &machines[..plan.founders.into()] {
+            Storage::create(
+                Arc::new(machine.disk.clone()),
+                &machine.options,
+                Base::founding(founders.clone()),
+            )
+            .expect("a new disk works");
+        }
+        let (now, counts, trace, network, queue, scheduled) = Default::default();
+        let oracle = Oracle::new(founders);
+        let mut world =
+            Self { now, oracle, counts, trace, plan, random, network, machines, queue, scheduled };
+        world.members().into_iter().for_each(|member| world.schedule(now, Step::Start(member)));
+        world.schedule(LEASE / 4, Step::Strike);
+        world
+    }
+
+    /// Every machine's member number, spares included.
+    pub fn members(&self) -> Vec<MemberId> {
+        self.machines.iter().map(|machine| machine.options.member).collect()
+    }
+
+    /// That member's core, if it is running.
+    pub fn core(&self, member: MemberId) -> Option<&Core> {
+        Some(&self.machines[usize::from(member.get() - 1)].process.as_ref()?.core)
+    }
+
+    /// The primary of the newest chosen epoch.
+    pub fn primary(&self) -> Option<MemberId> {
+        self.oracle.base().epochs.last()?.primary
+    }
+
+    /// Whether every member is running, agrees on who the members are, and has its vote.
+    pub fn everyone_votes(&self) -> bool {
+        let membership = &self.oracle.base().membership;
+        membership.members().iter().all(|member| {
+            self.core(member.id).is_some_and(|core| {
+                let status = core.status(Duration::ZERO);
+                status.voter && status.membership == *membership && status.leader.is_some()
+            })
+        })
+    }
+
+    /// Runs for so long.
+    pub fn run_for(&mut self, time: Duration) -> Verdict {
+        let end = self.now + time;
+        while self.queue.first_key_value().is_some_and(|((at, _), _)| *at <= end) {
+            self.step()?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    /// Runs until `done`, and fails if that takes longer than `limit`.
+    pub fn run_until(&mut self, what: &str, limit: Duration, done: impl Fn(&Self) -> bool) -> Verdict {
+        let end = self.now + limit;
+        while !done(self) {
+            ensure!(self.now < end, "no progress: waited {limit:?} for {what}");
+            self.run_for(LEASE / 100)?;
+        }
+        Ok(())
+    }
+
+    /// Begins a strong read on that member, if it is running.
+    pub fn read(&mut self, member: MemberId) -> Verdict {
+        let Some(process) = &mut self.machine(member).process else { return Ok(()) };
+        let ticket = process.core.confirm();
+        self.oracle.read(member, ticket);
+        self.poll(member)
+    }
+
+    /// Checks every entry in that member's history against the true log.
+    pub fn audit_disk(&mut self, member: MemberId) -> Verdict {
+        let Some(process) = &self.machine(member).process else { return Ok(()) };
+        let history = process.storage.history();
+        let (mut reader, mut next) = (history.reader(), Base::FOUNDING_SLOT.next());
+        while next <= history.chosen() {
+            match reader.read(Seek::Index(next.0), 1 << 20).map_err(|error| error.to_string())? {
+                Read::Entries(entries) => {
+                    for entry in entries {
+                        ensure!(
+                            self.oracle.entry(next) == Some(&entry),
+                            "member {member} has a wrong slot {next}"
+                        );
+                        next = next.next();
+                    }
+                }
+                Read::Hole => next = next.next(),
+                Read::End => next = Slot(u64::MAX),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn machine(&mut self, member: MemberId) -> &mut Machine {
+        &mut self.machines[usize::from(member.get() - 1)]
+    }
+
+    pub(super) fn schedule(&mut self, at: Duration, step: Step) {
+        self.scheduled += 1;
+        self.queue.insert((at.max(self.now), self.scheduled), step);
+    }
+
+    pub(super) fn input_in(&mut self, delay: Duration, member: MemberId, input: Input) {
+        let life = self.machine(member).life;
+        self.schedule(self.now + delay, Step::Input(member, Some(life), input));
+    }
+
+    pub(super) fn note(&self, what: impl FnOnce() -> String) {
+        if self.trace {
+            println!("{:10.6}  {}", self.now.as_secs_f64(), what());
+        }
+    }
+
+    fn step(&mut self) -> Verdict {
+        let ((now, _), step) = self.queue.pop_first().expect("the caller saw a step");
+        self.now = now;
+        self.counts.steps += 1;
+        match step {
+            Step::Strike => self.strike_at_random(),
+            Step::Start(member) => self.start(member),
+            Step::Input(member, life, input) => {
+                let machine = self.machine(member);
+                let paused_until = machine.paused_until;
+                if machine.process.is_none() || life.is_some_and(|life| life != machine.life) {
+                    Ok(())
+                } else if now < paused_until {
+                    self.schedule(paused_until, Step::Input(member, life, input));
+                    Ok(())
+                } else {
+                    self.handle(member, input)
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, member: MemberId) -> Verdict {
+        let machine = &mut self.machines[usize::from(member.get() - 1)];
+        if machine.process.is_some() || self.now < machine.down_until {
+            return Ok(());
+        }
+        match machine.start(self.now, &self.plan, &mut self.random) {
+            Ok(renewed) => {
+                ensure!(!renewed || machine.is_tampered, "member {member}'s honest disk lost its vote")
+            }
+            Err(error) => return self.handle_disk_error(member, &error),
+        }
+        self.note(|| format!("{member} starts"));
+        self.input_in(Duration::ZERO, member, Input::Report);
+        self.input_in(Duration::ZERO, member, Input::Work);
+        self.poll(member)
+    }
+
+    fn handle(&mut self, member: MemberId, input: Input) -> Verdict {
+        if !matches!(input, Input::Wake | Input::Report | Input::Work) {
+            self.note(|| format!("{member} <- {}", describe(&input)));
+        }
+        let machine = &mut self.machines[usize::from(member.get() - 1)];
+        let (now, database_runs) = (machine.clock.read(self.now), self.now >= machine.database_stopped_until);
+        let Process { core, storage, is_syncing, wakes_at, database, .. } =
+            machine.process.as_mut().expect("running");
+        match input {
+            Input::Wake if self.now < *wakes_at => return Ok(()),
+            Input::Wake => {
+                *wakes_at = Duration::MAX;
+                return self.poll(member);
+            }
+            // A cut also takes what was on its way.
+            Input::Deliver(envelope)
+                if !self.network.is_open(self.now, envelope.from.node.member, member) => {}
+            Input::Deliver(envelope) => core.handle_message(now, *envelope),
+            Input::PeerDown(peer) => core.handle_peer_down(now, peer),
+            Input::Append(batch) => drop(core.append(now, batch)),
+            Input::Synced(id) => {
+                if let Err(error) = storage.sync() {
+                    return self.handle_disk_error(member, &error);
+                }
+                *is_syncing = false;
+                core.handle_synced(now, id);
+            }
+            Input::Report => {
+                if database_runs {
+                    let database = database.get_or_insert_default();
+                    // Filling holes is no part of consensus: here they just close, sooner or later.
+                    core.set_history_whole(self.random.random_bool(0.8));
+                    core.handle_store(now, Some(database.report(core, &mut self.random)));
+                    if let Some(epoch) = database.epoch() {
+                        core.renew(now, epoch).ok();
+                    }
+                }
+                self.input_in(self.plan.config.heartbeat(), member, Input::Report);
+            }
+            Input::Work => {
+                let think = around(&mut self.random, self.plan.think);
+                let batches = database.as_mut().filter(|_| database_runs).map(|database| {
+                    let forged =
+                        database.forge(core.status(now).tip).filter(|_| self.random.random_bool(0.05));
+                    database.write(&mut self.random).into_iter().chain(forged).collect::<Vec<_>>()
+                });
+                for batch in batches.into_iter().flatten() {
+                    for delay in delays(&self.plan, &mut self.random) {
+                        self.input_in(delay / 4, member, Input::Append(batch.clone()));
+                    }
+                }
+                self.input_in(think, member, Input::Work);
+                return if self.random.random_bool(0.1) { self.read(member) } else { Ok(()) };
+            }
+        }
+        // A real node often handles several inputs before it polls.
+        if self.random.random_bool(0.2) {
+            self.wake_at(member, self.now + self.plan.latency / 2);
+            return Ok(());
+        }
+        self.poll(member)
+    }
+
+    fn wake_at(&mut self, member: MemberId, at: Duration) {
+        if let Some(process) = self.machine(member).process.as_mut().filter(|process| at < process.wakes_at) {
+            process.wakes_at = at;
+            self.input_in(at.saturating_sub(self.now), member, Input::Wake);
+        }
+    }
+
+    pub(super) fn poll(&mut self, member: MemberId) -> Verdict {
+        let machine = &mut self.machines[usize::from(member.get() - 1)];
+        let Some(Process { core, database, .. }) = &mut machine.process else { return Ok(()) };
+        let (now, mut outputs) = (machine.clock.read(self.now), Vec::new());
+        core.poll(now, &mut outputs);
+        let timeout = core.next_timeout(now);
+        ensure!(timeout > now, "member {member} would spin: its next timeout has passed");
+        self.oracle.observe(core, &outputs)?;
+        if let Some(database) = database {
+            let (committed, refused) = database.answer(core, &self.oracle)?;
+            self.counts.acknowledged += committed;
+            self.counts.refused += refused;
+        }
+        let timeout = machine.clock.reaches(timeout);
+        self.wake_at(member, timeout);
+        let suspense = outputs.iter().map(suspense).fold(0.0, f64::max);
+        outputs.into_iter().try_for_each(|output| self.carry_out(member, output))?;
+        self.drive_disk(member)?;
+        if self.random.random_bool(self.plan.ambush * suspense) { self.ambush(member) } else { Ok(()) }
+    }
+
+    fn carry_out(&mut self, member: MemberId, output: Output) -> Verdict {
+        if !matches!(output, Output::Send { .. } | Output::Write { .. } | Output::Chosen(_)) {
+            self.note(|| format!("{member}: {output:?}"));
+        }
+        let machine = &mut self.machines[usize::from(member.get() - 1)];
+        let process = machine.process.as_mut().expect("it was just polled");
+        match output {
+            Output::Send { to, envelope } if self.network.is_open(self.now, member, to) => {
+                for delay in delays(&self.plan, &mut self.random) {
+                    self.schedule(
+                        self.now + delay,
+                        Step::Input(to, None, Input::Deliver(envelope.clone().into())),
+                    );
+                }
+            }
+            Output::Write { id, write } => process.queued.push((id, write)),
+            Output::Granted { epoch, tip } => process.database.get_or_insert_default().grant(epoch, tip),
+            Output::Skipped { .. } => self.counts.skips += 1,
+            Output::Confirmed { .. } => self.counts.reads += 1,
+            Output::Event(Event::Leading { .. }) => self.counts.epochs += 1,
+            Output::Event(Event::Cut { .. }) => self.counts.cuts += 1,
+            Output::Event(Event::VoteGiven { .. }) => self.counts.votes_given += 1,
+            Output::Event(Event::Renounced { .. }) => {
+                ensure!(machine.is_tampered, "member {member}'s honest disk was taken for an old one");
+                self.counts.old_disks_exposed += 1;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Writes all that is queued now, and syncs a little later: a crash between the two tears it.
+    fn drive_disk(&mut self, member: MemberId) -> Verdict {
+        let machine = &mut self.machines[usize::from(member.get() - 1)];
+        let Some(process) = machine.process.as_mut().filter(|process| !process.is_syncing) else {
+            return Ok(());
+        };
+        let Some(&(last, _)) = process.queued.last() else { return Ok(()) };
+        if let Err(error) =
+            std::mem::take(&mut process.queued).iter().try_for_each(|(_, write)| process.storage.write(write))
+        {
+            return self.handle_disk_error(member, &error);
+        }
+        process.is_syncing = true;
+        process.storage.mark_chosen(process.core.base().slot);
+        let fsync = if self.now < machine.disk_slow_until { LEASE / 3 } else { self.plan.fsync };
+        let delay = around(&mut self.random, fsync);
+        self.input_in(delay, member, Input::Synced(last));
+        Ok(())
+    }
+}
+
+/// How likely, from 0 to 1, a fault right after this output is to matter.
+fn suspense(output: &Output) -> f64 {
+    match output {
+        Output::Event(
+            Event::Leading { .. } | Event::Cut { .. } | Event::VoteGiven { .. } | Event::VoteTaken { .. },
+        ) => 1.0,
+        Output::Skipped { .. }
+        | Output::Send { envelope: Envelope { message: Message::Promise { .. }, .. }, .. } => 0.7,
+        Output::Chosen(entry) if entry.batch().is_none() => 0.4,
+        Output::Chosen(_) => 0.02,
+        _ => 0.0,
+    }
+}
+
+fn describe(input: &Input) -> String {
+    match input {
+        Input::Append(batch) => {
+            format!("append {} to {}", batch.after().position.next(), batch.through().position)
+        }
+        Input::Deliver(envelope) => {
+            let message = match &envelope.message {
+                Message::Accept(accept) => {
+                    let (piece, base) =
+                        (&accept.piece, if accept.piece.base.is_some() { "base " } else { "" });
+                    format!(
+                        "Accept {} of epoch {} after {base}slot {}",
+                        piece.entries.len(),
+                        accept.epoch,
+                        piece.after
+                    )
+                }
+                other => format!("{other:?}").chars().take(130).collect(),
+            };
+            format!("{}: {message}", envelope.from.node)
+        }
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,40 @@
+//! The simulator and the model checker, at a size that every change can afford.
+
+use synod_sim::model::{self, Bounds};
+use synod_sim::simulation::{self, Counts};
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+#[test]
+fn five_thousand_seeds_are_safe_and_make_progress() {
+    let counts = simulation::run_many(0..5000, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    let Counts { acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed, .. } = counts;
+    let reached = [acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed];
+    assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        assert_eq!(simulation::run(seed, false), simulation::run(seed, false));
+    }
+}
+
+#[test]
+fn small_models_are_safe() {
+    let three = Bounds { members: 3, ..Bounds::default() };
+    let led = Bounds { led: true, ..three };
+    for bounds in [
+        Bounds { elections: 2, ..three },
+        Bounds { elections: 1, appends: 1, crashes: 1, ..led },
+        Bounds { elections: 1, appends: 1, ..led },
+        Bounds { appends: 1, changes: 1, crashes: 1, ..led },
+        Bounds { appends: 1, wipes: 1, ..led },
+        Bounds { appends: 1, reads: 1, ..led },
+    ] {
+        model::check(bounds, threads()).unwrap_or_else(|story| panic!("{bounds:?}: {story}"));
+    }
+}

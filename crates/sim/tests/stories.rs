@@ -1,0 +1,174 @@
+//! Short stories on a simulated cluster, each named for the promise it protects.
+//! Their times are simulated, so they are exact and do not depend on the machine.
+
+use std::time::Duration;
+
+use synod_sim::Verdict;
+use synod_sim::simulation::DiskFault::{self, Copied, Empty, Overwritten, RolledBack};
+use synod_sim::simulation::{Fault, LEASE, Plan, World};
+use synod_types::MemberId;
+
+const FOR_GOOD: Duration = Duration::from_secs(1000);
+const AT_ONCE: Duration = Duration::ZERO;
+
+/// A cluster that is committing, and its members with the primary first.
+fn start<const N: usize>(strict_rejoin: bool) -> Result<(World, [MemberId; N]), String> {
+    let mut plan = Plan::calm(N as u8);
+    plan.config.strict_rejoin = strict_rejoin;
+    let mut world = World::new(plan);
+    world.run_for(2 * LEASE)?;
+    let mut members = world.members();
+    members.sort_by_key(|&member| Some(member) != world.primary());
+    Ok((world, members.try_into().expect("no spares")))
+}
+
+fn commits_within(world: &mut World, limit: Duration) -> Verdict {
+    let before = world.oracle.base().tip.position;
+    world.run_until("a commit", limit, |world| world.oracle.base().tip.position > before)
+}
+
+fn fails_over_within(world: &mut World, limit: Duration) -> Verdict {
+    let old = world.oracle.base().epoch();
+    world.run_until("a new primary's commit", limit, |world| world.oracle.base().tip.id.epoch > old)
+}
+
+fn stays_stopped(world: &mut World) -> Verdict {
+    let before = world.oracle.base().slot;
+    world.run_for(10 * LEASE)?;
+    assert_eq!(world.oracle.base().slot, before, "the cluster went on");
+    Ok(())
+}
+
+#[test]
+fn writes_resume_within_one_period_however_the_primary_fails() -> Verdict {
+    use Fault::*;
+    for fault in [PowerCut(FOR_GOOD), Pause(FOR_GOOD, false), Isolate(FOR_GOOD), FreezeDatabase(FOR_GOOD)] {
+        let (mut world, [primary, ..]) = start::<5>(false)?;
+        world.inject(primary, fault)?;
+        fails_over_within(&mut world, LEASE)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_death_that_is_seen_is_not_waited_out() -> Verdict {
+    for fault in [Fault::Kill(FOR_GOOD), Fault::KillDatabase(FOR_GOOD)] {
+        let (mut world, [primary, ..]) = start::<3>(false)?;
+        world.inject(primary, fault)?;
+        fails_over_within(&mut world, LEASE / 5)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_lets_go() -> Verdict {
+    let (mut world, [a, b, c]) = start(false)?;
+    world.inject(b, Fault::CutTo(a, FOR_GOOD))?;
+    world.inject(c, Fault::CutTo(a, FOR_GOOD))?;
+    fails_over_within(&mut world, LEASE)
+}
+
+#[test]
+fn a_primary_that_wakes_after_its_lease_is_refused() -> Verdict {
+    let (mut world, [a, _, _]) = start(false)?;
+    // Its clock stands still too, so it wakes believing that its lease is live.
+    world.inject(a, Fault::Isolate(5 * LEASE / 2))?;
+    world.inject(a, Fault::Pause(2 * LEASE, true))?;
+    world.run_until("its transactions to be refused", 4 * LEASE, |world| world.counts.refused > 0)
+}
+
+#[test]
+fn neither_a_stall_nor_a_half_cut_follower_deposes_the_primary() -> Verdict {
+    let (mut world, [a, b, c]) = start(false)?;
+    let epoch = world.oracle.base().epoch();
+    for member in [a, b, c] {
+        world.inject(member, Fault::Pause(LEASE * 3 / 10, false))?;
+        world.run_for(LEASE)?;
+    }
+    world.inject(a, Fault::CutTo(c, 5 * LEASE))?;
+    world.run_for(7 * LEASE)?;
+    commits_within(&mut world, LEASE)?;
+    assert_eq!(world.oracle.base().epoch(), epoch);
+    Ok(())
+}
+
+#[test]
+fn a_switchover_goes_to_the_member_named() -> Verdict {
+    let (mut world, [a, .., e]) = start::<5>(false)?;
+    world.inject(a, Fault::Switchover(e))?;
+    fails_over_within(&mut world, LEASE / 10)?;
+    assert_eq!(world.primary(), Some(e));
+    Ok(())
+}
+
+/// Commits that only A and B hold; then A is down, and B is back with a disk that lacks them.
+fn lose_the_second_copy(strict: bool, disk: DiskFault) -> Verdict {
+    let (mut world, [a, b, c]) = start(strict)?;
+    world.inject(c, Fault::Isolate(LEASE))?;
+    world.inject(b, Fault::BackUp)?;
+    world.run_for(LEASE / 2)?;
+    world.inject(a, Fault::PowerCut(FOR_GOOD))?;
+    world.inject(b, Fault::LoseDisk(disk, AT_ONCE))?;
+    stays_stopped(&mut world)?;
+
+    world.heal(&[a, b, c]);
+    world.run_until("B to vote again", 5 * LEASE, World::everyone_votes)?;
+    commits_within(&mut world, 5 * LEASE)
+}
+
+#[test]
+fn the_cluster_waits_for_the_last_copy_of_a_commit() -> Verdict {
+    [Empty, Copied, Overwritten].into_iter().try_for_each(|disk| lose_the_second_copy(false, disk))
+}
+
+#[test]
+fn strict_rejoin_waits_for_it_even_when_nobody_can_see_the_rollback() -> Verdict {
+    lose_the_second_copy(true, RolledBack)
+}
+
+#[test]
+fn without_strict_rejoin_that_one_case_loses_a_commit() {
+    let verdict = lose_the_second_copy(false, RolledBack);
+    assert!(verdict.is_err_and(|why| why.contains("is chosen")), "the documented limit has gone");
+}
+
+#[test]
+fn a_rollback_is_exposed_by_a_member_that_only_heard_of_it() -> Verdict {
+    let (mut world, [a, b, c]) = start(false)?;
+    world.inject(b, Fault::BackUp)?;
+    world.run_for(LEASE / 2)?;
+    world.inject(a, Fault::PowerCut(FOR_GOOD))?;
+    world.inject(b, Fault::LoseDisk(RolledBack, AT_ONCE))?;
+    world.run_for(LEASE / 10)?;
+    stays_stopped(&mut world)?;
+    assert_eq!(world.counts.old_disks_exposed, 1);
+
+    world.heal(&[a, b, c]);
+    world.run_until("B to vote again", 5 * LEASE, World::everyone_votes)
+}
+
+#[test]
+fn a_strict_restart_does_not_wait_for_a_disk_that_is_gone() -> Verdict {
+    let (mut world, [a, b, _]) = start(true)?;
+    world.inject(a, Fault::PowerCut(AT_ONCE))?;
+    world.inject(b, Fault::LoseDisk(Empty, AT_ONCE))?;
+    fails_over_within(&mut world, 5 * LEASE)?;
+    world.run_until("B to vote again", 5 * LEASE, World::everyone_votes)
+}
+
+#[test]
+fn the_cluster_grows_and_shrinks_though_its_primary_dies_midway() -> Verdict {
+    let mut world = World::new(Plan::calm(3).with_spares(2));
+    world.run_for(2 * LEASE)?;
+    for (number, voters) in [(4, 4), (5, 5), (4, 4), (5, 3)] {
+        while world.oracle.base().membership.voters().count() != voters {
+            let primary = world.primary().expect("a primary");
+            world.inject(primary, Fault::Toggle(MemberId::new(number)))?;
+            world.run_for(LEASE / 1000)?;
+            world.inject(primary, Fault::PowerCut(LEASE))?;
+            world.run_for(3 * LEASE)?;
+            assert!(world.now < 100 * LEASE, "no progress");
+        }
+    }
+    commits_within(&mut world, LEASE)
+}
