@@ -23,7 +23,7 @@ pub enum Command {
     ///
     /// With --dir this also writes its folder, and starts it if the cluster is on this machine.
     Add {
-        /// Its number [default: the lowest that is free]
+        /// Its number [default: the next after the highest]
         member: Option<MemberId>,
         #[command(flatten)]
         target: Target,
@@ -45,7 +45,7 @@ pub enum Command {
     Replace {
         /// The member that is to go
         member: MemberId,
-        /// The new member's number [default: the lowest that is free]
+        /// The new member's number [default: the next after the highest]
         #[arg(long, value_name = "MEMBER")]
         with: Option<MemberId>,
         #[command(flatten)]
@@ -110,8 +110,7 @@ async fn survey(remote: &Remote) -> Result<Survey> {
 async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<(MemberId, bool)> {
     let (remote, folder) = (target.remote()?, target.folder()?);
     let survey = survey(&remote).await?;
-    let lowest_free = (1..=MemberId::MAX).map(MemberId::new).find(|&id| survey.member(id).is_err());
-    let id = wanted.or(lowest_free).context("a cluster has at most 9 members: remove one first")?;
+    let id = wanted.or(next_number(&survey)).context("a cluster has at most 9 members: remove one first")?;
     let addresses = match survey.member(id) {
         Ok(seen) => {
             let is_same_host =
@@ -141,6 +140,12 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
     let own = folder.member_folder(id);
     say!("Run `synod log` and `synod store` (without --create) on {host}, from {}.", own.display());
     Ok((id, false))
+}
+
+/// Old numbers are used again only when they must be: files on other machines may still give their address.
+fn next_number(survey: &Survey) -> Option<MemberId> {
+    let highest = survey.members().map(|(id, _)| id.get()).max()?;
+    (highest + 1..=MemberId::MAX).chain(1..highest).map(MemberId::new).find(|&id| survey.member(id).is_err())
 }
 
 /// Settles where a new member will listen, and writes its files if there is a folder for them.

@@ -232,3 +232,20 @@ impl std::fmt::Display for Progress {
         write!(f, ", about {} left", humantime::format_duration(Duration::from_secs(seconds.max(1))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_left_goes_by_how_fast_the_gap_closes() {
+        let after_a_second = |done, total| {
+            let at = |done, total| Progress { task: "catching up".into(), done, total, seconds_left: None };
+            let mut now = at(done, total);
+            now.estimate(&at(0, 9_100), Duration::from_secs(1));
+            now.to_string()
+        };
+        assert_eq!(after_a_second(1_000, 10_000), "catching up, 10% done, about 1m 30s left");
+        assert_eq!(after_a_second(1_000, 20_000), "catching up, 5% done");
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use synod_client::{Client, Status};
+use synod_client::{Client, Error, Status};
 use synod_replica::admin::{self, StoreStatus};
 use synod_types::{Addresses, MemberId, Membership};
 use tokio::task::JoinSet;
@@ -61,7 +61,7 @@ impl Remote {
     fn ask(&self, id: MemberId, addresses: &Addresses, asking: &mut JoinSet<(MemberId, Answer)>) -> Sighting {
         let client = self.client(id, addresses);
         let (log, credentials, store) = (client.clone(), self.credentials.clone(), addresses.store.clone());
-        asking.spawn(async move { (id, Answer::Log(log.status().await.map_err(|error| error.to_string()))) });
+        asking.spawn(async move { (id, Answer::Log(log.status().await.map_err(reason))) });
         asking.spawn(async move {
             (
                 id,
@@ -73,6 +73,14 @@ impl Remote {
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
         Sighting { addresses: addresses.clone(), client, log, store }
+    }
+}
+
+/// The advice that quotes it has said already which process gave no answer.
+fn reason(error: Error) -> String {
+    match error {
+        Error::Disconnected(reason) => reason,
+        other => other.to_string(),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Planned changes under load, through the command line: growing, shrinking, handing over, and force.
 
+use std::time::Duration;
+
 use synod_types::MemberId;
 
 use crate::support::*;
@@ -50,6 +52,37 @@ async fn changes_finish_though_the_primary_dies_midway() {
     assert_eq!(voters(&cluster.status().await), [1, 5, 6]);
     payments.wait_for_more(100).await;
     payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_removal_finishes_though_the_primary_dies_before_it_is_chosen() {
+    for is_heard in [false, true] {
+        // The lease outlasts the time that the order is given to reach the primary.
+        let cluster = Cluster::of(5).set("lease=4s").proxied().start().await;
+        let payments = cluster.pay().await;
+        let primary = cluster.primary().await;
+        let leaver = cluster.others(primary)[0];
+        // The others either never get the new membership, or accept it and cannot say so.
+        for other in cluster.others(primary) {
+            cluster.link(if is_heard { Link::Log(other, primary) } else { Link::Log(primary, other) }).cut();
+        }
+        let sabotage = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cluster.kill_member(primary);
+            cluster
+                .others(primary)
+                .into_iter()
+                .for_each(|other| cluster.link(Link::Log(primary, other)).reset());
+            cluster.heal();
+        };
+        let command = format!("member remove {leaver}");
+        tokio::join!(cluster.synod(&command), sabotage).0.ok();
+
+        cluster.restart_member(primary).await;
+        assert_eq!(voters(&cluster.wait_until_settled().await), cluster.others(leaver));
+        payments.wait_for_more(100).await;
+        payments.finish().await.check(&cluster).await;
+    }
 }
 
 #[tokio::test]
@@ -146,7 +179,9 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
     cluster.write("CREATE TABLE synod.t (id INT PRIMARY KEY)").await;
     cluster.wait_until_settled().await;
     cluster.kill_member(3);
-    cluster.write("BEGIN; DELETE FROM synod.t; INSERT INTO synod.t VALUES (1); COMMIT").await;
+    let mut session = cluster.connect(cluster.primary_other_than(3).await).await;
+    let lost = session.scalar("SELECT synod_txn_id()").await.unwrap();
+    session.query("INSERT INTO t VALUES (1)").await.unwrap();
     for member in [1, 2] {
         cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM t").await.unwrap();
     }
@@ -168,4 +203,5 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
         let rows = cluster.connect(member).await.query("SELECT id FROM t").await.unwrap().text();
         assert_eq!(rows, [["2"]], "on member {member}");
     }
+    assert_eq!(cluster.synod(&format!("txn {lost}")).await.ok(), "aborted\n");
 }
