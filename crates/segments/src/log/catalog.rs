@@ -20,7 +20,7 @@ pub struct Segment {
     pub bytes: u64,
     /// In order. Not stored: after a restart it is found again, and its patch is already there.
     pub damage: Vec<Span>,
-    /// The tail's, because it has no footer yet and its name will change.
+    /// Set while it has no footer, or its name is about to change.
     pub open: Option<(Arc<dyn File>, SparseIndex)>,
 }
 
@@ -53,6 +53,14 @@ impl Catalog {
         self.last_id += 1;
         self.segments.push(Segment { id: self.last_id, kind, span, bytes, damage: Vec::new(), open: None });
         self.segments.last_mut().expect("just pushed")
+    }
+
+    /// Puts `segment` in the place of the one with its ID, under a new ID, which it returns.
+    pub fn reissue(&mut self, segment: Segment) -> u64 {
+        self.remove(segment.id);
+        self.last_id += 1;
+        self.segments.push(Segment { id: self.last_id, ..segment });
+        self.last_id
     }
 
     pub fn get(&mut self, id: u64) -> Option<&mut Segment> {

@@ -27,30 +27,34 @@ pub fn enforce(segments: &Segments, sealed: Point, spare: Option<u64>) -> io::Re
             segments.catalog().remove(segment.id);
             segments.folder.remove(&segment.name())?;
         } else {
-            let span = Span { through: sealed, ..segment.span };
-            rename_sealed(segments, segment.id, span, shorten(segments, &segment, sealed)?)?;
+            shorten(segments, segment, sealed)?;
         }
     }
     Ok(())
 }
 
-/// Ends a file at `through`, unless damage hides where that is: its name will say so anyway.
-fn shorten(segments: &Segments, segment: &Segment, through: Point) -> io::Result<u64> {
-    let Some(file) = segments.folder.open(&segment.name())? else { return Ok(0) };
-    let salt = segments.salt(segment.span.after);
-    let mut index = match &segment.open {
-        Some((_, index)) => index.clone(),
+/// Ends a segment at `through`. If damage hides where that is, only its name will say so.
+fn shorten(segments: &Segments, mut segment: Segment, through: Point) -> io::Result<()> {
+    let Some(file) = segments.folder.open(&segment.name())? else {
+        segments.catalog().remove(segment.id);
+        return Ok(());
+    };
+    let (salt, span) = (segments.salt(segment.span.after), Span { through, ..segment.span });
+    let mut index = match segment.open.take() {
+        Some((_, index)) => index,
         None => SparseIndex::read_footer(&*file, salt)?,
     };
+    // Readers go by this handle while the name changes, or they would take the file for missing.
+    let id = segments.catalog().reissue(Segment { open: Some((file.clone(), index.clone())), ..segment });
     if let Some(place) = locate(&*file, salt, &index, through)? {
         index.truncate(through);
         index.write_footer(&*file, salt, place.offset)?;
         file.sync()?;
     }
-    file.size()
+    rename_sealed(segments, id, span, file.size()?)
 }
 
-/// Gives a segment the name of a sealed one that holds `span`.
+/// Gives a segment that is read through its handle the name of a sealed one that holds `span`.
 pub fn rename_sealed(segments: &Segments, id: u64, span: Span, bytes: u64) -> io::Result<()> {
     let Some(name) = segments.catalog().get(id).map(|segment| segment.name()) else { return Ok(()) };
     match segments.folder.rename(&name, &Kind::Sealed.name(span)) {
@@ -58,13 +62,9 @@ pub fn rename_sealed(segments: &Segments, id: u64, span: Span, bytes: u64) -> io
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         renamed => renamed?,
     }
-    let mut catalog = segments.catalog();
-    // A reader that missed a sealed file under its old name has seen no damage, but a tail is read
-    // through its handle, so what is known of it stands.
-    let tail = catalog.get(id).filter(|segment| segment.kind == Kind::Tail);
-    let damage = tail.map(|tail| std::mem::take(&mut tail.damage)).unwrap_or_default();
-    catalog.remove(id);
-    catalog.add(Kind::Sealed, span, bytes).damage = damage;
+    if let Some(segment) = segments.catalog().get(id) {
+        (segment.kind, segment.span, segment.bytes, segment.open) = (Kind::Sealed, span, bytes, None);
+    }
     Ok(())
 }
 
