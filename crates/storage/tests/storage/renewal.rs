@@ -84,6 +84,18 @@ fn one_lost_state_file_or_damaged_history_does_not_cost_the_vote() {
 }
 
 #[test]
+fn a_crash_while_one_state_file_is_mended_does_not_break_the_other() {
+    for (seed, lost) in (0..2000).zip(["state-a", "state-b"].into_iter().cycle()) {
+        let disk = created(seed);
+        disk.delete(lost);
+        disk.fail_after(seed / 2 % 25);
+        drop(try_open(&disk));
+        disk.crash();
+        assert_eq!(open(&disk).renewal, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_folder_that_is_taken_or_another_s_is_refused_and_left_alone() {
     let disk = Chain::through(9).on_disk(5);
     let (first, folder) = (open(&disk), Arc::new(disk.clone()));

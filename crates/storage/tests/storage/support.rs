@@ -11,7 +11,9 @@ pub const OPTIONS: Options = Options { cluster: ClusterId(77), member: MEMBER, s
 pub const FRESH: Incarnation = Incarnation(99);
 
 pub fn founding() -> Base {
-    Base::founding(Membership::founding([(MEMBER, Addresses::default())]))
+    // Long enough for the state to take several sectors, so that a write of it can be torn.
+    let addresses = Addresses { log: "a".repeat(700), ..Addresses::default() };
+    Base::founding(Membership::founding([(MEMBER, addresses)]))
 }
 
 pub fn created(seed: u64) -> SimDisk {
