@@ -127,6 +127,9 @@ pub struct StoreConfig {
     /// SQL connections beyond this are refused.
     #[serde(default = "default::max_connections")]
     pub max_connections: usize,
+    /// Whether SQL clients are refused unless they use TLS.
+    #[serde(default)]
+    pub require_tls: bool,
     /// How often applied rows are flushed to the engine's files, so that logs can be trimmed.
     #[serde(default = "default::flush_interval", with = "units::duration")]
     pub flush_interval: Duration,
@@ -197,6 +200,7 @@ impl Config {
                 memory: default::memory(),
                 threads: 0,
                 max_connections: default::max_connections(),
+                require_tls: false,
                 flush_interval: default::flush_interval(),
                 scrub_interval: default::day(),
             },
@@ -247,6 +251,9 @@ impl ConfigFile for Config {
         self.store.check()?;
         if self.log.dir.starts_with(&self.store.dir) || self.store.dir.starts_with(&self.log.dir) {
             return Err("`log.dir` and `store.dir` overlap: give each a folder of its own".into());
+        }
+        if self.store.require_tls && self.tls.is_none() {
+            return Err("`store.require_tls` needs a [tls] section: `synod init` makes one".into());
         }
         check_exposure("log.listen", self.log.listen, self.tls.is_some(), "[tls] section")?;
         check_exposure("store.listen", self.store.listen, self.tls.is_some(), "[tls] section")?;

@@ -56,3 +56,7 @@ pub fn too_many_statements(limit: usize) -> ServerError {
 pub fn malformed(why: Malformed) -> ServerError {
     ServerError::new(1835, "HY000", format!("Malformed communication packet: {}", why.0))
 }
+
+pub fn tls_required() -> ServerError {
+    ServerError::new(3159, "HY000", "This server takes only TLS; pass --ssl, or your driver's equivalent")
+}

@@ -69,6 +69,9 @@ impl Client {
     /// Checks the password, and opens a session in the database that the login names.
     pub async fn log_in(&self, link: &mut Link, mut login: Login) -> Result<Session, End> {
         let tls = matches!(link.stream, Stream::Tls(_));
+        if self.shared.require_tls && !tls {
+            return Err(errors::tls_required().into());
+        }
         let mut challenge = self.challenge;
         if login.method != NATIVE_PASSWORD {
             challenge = Challenge::random();

@@ -40,6 +40,7 @@ pub struct Server {
 pub(crate) struct Shared {
     pub replica: Replica,
     pub tls: Option<TlsAcceptor>,
+    pub require_tls: bool,
     /// With none, anyone may log in. The configuration allows that only on loopback.
     pub users: Vec<User>,
     pub default_database: Option<String>,
@@ -77,6 +78,7 @@ impl Server {
         let shared = Arc::new(Shared {
             replica,
             tls,
+            require_tls: config.store.require_tls,
             users: config.users,
             default_database: config.database,
             sessions,

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use synod_config::{
-    AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, User, VERSION,
+    AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, TlsFiles, User, VERSION,
 };
 use synod_net::{Authority, Identity};
 use synod_types::{ClusterId, MemberId};
@@ -121,6 +121,7 @@ impl Plan {
         config.database = Some(self.database.clone());
         config.users.extend(self.password.iter().map(|password| User::new(&self.user, password)));
         config.users.push(User::new(&login.user, &login.password));
+        config.tls = self.tls.then(|| TlsFiles::in_folder("tls"));
         config.log.pid_file = Some("log.pid".into());
         config.store.pid_file = Some("store.pid".into());
         (config.peers, config.founders) = (founders.clone(), founders);

@@ -22,6 +22,10 @@ async fn with_table(setup: Setup) -> (Cluster, Connection) {
     (cluster, session)
 }
 
+fn authority(cluster: &Cluster) -> Tls {
+    Tls::trusting(&std::fs::read(cluster.config(1).tls.unwrap().ca).unwrap()).unwrap()
+}
+
 async fn assert_unchanged(session: &mut Connection) {
     assert_eq!(session.query("SELECT * FROM t").await.unwrap().text(), [["1", "one"]]);
 }
@@ -112,6 +116,18 @@ async fn a_stranger_is_told_why_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn tls_can_be_required_and_is_checked_against_the_authority() {
+    let cluster = Cluster::of(1).set("store.require_tls=true").create();
+    cluster.restart_member(1).await;
+    let options = Options { database: None, ..cluster.options(1) };
+    let trusting = |cluster: &Cluster| options.clone().tls(authority(cluster));
+
+    eventually("a login over TLS", async || Connection::open(&trusting(&cluster)).await.ok()).await;
+    assert_eq!(code(Connection::open(&options).await), 3159);
+    assert!(matches!(Connection::open(&trusting(&Cluster::of(1).create())).await, Err(Error::Io(_))));
+}
+
+#[tokio::test]
 async fn a_bad_request_gets_its_error_and_the_session_goes_on() {
     let (cluster, mut session) = with_table(Cluster::of(1)).await;
     let delete = session.prepare("DELETE FROM t WHERE id = ?").await.unwrap();
@@ -180,8 +196,7 @@ async fn pipelined_requests_are_answered_in_order_and_each_stops_at_its_first_er
 #[tokio::test]
 async fn packets_of_many_frames_pass_both_ways_up_to_the_limit() {
     let (cluster, _) = with_table(Cluster::of(1).set("store.memory=1GiB")).await;
-    let authority = std::fs::read(cluster.config(1).tls.unwrap().ca).unwrap();
-    let options = cluster.router_options().tls(Tls::trusting(&authority).unwrap());
+    let options = cluster.router_options().tls(authority(&cluster));
     let mut session = Connection::open(&options).await.unwrap();
     let insert = session.prepare("INSERT INTO t VALUES (?, ?)").await.unwrap();
 
