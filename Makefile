@@ -49,6 +49,12 @@ lint: ## Check the format, and run clippy with warnings denied
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 
+.PHONY: bench
+bench: build ## Measure Synod and its peers, and rewrite docs/benchmarks.md (BENCH=--help for less)
+	@scripts/packages bench
+	cargo build --release --package etcd-puts
+	bench/run $(BENCH)
+
 SEEDS ?= 1-4
 JOBS  ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
