@@ -20,6 +20,11 @@ pub const HEADER_BYTES: usize = 13;
 /// The largest body of any frame: the largest batch, and whatever travels with it.
 pub const MAX_BODY_BYTES: usize = MAX_BATCH_BYTES + (16 << 20);
 
+/// Encoding or decoding more than this takes over a millisecond. A thread with other duties leaves
+/// that to another: see [`Sender::queue_sized`](crate::Sender::queue_sized) and
+/// [`Receiver::recv_aside`](crate::Receiver::recv_aside).
+pub const LARGE_BYTES: usize = 2 << 20;
+
 /// Why bytes are not a frame.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFrame {

@@ -6,6 +6,8 @@ use std::io;
 use bytes::{Buf, BytesMut};
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 
 use crate::Error;
 use crate::connection::ReadHalf;
@@ -47,6 +49,28 @@ impl Receiver {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
         Ok(Some(message))
+    }
+
+    /// As [`recv`](Self::recv), but a [large](frame::LARGE_BYTES) message is read and decoded on
+    /// another runtime, which is why the receiver is taken and given back.
+    pub async fn recv_aside<T>(mut self, elsewhere: &Handle) -> Result<(Self, T), Error>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let size = loop {
+            match frame::size(&self.buffer, self.limit)? {
+                Some(size) => break size,
+                None => self.fill().await?,
+            }
+        };
+        let receive = async move { self.recv().await.map(|message| (self, message)) };
+        if size <= frame::LARGE_BYTES {
+            return receive.await;
+        }
+        // A set, so that cancelling this call ends the task.
+        let mut task = JoinSet::new();
+        task.spawn_on(receive, elsewhere);
+        task.join_next().await.and_then(Result::ok).unwrap_or(Err(Error::Closed))
     }
 
     async fn fill(&mut self) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 //! A flush writes from the calling thread, whichever that is, so a message normally leaves
 //! without waking anybody. Only what the socket will not take is left to a background task.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::connection::WriteHalf;
 use crate::{Error, frame};
@@ -40,18 +42,35 @@ struct State {
     stream: WriteHalf,
     queued: Vec<u8>,
     written: usize,
-    /// The socket is full, and will wake the background task when it no longer is.
+    /// What comes after `queued`.
+    large: VecDeque<Large>,
+    /// The socket is full or a frame is not ready, and the background task will be woken for it.
     blocked: bool,
     failed: bool,
     dropped: bool,
     background: Option<Waker>,
 }
 
+/// A message that another thread is encoding, and the frames that wait behind it.
+struct Large {
+    frame: JoinHandle<Vec<u8>>,
+    bytes: usize,
+    behind: Vec<u8>,
+}
+
 impl Sender {
     pub(crate) fn new(stream: WriteHalf) -> Self {
         let (queued, background) = (Vec::new(), None);
-        let state =
-            State { stream, queued, written: 0, blocked: false, failed: false, dropped: false, background };
+        let state = State {
+            stream,
+            queued,
+            written: 0,
+            large: VecDeque::new(),
+            blocked: false,
+            failed: false,
+            dropped: false,
+            background,
+        };
         let shared = Arc::new(Shared { state: Mutex::new(state), progress: Notify::new() });
         tokio::spawn(write_in_background(shared.clone()));
         Self(shared)
@@ -71,16 +90,31 @@ impl Sender {
 
     /// Adds a message to the next [`flush`](Self::flush). On a failed stream it is dropped.
     pub fn queue<T: Serialize + ?Sized>(&self, message: &T) {
-        let mut state = self.0.state.lock();
-        if !state.failed {
-            frame::encode(message, &mut state.queued);
+        let State { queued, large, failed, .. } = &mut *self.0.state.lock();
+        if !*failed {
+            frame::encode(message, large.back_mut().map_or(queued, |last| &mut last.behind));
         }
+    }
+
+    /// As [`queue`](Self::queue), for a message of about `bytes`. A [large](frame::LARGE_BYTES) one
+    /// keeps its place, but is encoded on another thread. Must be called inside a runtime.
+    pub fn queue_sized<T: Serialize + Send + 'static>(&self, message: T, bytes: usize) {
+        if bytes <= frame::LARGE_BYTES {
+            return self.queue(&message);
+        }
+        let frame = spawn_blocking(move || {
+            // With room to spare, so that the frames behind it are added without moving it.
+            let mut frame = Vec::with_capacity(bytes + frame::LARGE_BYTES);
+            frame::encode(&message, &mut frame);
+            frame
+        });
+        self.0.state.lock().large.push_back(Large { frame, bytes, behind: Vec::new() });
     }
 
     /// Starts everything queued on its way, in one write if the socket has room.
     pub fn flush(&self) {
         let mut state = self.0.state.lock();
-        if state.blocked || state.queued.is_empty() {
+        if state.blocked || (state.queued.is_empty() && state.large.is_empty()) {
             return;
         }
         // A background task that has not run yet picks up the remainder when it first does.
@@ -94,7 +128,8 @@ impl Sender {
     /// The bytes that the socket has not taken yet.
     pub fn backlog(&self) -> usize {
         let state = self.0.state.lock();
-        state.queued.len() - state.written
+        let waiting: usize = state.large.iter().map(|large| large.bytes + large.behind.len()).sum();
+        state.queued.len() - state.written + waiting
     }
 
     /// Flushes, and waits until the backlog is at most `bytes`. Fails if the stream has.
@@ -128,23 +163,37 @@ impl State {
         let outcome = self.poll_write(context);
         self.blocked = outcome.is_pending();
         self.failed |= matches!(outcome, Poll::Ready(Err(_)));
-        if self.failed || self.written == self.queued.len() {
+        if self.failed {
+            self.large.clear();
+        }
+        let unwritten = self.queued.len() - self.written;
+        if self.failed || unwritten == 0 {
             self.queued.clear();
             self.queued.shrink_to(KEEP_BYTES);
             self.written = 0;
-        } else if self.written > self.queued.len() / 2 {
+        } else if unwritten < self.written
+            && (unwritten <= frame::LARGE_BYTES || self.written > frame::MAX_BODY_BYTES)
+        {
+            // Moving the rest to the front is put off while that would take long.
             self.queued.drain(..std::mem::take(&mut self.written));
         }
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.written < self.queued.len() {
-            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.queued[self.written..]))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                bytes => self.written += bytes,
+        loop {
+            while self.written < self.queued.len() {
+                match ready!(Pin::new(&mut self.stream).poll_write(context, &self.queued[self.written..]))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    bytes => self.written += bytes,
+                }
             }
+            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+            let Some(large) = self.large.front_mut() else { return Poll::Ready(Ok(())) };
+            let frame = ready!(Pin::new(&mut large.frame).poll(context));
+            let behind = self.large.pop_front().map(|large| large.behind).unwrap_or_default();
+            (self.queued, self.written) = (frame?, 0);
+            self.queued.extend(behind);
         }
-        Pin::new(&mut self.stream).poll_flush(context)
     }
 }
 

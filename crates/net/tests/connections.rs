@@ -66,6 +66,23 @@ async fn messages_of_any_size_arrive_in_order_with_and_without_tls() {
 }
 
 #[tokio::test]
+async fn a_large_message_keeps_its_place_though_other_threads_handle_it() {
+    let address = echo_server(Credentials::plaintext(CLUSTER, ONE)).await;
+    let Connection { mut receiver, sender, .. } =
+        call(&Credentials::plaintext(CLUSTER, TWO), &address).await.unwrap();
+    let texts = [1, 30 << 20, 2, 3, 3 << 20, 4 << 20, 5].map(|size| "x".repeat(size));
+    texts.iter().for_each(|text| sender.queue_sized(text.clone(), text.len()));
+    assert!(sender.backlog() >= texts.iter().map(String::len).sum());
+    sender.flush();
+    for text in texts {
+        let echo: String;
+        (receiver, echo) = receiver.recv_aside(&tokio::runtime::Handle::current()).await.unwrap();
+        assert!(echo == text);
+    }
+    assert_eq!(sender.backlog(), 0);
+}
+
+#[tokio::test]
 async fn strangers_are_told_why_they_stay_outside() {
     let authority = Authority::generate(CLUSTER).unwrap();
     let address = echo_server(authority.credentials(ONE).unwrap()).await;

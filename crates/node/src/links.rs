@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use synod_client::protocol::Call;
 use synod_net::{Connection, Credentials, Receiver, Sender};
-use synod_paxos::Envelope;
-use synod_types::MemberId;
+use synod_paxos::{Accept, Envelope, Message};
+use synod_types::{Entry, MemberId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -92,12 +92,13 @@ impl Links {
     }
 
     /// Adds a message to the next flush. False if it was dropped.
-    pub fn queue(&self, to: MemberId, envelope: &Envelope) -> bool {
+    pub fn queue(&self, to: MemberId, envelope: Envelope) -> bool {
+        let bytes = entry_bytes(&envelope.message);
         let lane = usize::from(envelope.message.is_bulk());
         let sender = self.peers.get(&to).and_then(|peer| peer.lanes[lane].sender.borrow().upgrade());
         sender
             .filter(|sender| sender.backlog() < MAX_BACKLOG[lane])
-            .map(|sender| sender.queue(envelope))
+            .map(|sender| sender.queue_sized(envelope, bytes))
             .is_some()
     }
 
@@ -106,6 +107,15 @@ impl Links {
             let senders = self.peers.values().filter_map(|peer| peer.lanes[lane].sender.borrow().upgrade());
             senders.for_each(|sender| sender.flush());
         }
+    }
+}
+
+fn entry_bytes(message: &Message) -> usize {
+    match message {
+        Message::Accept(Accept { piece, .. }) | Message::Fetched { piece, .. } => {
+            piece.entries.iter().map(Entry::bytes).sum()
+        }
+        _ => 0,
     }
 }
 

@@ -50,7 +50,7 @@ impl Node {
         match output {
             Output::Write { .. } => unreachable!("writes have been taken out"),
             Output::Send { to, envelope } => {
-                if !self.links.queue(to, &envelope) {
+                if !self.links.queue(to, envelope) {
                     meters.dropped.inc();
                 }
             }

@@ -95,8 +95,9 @@ impl Shared {
 impl Inbox for Shared {
     async fn receive(&self, from: MemberId, mut receiver: Receiver) -> synod_net::Error {
         loop {
-            match receiver.recv::<Envelope>().await {
-                Ok(envelope) if envelope.from.node.member == from => {
+            match receiver.recv_aside::<Envelope>(&self.background).await {
+                Ok((rest, envelope)) if envelope.from.node.member == from => {
+                    receiver = rest;
                     self.update(|node, now| node.core.handle_message(now, envelope));
                 }
                 Ok(_) => return synod_net::Error::Refused(format!("member {from} wrote in another's name")),

@@ -47,11 +47,13 @@ pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Conn
 
 /// Reads batches, and stops reading while the log is overloaded: TCP then slows the store down,
 /// and nothing has to be sent twice.
-pub async fn append(node: &Shared, mut connection: Connection, number: u64) -> Result<(), Error> {
+pub async fn append(node: &Shared, connection: Connection, number: u64) -> Result<(), Error> {
+    let Connection { mut receiver, sender: _kept_open, .. } = connection;
     let _leaving = Leaving { node, number };
     let mut chosen = node.look(|node, _| node.chosen.subscribe());
     loop {
-        let batch: Batch = connection.receiver.recv().await?;
+        let batch: Batch;
+        (receiver, batch) = receiver.recv_aside(&node.background).await?;
         let mut is_first_try = true;
         while let Err(reason) = node.update(|node, now| offer(node, now, number, &batch))? {
             if std::mem::take(&mut is_first_try) {

@@ -81,8 +81,9 @@ fn queue<'a>(
 ) -> Position {
     for batch in entries.filter_map(Entry::batch) {
         let (_, Some(batch)) = batch.split(sent) else { continue };
-        (sent, bytes) = (batch.through().position, bytes.saturating_sub(batch.body().len()));
-        sender.queue(&Delivery::Batch { batch, chosen: chosen.max(sent) });
+        let size = batch.body().len();
+        (sent, bytes) = (batch.through().position, bytes.saturating_sub(size));
+        sender.queue_sized(Delivery::Batch { batch, chosen: chosen.max(sent) }, size);
         if bytes == 0 {
             break;
         }

@@ -170,3 +170,17 @@ async fn outcomes_in_the_open_epoch_are_settled_by_the_primary() {
     let future = Chain::new(lease.epoch().next_for(synod_types::MemberId::new(3)), chain.tip()).next(1);
     assert_eq!(asker.outcome(future.through().id, A_WHILE).await, Ok(Outcome::Pending));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_largest_transaction_gets_through() {
+    let cluster = patient_logs(3).await;
+    let mut attachment = cluster.client(1).attach().await.unwrap();
+    let mut subscription = cluster.client(2).subscribe(Position(0)).await.unwrap();
+    let lease = attachment.acquire(Default::default).await.unwrap();
+    let mut builder = BatchBuilder::new(lease.epoch(), lease.tip());
+    builder.push(1, &vec![7; synod_types::MAX_TXN_BYTES]);
+    let batch = builder.take().unwrap();
+    lease.renew();
+    lease.append(batch.clone());
+    assert!(timeout(PATIENCE, subscription.next()).await.unwrap().unwrap() == batch);
+}
