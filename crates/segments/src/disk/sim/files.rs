@@ -4,6 +4,8 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use rand::Rng;
+
 use super::{Inode, SimDisk, State};
 use crate::{File, Folder, Identity, Lock, Space};
 
@@ -122,7 +124,7 @@ impl File for SimFile {
         let state = &mut *self.disk.0.lock();
         let outcome = state.operate();
         // A sync that the process did not live to make is as likely as one that the disk refused.
-        let refused = state.operations.is_multiple_of(2);
+        let refused = outcome.is_err() && state.random.random();
         let inode = self.inode(state)?;
         match outcome {
             Ok(()) => inode.sync(),
