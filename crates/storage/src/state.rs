@@ -74,18 +74,20 @@ impl Found {
             Some(saved) if self.is_original(folder)? => (saved.sequence, saved.seal),
             newest => (newest.map_or(0, |saved| saved.sequence), new_seal(folder)?),
         };
+        // The newest copy is overwritten last: it may be the only one, or have been acted upon.
+        let mut copies: Vec<_> = NAMES.into_iter().zip(self.copies).collect();
+        copies.sort_by_key(|(_, copy)| copy.as_ref().map(|(_, saved)| saved.sequence));
         let mut files = Vec::new();
-        for (name, copy) in NAMES.into_iter().zip(self.copies) {
-            match copy {
+        for (name, copy) in copies {
+            files.push(match copy {
                 // It may exist only in the page cache, and must last while the other is overwritten.
                 Some((file, _)) => {
                     file.write_at(&file.read_all()?, 0)?;
                     file.sync()?;
-                    files.push(file);
+                    file
                 }
-                // A broken copy goes first, or a crash could break both.
-                None => files.insert(0, folder.create(name)?),
-            }
+                None => folder.create(name)?,
+            });
         }
         folder.sync()?;
         Ok(StateFiles { files, cluster, sequence, seal })

@@ -96,6 +96,23 @@ fn a_crash_while_one_state_file_is_mended_does_not_break_the_other() {
 }
 
 #[test]
+fn a_skip_that_only_one_state_file_knows_of_outlives_a_crash_while_it_is_finished() {
+    let chain = Chain::through(20);
+    for seed in 0..2000 {
+        let disk = created(seed);
+        let mut storage = open(&disk).storage;
+        disk.fail_after(2);
+        assert!(storage.write(&Write::Skip { keep: Slot(1), durable: chain.durable_at(20) }).is_err());
+        disk.kill();
+        disk.fail_after(seed % 40);
+        drop(try_open(&disk));
+        disk.crash();
+        let opened = open(&disk);
+        assert_eq!((opened.renewal, opened.recovered.durable.base.slot), (None, Slot(20)), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_folder_that_is_taken_or_another_s_is_refused_and_left_alone() {
     let disk = Chain::through(9).on_disk(5);
     let (first, folder) = (open(&disk), Arc::new(disk.clone()));
