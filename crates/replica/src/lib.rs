@@ -30,6 +30,7 @@ mod scrub;
 #[cfg(feature = "solo")]
 mod solo;
 mod state;
+mod trial;
 mod verify;
 
 pub use error::Error;
