@@ -189,7 +189,7 @@ fn listed(operator: Listed, list: Vec<Typed<'_>>) -> Result<Typed<'_>> {
         list.into_iter().map(|item| if as_text { item.shown() } else { item.expr }).collect(),
     );
     Ok(Typed {
-        expr: if operator == Listed::Coalesce { Expr::Convert(kind, Box::new(expr)) } else { expr },
+        expr: if operator == Listed::Coalesce { Expr::Widen(class, Box::new(expr)) } else { expr },
         kind,
     })
 }

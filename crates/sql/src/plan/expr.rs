@@ -1,14 +1,14 @@
 //! Expressions with their names resolved, and their evaluation under three-valued logic.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use synod_store::Value as Stored;
 
-use crate::error::{Error, Result, quote};
+use super::types::Class;
+use crate::error::{Error, Result};
 use crate::syntax::ast::{Arithmetic, Comparison, Listed, Unary};
 use crate::value::{Number, Strictness, calculate};
-use crate::{ColumnType, MAX_PACKET_BYTES, Value};
+use crate::{Decimal, MAX_PACKET_BYTES, Value};
 
 #[derive(Debug)]
 pub enum Expr<'q> {
@@ -24,8 +24,10 @@ pub enum Expr<'q> {
     List(Listed, Vec<Expr<'q>>),
     /// `IN` over sorted constants of the subject's own type, so a long list costs a search.
     Among(Box<Expr<'q>>, Vec<Value<'q>>),
-    /// Brings a value to the type that was declared for it.
-    Convert(ColumnType, Box<Expr<'q>>),
+    /// Brings a number into the class of the values that it is mixed with.
+    Widen(Class, Box<Expr<'q>>),
+    /// Gives a decimal exactly this many digits after its point.
+    Round(u8, Box<Expr<'q>>),
 }
 
 /// What an expression is evaluated against.
@@ -93,7 +95,8 @@ impl Expr<'_> {
                 let found = || sorted.binary_search_by(|item| order_of_like(item, &subject)).is_ok();
                 Ok(logical((!subject.is_null()).then(found)))
             }
-            Self::Convert(kind, operand) => convert(operand.evaluate(scope)?, *kind),
+            Self::Widen(class, operand) => Ok(widen(operand.evaluate(scope)?, *class)),
+            Self::Round(scale, operand) => round(operand.evaluate(scope)?, *scale),
         }
     }
 
@@ -106,9 +109,10 @@ impl Expr<'_> {
         match self {
             Self::Constant(_) | Self::Slot(_) => true,
             Self::Column(_) => false,
-            Self::Unary(_, operand) | Self::Among(operand, _) | Self::Convert(_, operand) => {
-                operand.is_constant()
-            }
+            Self::Unary(_, operand)
+            | Self::Among(operand, _)
+            | Self::Widen(_, operand)
+            | Self::Round(_, operand) => operand.is_constant(),
             Self::Arithmetic(_, pair, _) | Self::Compare(_, pair) => pair.iter().all(Self::is_constant),
             Self::List(_, list) => list.iter().all(Self::is_constant),
         }
@@ -185,18 +189,19 @@ fn concat(parts: &[Expr<'_>], scope: Scope<'_>) -> Result<Value<'static>> {
     Ok(Value::Bytes(text.into()))
 }
 
-fn convert(value: Value<'_>, kind: ColumnType) -> Result<Value<'_>> {
-    if matches!(value, Value::Null | Value::Bytes(_)) {
-        return Ok(value);
-    }
-    let number = Number::of(&value, Strictness::Lenient)?.expect("the value is a number");
-    Ok(match kind {
-        ColumnType::Null | ColumnType::Int | ColumnType::BigInt => value,
-        ColumnType::Double => Value::Double(number.to_double()),
-        ColumnType::Decimal { scale, .. } => {
-            let rounded = number.to_decimal().and_then(|decimal| decimal.round(scale));
-            Value::Decimal(rounded.ok_or_else(|| Error::overflow("DECIMAL", &quote(&value.text())))?)
+fn widen(value: Value<'_>, class: Class) -> Value<'_> {
+    match (value, class) {
+        (Value::Int(int), Class::Decimal) => Value::Decimal(Decimal::new(int.into(), 0)),
+        (Value::Int(int), Class::Double) => Value::Double(int as f64),
+        (Value::Decimal(decimal), Class::Double) => Value::Double(decimal.to_double()),
+        (number @ (Value::Int(_) | Value::Decimal(_) | Value::Double(_)), Class::Text | Class::Binary) => {
+            Value::Bytes(number.text().into_owned().into())
         }
-        _ => Value::Bytes(Cow::Owned(value.text().into_owned())),
-    })
+        (value, _) => value,
+    }
+}
+
+fn round(value: Value<'_>, scale: u8) -> Result<Value<'_>> {
+    let Value::Decimal(decimal) = value else { return Ok(value) };
+    decimal.round(scale).map(Value::Decimal).ok_or_else(|| Error::overflow("DECIMAL", &decimal.to_string()))
 }

@@ -126,9 +126,9 @@ impl<'q> Typed<'q> {
     /// The expression as it is shown and compared: without the spare digits that quotients carry.
     pub fn shown(self) -> Expr<'q> {
         match (&self.expr, self.kind) {
-            (Expr::Column(_) | Expr::Convert(..), _) => self.expr,
+            (Expr::Column(_), _) => self.expr,
             (Expr::Constant(Value::Decimal(decimal)), _) if decimal.scale() <= MAX_SCALE => self.expr,
-            (_, ColumnType::Decimal { .. }) => Expr::Convert(self.kind, Box::new(self.expr)),
+            (_, ColumnType::Decimal { scale, .. }) => Expr::Round(scale, Box::new(self.expr)),
             _ => self.expr,
         }
     }

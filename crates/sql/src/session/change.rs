@@ -67,82 +67,77 @@ impl Session {
         }
     }
 
+    /// A statement that is wrong in itself leaves the open transaction alone.
     pub(super) async fn define(&mut self, define: &Define<'_>) -> Result<Option<Position>> {
-        self.commit_implicitly().await?;
         self.check_writable()?;
-        let result = match define {
+        let (change, tolerant) = match define {
             Define::CreateDatabase { name, if_not_exists } => {
-                self.create_database(name, *if_not_exists).await
+                plan::check_database_name(name)?;
+                (SchemaChange::CreateDatabase(name.to_string()), *if_not_exists)
             }
-            Define::DropDatabase { name, if_exists } => self.drop_database(name, *if_exists).await,
-            Define::CreateTable(create) => self.create_table(create).await,
-            Define::DropTables { names, if_exists } => self.drop_tables(names, *if_exists).await,
+            Define::DropDatabase { name, if_exists } => {
+                (SchemaChange::DropDatabase(name.to_string()), *if_exists)
+            }
+            Define::CreateTable(create) => {
+                let schema = plan::schema(&self.qualified(&create.name)?.0, create)?;
+                (SchemaChange::CreateTable(schema), create.if_not_exists)
+            }
+            Define::DropTables { names, if_exists } => {
+                (SchemaChange::DropTables(self.distinct(names)?), *if_exists)
+            }
         };
+        self.commit_implicitly().await?;
+        let result = self.change_schema(change, tolerant).await;
         self.spend_id();
+        if let (Define::DropDatabase { name, .. }, Ok(_)) = (define, &result) {
+            self.database.take_if(|current| current == name);
+        }
         result
     }
 
-    async fn create_database(&mut self, name: &str, if_not_exists: bool) -> Result<Option<Position>> {
-        plan::check_database_name(name)?;
-        match self.change_schema(SchemaChange::CreateDatabase(name.to_owned())).await? {
-            Err(StoreError::DatabaseExists(_)) if if_not_exists => Ok(None),
-            result => Ok(Some(result?)),
-        }
-    }
-
-    async fn drop_database(&mut self, name: &str, if_exists: bool) -> Result<Option<Position>> {
-        let position = match self.change_schema(SchemaChange::DropDatabase(name.to_owned())).await? {
-            Err(StoreError::NoSuchDatabase(_)) if if_exists => None,
-            Err(StoreError::NoSuchDatabase(_)) => return Err(Error::no_database_to_drop(name)),
-            result => Some(result?),
-        };
-        self.database.take_if(|current| current == name);
-        Ok(position)
-    }
-
-    async fn create_table(&mut self, create: &ast::CreateTable<'_>) -> Result<Option<Position>> {
-        let schema = plan::schema(&self.qualified(&create.name)?.0, create)?;
-        match self.change_schema(SchemaChange::CreateTable(schema)).await? {
-            Err(StoreError::TableExists(_)) if create.if_not_exists => Ok(None),
-            result => Ok(Some(result?)),
-        }
-    }
-
-    async fn drop_tables(&mut self, names: &[TableName<'_>], if_exists: bool) -> Result<Option<Position>> {
-        let mut tables = names.iter().map(|name| self.qualified(name)).collect::<Result<Vec<_>>>()?;
-        tables.sort_unstable();
-        if let Some(pair) = tables.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(Error::table_twice(&pair[0].1));
-        }
-        while !tables.is_empty() {
-            match self.change_schema(SchemaChange::DropTables(tables.clone())).await? {
-                // The store names a missing table only once the catalog shows that it is missing.
-                Err(StoreError::NoSuchTable(_)) if if_exists => {
+    /// If `tolerant`, finding the schema already as the change would leave it is no error.
+    async fn change_schema(&mut self, mut change: SchemaChange, tolerant: bool) -> Result<Option<Position>> {
+        loop {
+            let refusal = match self.enter().txn.commit_schema(change.clone(), &mut self.reservation).await {
+                Ok(commit) => return self.acknowledge(&commit).await.map(|()| Some(commit.position)),
+                Err(refusal) => refusal,
+            };
+            // A stale primary's catalog proves nothing.
+            self.confirm().await?;
+            match (refusal, &mut change) {
+                (StoreError::DatabaseExists(_) | StoreError::TableExists(_), _) if tolerant => {
+                    return Ok(None);
+                }
+                (StoreError::NoSuchDatabase(name), SchemaChange::DropDatabase(_)) => {
+                    return if tolerant { Ok(None) } else { Err(Error::no_database_to_drop(&name)) };
+                }
+                (StoreError::NoSuchTable(_), SchemaChange::DropTables(tables)) if tolerant => {
+                    // The store names a missing table only once the catalog shows it missing.
                     let catalog = self.seat.store().catalog();
                     tables.retain(|(database, table)| catalog.table(database, table).is_some());
+                    if tables.is_empty() {
+                        return Ok(None);
+                    }
                 }
-                Err(StoreError::NoSuchTable(name)) => return Err(Error::unknown_table(name)),
-                result => return Ok(Some(result?)),
+                (StoreError::NoSuchTable(name), _) => return Err(Error::unknown_table(name)),
+                (refusal, _) => return Err(refusal.into()),
             }
         }
-        Ok(None)
+    }
+
+    fn distinct(&self, names: &[TableName<'_>]) -> Result<Vec<(String, String)>> {
+        let mut tables = names.iter().map(|name| self.qualified(name)).collect::<Result<Vec<_>>>()?;
+        tables.sort_unstable();
+        match tables.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err(Error::table_twice(&pair[0].1)),
+            None => Ok(tables),
+        }
     }
 
     fn qualified(&self, name: &TableName<'_>) -> Result<(String, String)> {
         let database =
             name.database.as_deref().or(self.database.as_deref()).ok_or_else(Error::no_database)?;
         Ok((database.to_owned(), name.table.to_string()))
-    }
-
-    /// The inner error is the store's refusal, confirmed not to come from a stale catalog.
-    async fn change_schema(
-        &mut self,
-        change: SchemaChange,
-    ) -> Result<std::result::Result<Position, StoreError>> {
-        match self.enter().txn.commit_schema(change, &mut self.reservation).await {
-            Ok(commit) => self.acknowledge(&commit).await.map(|()| Ok(commit.position)),
-            Err(refusal) => self.confirm().await.map(|()| Err(refusal)),
-        }
     }
 }
 
