@@ -100,6 +100,9 @@ impl<'a> Parser<'a> {
             Action::Insert { columns: Some(columns), rows: vec![row] }
         } else {
             let columns = self.at_mark(b'(').then(|| self.tuple(Self::column_name)).transpose()?;
+            if self.at(SELECT) {
+                return Err(self.unsupported());
+            }
             if !self.eat(VALUE) {
                 self.expect(VALUES)?;
             }

@@ -250,11 +250,12 @@ impl<'a> Parser<'a> {
                 | DISTINCT | EXCEPT | EXISTS | FORCE | FOREIGN | FULLTEXT | GENERATED | GROUP | HAVING
                 | HIGH_PRIORITY | IGNORE | INDEX | INNER | INTERSECT | INTERVAL | INTO | JOIN | LEFT | LIKE
                 | LOCK | LOW_PRIORITY | NATURAL | NOWAIT | ON | OVER | PARTITION | REFERENCES | REGEXP
-                | RELEASE | RETURNING | RIGHT | RLIKE | SELECT | SKIP | SPATIAL | STRAIGHT_JOIN | TO | UNION
-                | UNIQUE | UNSIGNED | USE | USING | WAIT | XOR | ZEROFILL,
+                | RELEASE | RETURNING | RIGHT | RLIKE | SKIP | SPATIAL | STRAIGHT_JOIN | TO | UNION | UNIQUE
+                | UNSIGNED | USE | USING | WAIT | XOR | ZEROFILL,
             )
             | Kind::Mark(b'&' | b'|' | b'^' | b'~' | b'@')
             | Kind::OtherOperator => self.unsupported(),
+            Kind::Keyword(SELECT) if self.text[..self.consumed].ends_with(b"(") => self.unsupported(),
             _ => self.syntax_error(),
         }
     }

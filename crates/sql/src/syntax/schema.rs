@@ -52,7 +52,7 @@ impl<'a> Parser<'a> {
         while self.table_option()? {
             self.eat_mark(b',');
         }
-        if self.at_name() { Err(self.unsupported()) } else { Ok(table) }
+        if self.at_name() || self.at(AS) || self.at(SELECT) { Err(self.unsupported()) } else { Ok(table) }
     }
 
     fn table_element(&mut self, table: &mut CreateTable<'a>) -> Result<()> {
