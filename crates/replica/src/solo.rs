@@ -23,6 +23,11 @@ impl Replica {
     /// Makes `store` a primary whose commits are chosen at once, and are not durable.
     /// [`shut_down`](Self::shut_down) deposes it. Needs a Tokio runtime.
     pub fn solo(store: Store) -> Self {
+        Self::solo_with_gate(store, watch::channel(true).1)
+    }
+
+    /// Like [`solo`](Self::solo), but commits stay unchosen while `gate` is false.
+    pub fn solo_with_gate(store: Store, mut gate: watch::Receiver<bool>) -> Self {
         let member = MemberId::new(1);
         let tenure = store.promote(store.applied().id.epoch.next_for(member));
         let log = Log { primary: tenure.primary(), chosen: Arc::default() };
@@ -32,6 +37,7 @@ impl Replica {
         tokio::spawn(async move {
             let choose = async {
                 while let Some(batch) = tenure.next_batch().await {
+                    _ = gate.wait_for(|open| *open).await;
                     log.chosen.lock().extend(batch.txns().map(|txn| txn.id));
                     tenure.chosen(batch.through().position)?;
                 }

@@ -1,0 +1,67 @@
+//! An ID names one transaction, and a lookup's answer is final.
+
+use crate::support::{Client, Server};
+
+const PAY: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+
+async fn status(client: &mut Client, id: &str) -> String {
+    client.ok(&format!("SELECT synod_txn_status('{id}')")).await
+}
+
+#[tokio::test]
+async fn an_id_waits_through_reads_and_stray_rollbacks_for_its_transaction() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    let id = client.ok("SELECT synod_txn_id()").await;
+    client.ok("SELECT * FROM accounts; ROLLBACK; COMMIT; SET autocommit = 0; SELECT * FROM accounts").await;
+    assert_eq!(client.ok(&format!("BEGIN; {PAY}; SELECT synod_txn_id()")).await, id);
+    client.ok("COMMIT").await;
+    let position = client.answers.position.unwrap();
+    assert_eq!(client.ok("SELECT synod_last_commit()").await, position.to_string());
+    assert_eq!(status(&mut client, &id).await, "committed");
+    assert_ne!(client.ok("SELECT synod_txn_id()").await, id);
+}
+
+#[tokio::test]
+async fn a_retry_never_commits_under_the_id_of_the_attempt_that_failed() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    for failure in
+        ["BEGIN; DELETE FROM accounts; ROLLBACK", "INSERT INTO accounts VALUES (1, 0)", "BEGIN; COMMIT"]
+    {
+        let id = client.ok("SELECT synod_txn_id()").await;
+        client.ask(failure).await;
+        client.ok(PAY).await;
+        assert_eq!(status(&mut client, &id).await, "aborted", "{failure}");
+    }
+}
+
+#[tokio::test]
+async fn statements_delayed_behind_a_lookup_commit_under_no_id_at_all() {
+    let server = Server::start().await;
+    let (mut late, mut asker) = (server.client().await, server.client().await);
+    let id = late.ok(&format!("BEGIN; {PAY}; SELECT synod_txn_id()")).await;
+    assert_eq!(status(&mut asker, &id).await, "aborted");
+    late.session.fenced().await;
+    late.session.reset();
+    late.expect(&[("COMMIT", "error 1927"), ("ROLLBACK", "error 1927"), (PAY, "error 1927")]).await;
+    assert!(late.session.must_close());
+    assert_eq!(asker.ok("SELECT balance FROM accounts WHERE id = 1 FOR UPDATE").await, "100");
+}
+
+#[tokio::test]
+async fn a_sequenced_commit_is_pending_until_it_is_chosen() {
+    let server = Server::start().await;
+    let (mut payer, mut asker) = (server.client().await, server.client().await);
+    let id = payer.ok("SET synod_wait_ms = 1; SELECT synod_txn_id()").await;
+    server.stop_choosing();
+    let commit = payer.held(PAY).await;
+    asker.ok("SET synod_wait_ms = 20").await;
+    assert_eq!(status(&mut asker, &id).await, "pending");
+    server.resume_choosing();
+    assert_eq!(commit.await, "changed 1", "a sequenced commit never times out");
+    assert_eq!(status(&mut asker, &id).await, "committed");
+    asker
+        .expect(&[("SELECT synod_txn_status('x')", "error 1210"), ("SELECT synod_txn_status(NULL)", "NULL")])
+        .await;
+}

@@ -1,0 +1,8 @@
+//! Sessions on a real store, with a log that chooses commits only when the test lets it.
+
+mod connecting;
+mod ids;
+mod rows;
+mod support;
+mod transactions;
+mod unchosen;
