@@ -22,3 +22,4 @@ mod store_disk;
 mod switchover;
 mod trimming;
 mod verify;
+mod sql;

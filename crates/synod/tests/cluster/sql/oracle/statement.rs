@@ -1,0 +1,67 @@
+//! A statement that can be sent either as text or as a prepared statement with parameters.
+
+use synod_wire::Value;
+
+#[derive(Clone, Debug, Default)]
+pub struct Sql {
+    /// With its values written out.
+    pub text: String,
+    /// With `?` in their places.
+    pub template: String,
+    pub parameters: Vec<Value>,
+}
+
+/// Joins words and other pieces of SQL with blanks.
+macro_rules! sql {
+    ($($piece:expr),+ $(,)?) => { Sql::join([$(Sql::from($piece)),+], " ") };
+}
+pub(super) use sql;
+
+impl Sql {
+    pub fn join(pieces: impl IntoIterator<Item = Self>, between: &str) -> Self {
+        let mut whole = Self::default();
+        for piece in pieces.into_iter().filter(|piece| !piece.text.is_empty()) {
+            let between = if whole.text.is_empty() { "" } else { between };
+            whole.text.extend([between, &piece.text]);
+            whole.template.extend([between, &piece.template]);
+            whole.parameters.extend(piece.parameters);
+        }
+        whole
+    }
+
+    pub fn tuple(items: impl IntoIterator<Item = Self>) -> Self {
+        sql!("(", Self::join(items, ", "), ")")
+    }
+}
+
+impl From<&str> for Sql {
+    fn from(words: &str) -> Self {
+        Self { text: words.into(), template: words.into(), parameters: Vec::new() }
+    }
+}
+
+impl From<String> for Sql {
+    fn from(words: String) -> Self {
+        words.as_str().into()
+    }
+}
+
+impl From<Option<Sql>> for Sql {
+    fn from(piece: Option<Sql>) -> Self {
+        piece.unwrap_or_default()
+    }
+}
+
+impl From<Value> for Sql {
+    fn from(value: Value) -> Self {
+        let text = match (&value, value.as_str()) {
+            (Value::Null, _) => "NULL".into(),
+            (Value::Double(double), _) => format!("{double:e}"),
+            (Value::Bytes(_), Some(text)) => {
+                format!("'{}'", text.replace('\\', "\\\\").replace('\'', "''").replace('\0', "\\0"))
+            }
+            _ => value.to_string(),
+        };
+        Self { text, template: "?".into(), parameters: vec![value] }
+    }
+}
