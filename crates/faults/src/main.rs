@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use synod_faults::cluster::{Rig, enter_namespaces};
+use synod_faults::cluster::{Knob, Rig, enter_namespaces};
 use synod_faults::report::Summary;
 use synod_faults::scenario::{self, Failure, Stage};
 use synod_faults::schedule::{self, Plan};
@@ -82,6 +82,9 @@ struct Shape {
     /// Also drop real packets and cut power to real file systems (needs root, nftables and loop devices)
     #[arg(long)]
     privileged: bool,
+    /// A control for the power cuts: make every fsync do nothing, and see promises break
+    #[arg(long, requires = "privileged")]
+    lying_disks: bool,
 }
 
 #[derive(Subcommand)]
@@ -171,7 +174,11 @@ fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
     let rig = Rig { synod: synod.into(), members, packets, images, settings: settings.clone() };
     let trial =
         Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix: Mix::Full, seed };
-    let passed = trial.conduct(|cluster, context| schedule::execute(&plan, cluster, context)).map(announce);
+    let passed = trial.conduct(|cluster, context| {
+        let _lying = cluster.turn(&cluster.all_but(&[]), Knob::SyncSkipped, shape.lying_disks.into())?;
+        schedule::execute(&plan, cluster, context)
+    });
+    let passed = passed.map(announce);
     println!("The verdicts, the plot and any evidence are in {}", dir.display());
     if !matches!(passed, Ok(true)) {
         print_replay(synod, out, seed, shape);
@@ -206,6 +213,7 @@ fn announce(summary: Summary) -> bool {
 fn run_command(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Command {
     let mut command = Command::new(std::env::current_exe().unwrap_or_else(|_| "synod-faults".into()));
     command.args(["run", "--seed", &seed.to_string(), "--episodes", &shape.episodes.to_string()]);
+    command.args(shape.lying_disks.then_some("--lying-disks"));
     command.args(shape.privileged.then_some("--privileged")).arg("--synod").arg(synod).arg("--out").arg(out);
     command
 }

@@ -121,9 +121,9 @@ impl Recorder {
 
 /// Polls `done` until it holds, or `patience` runs out.
 pub fn wait_until(patience: Duration, interval: Duration, mut done: impl FnMut() -> bool) -> bool {
-    let deadline = Instant::now() + patience;
+    let began = Instant::now();
     while !done() {
-        if Instant::now() > deadline {
+        if began.elapsed() > patience {
             return false;
         }
         std::thread::sleep(interval);

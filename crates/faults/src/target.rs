@@ -137,12 +137,30 @@ impl Output {
 
 /// Runs a command to its end, killing it after `patience`.
 pub fn finish(command: &mut Command, patience: Duration) -> Result<Output> {
+    finish_or_interrupt(command, patience, || false)
+}
+
+/// Like [`finish`], but sends the command one SIGINT as soon as `interrupt` says so.
+pub fn finish_or_interrupt(
+    command: &mut Command,
+    patience: Duration,
+    interrupt: impl Fn() -> bool,
+) -> Result<Output> {
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot start {:?}", command.get_program()))?;
     let (stdout, stderr) = (child.stdout.take(), child.stderr.take());
     std::thread::scope(|scope| {
         let (stdout, stderr) = (scope.spawn(|| drain(stdout)), scope.spawn(|| drain(stderr)));
-        if !wait_until(patience, Duration::from_millis(2), || !matches!(child.try_wait(), Ok(None))) {
+        let mut interrupted = false;
+        let ended = wait_until(patience, Duration::from_millis(2), || {
+            if !interrupted && interrupt() {
+                interrupted = true;
+                // SAFETY: a plain system call. The child is not reaped, so the ID is still its own.
+                unsafe { libc::kill(child.id() as i32, libc::SIGINT) };
+            }
+            !matches!(child.try_wait(), Ok(None))
+        });
+        if !ended {
             child.kill()?;
         }
         let success = child.wait()?.success();

@@ -18,7 +18,7 @@
 
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
-    atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, operations_left;
+    atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, operations_left;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -70,8 +70,8 @@ static int write_fails(int file) {
     return ((fcntl(file, F_GETFL) & O_DSYNC) && sync_fails()) || fails_with(knobs->write_error);
 }
 
-int fsync(int file) { return sync_fails() ? -1 : REAL(fsync)(file); }
-int fdatasync(int file) { return sync_fails() ? -1 : REAL(fdatasync)(file); }
+int fsync(int file) { return sync_fails() ? -1 : knobs->sync_skipped ? 0 : REAL(fsync)(file); }
+int fdatasync(int file) { return sync_fails() ? -1 : knobs->sync_skipped ? 0 : REAL(fdatasync)(file); }
 
 ssize_t write(int file, const void *data, size_t size) { return write_fails(file) ? -1 : REAL(write)(file, data, size); }
 ssize_t writev(int file, const struct iovec *parts, int count) {

@@ -27,6 +27,8 @@ pub enum Knob {
     SyncError,
     /// The errno with which writes to files fail.
     WriteError,
+    /// Makes fsyncs succeed without doing anything.
+    SyncSkipped,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
 }

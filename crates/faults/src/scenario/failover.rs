@@ -61,7 +61,7 @@ fn measure(
     trial: usize,
 ) -> Result<Duration> {
     let recorder = &context.recorder;
-    let (report, span) = beside_load(context, stage.rate, OUTAGE * 2, || {
+    let (report, span) = beside_load(context, stage.rate, || {
         let member = primary(context)?;
         let (whole, peers) = (Process::of(&[member]), cluster.all_but(&[member]));
         let processes = [&whole[..], &whole[1..], &whole[..1]][trial % 3];
@@ -89,10 +89,7 @@ fn measure(
     })?;
     let probed = Duration::from_micros(longest_gap(&recorder.history().acknowledged(), span));
     let loaded = Duration::from_secs_f64(report.longest_gap_ms / 1e3);
-    recorder.say(&format!(
-        "trial {trial}: gaps of {probed:?} and {loaded:?}, at {:.0} a second overall",
-        report.rate
-    ));
+    recorder.say(&format!("trial {trial}: gaps of {probed:?} for the probes and {loaded:?} for the load"));
     let gap = probed.max(loaded);
     recorder.require(Promise::Failover, gap <= LEASE, || {
         format!("{failure:?} trial {trial} stopped writes for {gap:?}")

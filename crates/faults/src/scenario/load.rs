@@ -1,72 +1,72 @@
 //! Runs `synod load` beside a scenario, and takes in its verdict.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail};
 use serde::Deserialize;
 
 use crate::promise::Promise;
-use crate::recorder::wait_until;
-use crate::target::finish;
+use crate::target::finish_or_interrupt;
 use crate::workload::Context;
 
-/// For making the accounts before, and checking the payments after.
-const MARGIN: Duration = Duration::from_secs(600);
 /// Making this many takes a moment, which a scenario that runs sixty times can afford.
 const ACCOUNTS: &str = "100000";
-/// Between the start of the payments and the scenario's first move.
-const WARM_UP: Duration = Duration::from_secs(3);
+/// The load is interrupted when the scenario is over, long before this.
+const LONGEST: &str = "24h";
+/// How many seconds the cluster gets to reach the rate.
+const WARM_UP_LIMIT: u32 = 30;
+/// How long payments go on after the scenario.
+const AFTERMATH: Duration = Duration::from_secs(2);
 
 /// The part of the load's JSON report that scenarios use.
-#[derive(Debug, Deserialize)]
+#[derive(Deserialize)]
 pub struct Report {
     /// Acknowledged payments a second.
-    pub rate: f64,
+    rate: f64,
+    /// Their 99th percentile of latency, counted from when each was due.
+    p99_ms: f64,
     /// The longest time without an acknowledgement.
     pub longest_gap_ms: f64,
 }
 
-/// Offers `rate` payments a second for `duration`, and calls `play` once the cluster is taking them.
-pub fn beside_load<T>(
-    context: &Context,
-    rate: u64,
-    duration: Duration,
-    play: impl FnOnce() -> Result<T>,
-) -> Result<(Report, T)> {
+/// Offers `rate` payments a second, and calls `play` once the cluster is taking them all.
+pub fn beside_load<T>(context: &Context, rate: u64, play: impl FnOnce() -> Result<T>) -> Result<(Report, T)> {
     let Context { target, recorder, .. } = context;
-    let (offered, seconds) = (rate.to_string(), format!("{}s", (WARM_UP + duration).as_secs()));
-    let args = [
-        "load",
-        "--json",
-        "--router",
-        "--skew",
-        "zipf",
-        "--accounts",
-        ACCOUNTS,
-        "--rate",
-        &offered,
-        "--duration",
-        &seconds,
-    ];
-    std::thread::scope(|scope| {
-        let before = recorder.highest_acknowledged();
-        let load = scope.spawn(|| finish(&mut target.command(&args), duration + MARGIN));
-        // The recorded clients alone would take many seconds to move the log this far.
-        let flowing = || load.is_finished() || recorder.highest_acknowledged() > before + rate / 2;
-        wait_until(MARGIN, Duration::from_millis(10), flowing);
-        let before = recorder.highest_acknowledged();
-        sleep(WARM_UP);
-        let reached = (recorder.highest_acknowledged() - before) / WARM_UP.as_secs();
-        recorder.say(&format!("the log grows by {reached} transactions a second"));
-        ensure!(!load.is_finished(), "synod load ended early: {:?}", load.join());
-        let played = play()?;
+    let offered = rate.to_string();
+    let work = ["--skew", "zipf", "--accounts", ACCOUNTS, "--rate", &offered, "--duration", LONGEST];
+    let args = [&["load", "--json", "--router", "--database", &target.database], &work[..]].concat();
+    let over = AtomicBool::new(false);
+    let (played, output) = std::thread::scope(|scope| {
+        let load = scope
+            .spawn(|| finish_or_interrupt(&mut target.command(&args), Duration::MAX, || over.load(Relaxed)));
+        let played = await_rate(context, rate).and_then(|()| play());
+        sleep(AFTERMATH);
+        over.store(true, Relaxed);
+        (played, load.join().expect("waiting does not panic"))
+    });
+    let output = output?;
+    let played = played.with_context(|| format!("beside synod load ({})", output.stderr.trim()))?;
+    recorder.require(Promise::Durable, output.success, || format!("synod load's own check: {output:?}"));
+    let report: Report =
+        serde_json::from_str(&output.stdout).with_context(|| format!("synod load said {output:?}"))?;
+    recorder.say(&format!("synod load: {:.0} a second overall, p99 {} ms", report.rate, report.p99_ms));
+    Ok((report, played))
+}
 
-        let output = load.join().ok().context("the load's thread panicked")??;
-        recorder.require(Promise::Durable, output.success, || format!("synod load's own check: {output:?}"));
-        recorder.say(&format!("synod load: {}", output.stdout.split_whitespace().collect::<String>()));
-        let report =
-            serde_json::from_str(&output.stdout).with_context(|| format!("synod load said {output:?}"))?;
-        Ok((report, played))
-    })
+/// A scenario that passes at a fraction of the rate has not passed. So the log must first grow at the full rate for two
+/// seconds in a row.
+fn await_rate(context: &Context, rate: u64) -> Result<()> {
+    let mut seconds = Vec::new();
+    for _ in 0..WARM_UP_LIMIT {
+        let before = context.recorder.highest_acknowledged();
+        sleep(Duration::from_secs(1));
+        seconds.push(context.recorder.highest_acknowledged() - before);
+        if seconds.last_chunk::<2>().is_some_and(|last| last.iter().all(|&grown| grown >= rate * 97 / 100)) {
+            context.recorder.say(&format!("the log grew by {seconds:?} transactions a second"));
+            return Ok(());
+        }
+    }
+    bail!("the log grew by only {seconds:?} transactions a second; is the machine busy?")
 }

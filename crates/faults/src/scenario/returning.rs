@@ -32,8 +32,10 @@ const LAG: Duration = Duration::from_secs(12);
 pub fn returning_primary(stage: &Stage) -> Result<Summary> {
     let play = |killed_again| {
         move |cluster: &Cluster, context: &Context| {
-            beside_load(context, stage.rate, LAG * 2, || crash_and_return(cluster, context, killed_again))
-                .map(drop)
+            let old = primary(context)?;
+            let pipelines = prepare_many(context, old, SESSIONS)?;
+            let play = || crash_and_return(cluster, context, old, pipelines, killed_again);
+            beside_load(context, stage.rate, play).map(drop)
         }
     };
     let mut summary = stage.trial("returning", Mix::Full, play(false))?;
@@ -41,15 +43,19 @@ pub fn returning_primary(stage: &Stage) -> Result<Summary> {
     Ok(summary)
 }
 
-fn crash_and_return(cluster: &Cluster, context: &Context, killed_again: bool) -> Result<()> {
+fn crash_and_return(
+    cluster: &Cluster,
+    context: &Context,
+    old: Member,
+    pipelines: Vec<Pipeline>,
+    killed_again: bool,
+) -> Result<()> {
     let recorder = &context.recorder;
-    let old = primary(context)?;
     let laggard = Process::of(&[old % context.target.member_list().len() as Member + 1]);
-    let pipelines = recorder.injecting("Kill", format!("{laggard:?}"), || {
+    recorder.injecting("Kill", format!("{laggard:?}"), || {
         let _down = cluster.kill(&laggard);
         sleep(LAG);
-        prepare_many(context, old, SESSIONS)
-    })?;
+    });
     let doomed: Vec<Key> = pipelines.iter().map(|pipeline| pipeline.first().writes[0].0).collect();
 
     let store = [Process::Store(old)];

@@ -28,9 +28,10 @@ const IN_FLIGHT: usize = SESSIONS * TRANSACTIONS_PER_SESSION as usize;
 pub fn stale_primary(stage: &Stage) -> Result<Summary> {
     let play = |victims: fn(Member) -> Vec<Process>| {
         move |cluster: &Cluster, context: &Context| {
-            let (_, ids) = beside_load(context, stage.rate, Duration::from_secs(10), || {
-                freeze(cluster, context, victims)
-            })?;
+            let old = primary(context)?;
+            let pipelines = prepare_many(context, old, SESSIONS)?;
+            let play = || freeze(cluster, context, old, &victims(old), pipelines);
+            let (_, ids) = beside_load(context, stage.rate, play)?;
             if context.demand_health() {
                 context.settle(&ids);
             }
@@ -43,15 +44,18 @@ pub fn stale_primary(stage: &Stage) -> Result<Summary> {
 }
 
 /// Returns the IDs that the old primary gave out around the freeze, or may have after it.
-fn freeze(cluster: &Cluster, context: &Context, victims: fn(Member) -> Vec<Process>) -> Result<Vec<String>> {
+fn freeze(
+    cluster: &Cluster,
+    context: &Context,
+    old: Member,
+    victims: &[Process],
+    mut pipelines: Vec<Pipeline>,
+) -> Result<Vec<String>> {
     let recorder = &context.recorder;
-    let old = primary(context)?;
-    let mut pipelines = prepare_many(context, old, SESSIONS)?;
     let last_id = Session::open(&context.target, Some(old), WRITE_PATIENCE)?.text("SELECT synod_txn_id()")?;
 
-    let victims = victims(old);
     recorder.injecting("Freeze", format!("{victims:?} for {PAUSE:?}"), || {
-        let _frozen = cluster.freeze(&victims);
+        let _frozen = cluster.freeze(victims);
         // A stop takes a moment to reach every thread.
         sleep(Duration::from_millis(20));
         send_for_the_pause(&mut pipelines)

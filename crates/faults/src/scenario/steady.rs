@@ -42,7 +42,7 @@ pub fn steady(stage: &Stage, duration: Duration) -> Result<Summary> {
             }
             Ok(())
         };
-        beside_load(context, stage.rate, duration, disturb).map(drop)
+        beside_load(context, stage.rate, disturb).map(drop)
     })
 }
 

@@ -9,9 +9,9 @@ use rand::seq::IndexedRandom;
 
 use super::inject::Injector;
 use super::{Kind, millis};
-use crate::cluster::Process;
 use crate::cluster::disk::{self, Damage, Disk};
 use crate::cluster::network::{Condition, Rule};
+use crate::cluster::{Knob, Process};
 
 impl Injector<'_> {
     /// Damage may lie unnoticed in a healthy-looking member. So while it could, victims are swapped for members that
@@ -37,10 +37,13 @@ impl Injector<'_> {
         let disks: Vec<Disk> = self.victims.iter().map(|&member| self.cluster.disk(member)).collect();
         // An overlapping fault may wake or start a process, which then meets a dead disk.
         let _excused = self.cluster.excuse(&processes);
+        // An image syncs within microseconds, which would hide an answer that is sent before its fsync ends.
+        let slow = self.cluster.turn(&processes, Knob::SyncDelayMs, self.rng.random_range(0..3) * 20)?;
+        sleep(Duration::from_millis(100));
         let frozen = self.cluster.freeze(&processes);
         disks.iter().try_for_each(Disk::cut_power)?;
         let down = self.cluster.kill(&processes);
-        drop(frozen);
+        drop((frozen, slow));
         disks.iter().try_for_each(|disk| disk.remount(|_| Ok(())))?;
         self.hold(down);
         Ok(())

@@ -186,7 +186,24 @@ fn draw_episode(rng: &mut StdRng, images: bool) -> Episode {
         let companion = draw_passing(rng);
         faults.push(draw_fault(rng, companion));
     }
+    faults.extend(aftershocks(faults[faults.len() - 1]));
     Episode { from_health: kind.needs_health() || rng.random_bool(0.5), faults }
+}
+
+/// Now and then a blow to the primary is repeated on each successor, just as it takes over. That leaves members with
+/// unagreed entries of several epochs, which is where consensus protocols go wrong.
+fn aftershocks(mut fault: Fault) -> Vec<Fault> {
+    let mut rng = StdRng::seed_from_u64(!fault.seed);
+    let deposes = matches!(fault.kind, Kind::Kill | Kind::Freeze | Kind::Link(_, Condition::Cut));
+    let count =
+        if deposes && fault.who == Who::Primary && rng.random_bool(0.4) { rng.random_range(2..5) } else { 0 };
+    let next = |_| {
+        let after = fault.after
+            + if fault.kind == Kind::Kill { millis(&mut rng, 10, 300) } else { millis(&mut rng, 550, 950) };
+        fault = Fault { after, lasts: millis(&mut rng, 500, 1500), seed: rng.random(), ..fault };
+        fault
+    };
+    (0..count).map(next).collect()
 }
 
 /// The kinds that change disks or members. An episode has at most one.

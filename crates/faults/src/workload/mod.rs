@@ -222,6 +222,10 @@ fn spawn_clients<'s>(
         {
             spawn(None, writer(route, patience, 20, false));
         }
+        // The payers mostly wait for each other's locks. These keep commits in flight at every instant.
+        for _ in 0..3 {
+            spawn(None, writer(Route::Primary, 12_000, 4, true));
+        }
         spawn(None, reader(None, 20));
         for member in MEMBER_NUMBERS {
             spawn(Some(member), writer(Route::Stubborn(member), 12_000, 200, false));

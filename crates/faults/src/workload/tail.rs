@@ -70,8 +70,9 @@ fn copy_once(
             }
             anyhow::Ok(entries)
         });
-        let forever = Duration::from_secs(u32::MAX.into());
-        wait_until(forever, Duration::from_millis(10), || reader.is_finished() || done(next.load(Relaxed)));
+        wait_until(Duration::MAX, Duration::from_millis(10), || {
+            reader.is_finished() || done(next.load(Relaxed))
+        });
         child.kill()?;
         reader.join().ok().context("the reader panicked")?
     });
