@@ -38,4 +38,4 @@ pub use data::{
 pub use error::{Error, Fault, Result};
 pub use options::Options;
 pub use primary::{Primary, Reservation, Tenure};
-pub use txn::{Commit, Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS, Transaction};
+pub use txn::{Commit, Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS, Newest, Transaction};

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use synod_store::{Lock, Row, Table, Transaction, Value as Stored};
+use synod_store::{Row, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::Output;
@@ -60,69 +60,8 @@ pub async fn read_rows(
     Ok(())
 }
 
-/// What [`lock_rows`] found.
-#[derive(Default)]
-pub struct Locked {
-    /// The rows that match, in order.
-    pub matching: Vec<Lock>,
-    /// Keys that were named exactly, but have no matching row. They stay locked, so "look, then
-    /// insert" is safe.
-    pub missed: Vec<Lock>,
-}
-
-/// Locks the rows whose newest version matches, or the first `wanted` of them.
-pub async fn lock_rows(
-    txn: &mut Transaction,
-    table: &Arc<Table>,
-    rows: &Rows<'_>,
-    wanted: u64,
-    scope: Scope<'_>,
-) -> Result<Locked> {
-    let seek = Seek::new(table, rows, scope)?;
-    let enough = |locked: &Locked| (seek.ordered || wanted == 0) && locked.matching.len() as u64 >= wanted;
-    let (mut locked, mut values) = (Locked::default(), Vec::new());
-    let mut is_match = |txn: &Transaction, lock| match txn.row(lock) {
-        Some(row) => matches(row, usize::MAX, rows, scope, &mut values),
-        None => Ok(false),
-    };
-    for span in seek.spans {
-        if enough(&locked) {
-            break;
-        }
-        consume_budget().await;
-        let mut scan = match span {
-            Span::Range(range) => txn.scan_newest(table, range, seek.direction).await?,
-            Span::Point(key) => {
-                let lock = txn.lock(table, key).await?;
-                if is_match(txn, lock)? { &mut locked.matching } else { &mut locked.missed }.push(lock);
-                continue;
-            }
-        };
-        while !enough(&locked)
-            && let Some((key, _)) = scan.next().await?
-        {
-            consume_budget().await;
-            let lock = txn.lock(table, key).await?;
-            if is_match(txn, lock)? { locked.matching.push(lock) } else { txn.unlock(lock) }
-        }
-    }
-    if !seek.ordered {
-        let mut sorter = Sorter { keep: wanted, ..Sorter::new(rows) };
-        for &lock in &locked.matching {
-            sorter.push(values_of(txn, lock), lock)?;
-        }
-        locked.matching = sorter.finish().into_iter().map(|(_, lock)| lock).collect();
-    }
-    Ok(locked)
-}
-
-/// The values of a row that [`lock_rows`] found.
-pub fn values_of(txn: &Transaction, lock: Lock) -> Vec<Stored> {
-    txn.row(lock).expect("a matching row stays locked").values().collect()
-}
-
 /// Decodes `width` columns of `row` into `values`, and applies the filter.
-fn matches(
+pub(super) fn matches(
     row: &Row,
     width: usize,
     rows: &Rows<'_>,
@@ -135,7 +74,7 @@ fn matches(
 }
 
 /// Keeps the first `keep` rows of an order. Rows that tie stay in the order in which they came.
-struct Sorter<'s, T> {
+pub(super) struct Sorter<'s, T> {
     order: &'s [(usize, bool)],
     keep: u64,
     rows: Vec<(Vec<Stored>, T)>,
@@ -143,11 +82,15 @@ struct Sorter<'s, T> {
 }
 
 impl<'s, T> Sorter<'s, T> {
-    fn new(rows: &'s Rows<'_>) -> Self {
+    pub fn new(rows: &'s Rows<'_>) -> Self {
         Self { order: &rows.order, keep: rows.offset.saturating_add(rows.limit), rows: Vec::new(), bytes: 0 }
     }
 
-    fn push(&mut self, values: Vec<Stored>, extra: T) -> Result<()> {
+    pub fn keeping(self, keep: u64) -> Self {
+        Self { keep, ..self }
+    }
+
+    pub fn push(&mut self, values: Vec<Stored>, extra: T) -> Result<()> {
         self.bytes += size_in_memory(&values);
         self.rows.push((values, extra));
         if self.bytes > MAX_SORTED_BYTES {
@@ -171,7 +114,7 @@ impl<'s, T> Sorter<'s, T> {
         self.rows.truncate(usize::try_from(self.keep).unwrap_or(usize::MAX));
     }
 
-    fn finish(mut self) -> Vec<(Vec<Stored>, T)> {
+    pub fn finish(mut self) -> Vec<(Vec<Stored>, T)> {
         self.sort();
         self.rows
     }

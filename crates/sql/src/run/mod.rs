@@ -4,10 +4,12 @@
 //! is the session's work. Every loop over rows gives way to other sessions as it goes.
 
 mod find;
+mod lock;
 mod output;
 mod write;
 
-pub use find::{lock_rows, read_rows, values_of};
+pub use find::read_rows;
+pub use lock::{lock_rows, values_of};
 pub use output::Output;
 pub use write::{Counts, write};
 

@@ -17,6 +17,7 @@ pub use commit::Commit;
 use held::Held;
 pub use held::{Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS};
 
+use crate::chosen::Layer;
 use crate::{Catalog, Direction, Error, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table};
 
 /// An open transaction. Dropping it rolls it back.
@@ -33,6 +34,12 @@ pub struct Transaction {
     failure: Option<Error>,
     lock_timeout: Duration,
     patience: Duration,
+}
+
+/// All rows as of one sequenced position, chosen or not.
+pub struct Newest {
+    snapshot: Snapshot,
+    unchosen: Vec<Arc<Layer>>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "boxing would cost every commit an allocation")]
@@ -123,23 +130,23 @@ impl Transaction {
         Ok(Scan::new(snapshot, Vec::new(), own, range, direction))
     }
 
-    /// Finds the rows of a range that a write should consider: the newest as of now, chosen or not.
-    /// They are not locked, so lock each one and judge it by [`row`](Self::row).
-    pub async fn scan_newest(
-        &mut self,
-        table: &Table,
-        range: KeyRange,
-        direction: Direction,
-    ) -> Result<Scan> {
-        let held = self.writer()?;
-        let own = held.written_in(&range);
-        let (snapshot, unchosen) = held.primary().newest()?;
+    /// The state after all that is sequenced, in which to look for rows of `table` to lock.
+    pub fn newest(&mut self, table: &Table) -> Result<Newest> {
+        let (snapshot, unchosen) = self.writer()?.primary().newest()?;
         self.require_table(table)?;
         // Even a row that is not found may rest on an unchosen delete.
         if let Some(last) = unchosen.last() {
             self.rests_on = self.rests_on.max(last.through());
         }
-        Ok(Scan::new(snapshot, unchosen, own, range, direction))
+        Ok(Newest { snapshot, unchosen })
+    }
+
+    /// Finds the rows of a range that a write should consider. They are not locked, so lock each
+    /// one and judge it by [`row`](Self::row). If that differs from what the scan gave, another
+    /// transaction came in between, and any rows that it inserted are missing from `newest`.
+    pub fn scan_newest(&self, newest: &Newest, range: KeyRange, direction: Direction) -> Scan {
+        let own = self.held().map(|held| held.written_in(&range)).unwrap_or_default();
+        Scan::new(newest.snapshot.clone(), newest.unchosen.clone(), own, range, direction)
     }
 
     /// Locks a key, whether or not it has a row, until the transaction is sequenced or rolled back.

@@ -106,7 +106,8 @@ impl Client {
                 return Ok(());
             }
             4 => {
-                let scan = txn.scan_newest(&accounts.0, accounts.between(low, low + 5), direction).await?;
+                let newest = txn.newest(&accounts.0)?;
+                let scan = txn.scan_newest(&newest, accounts.between(low, low + 5), direction);
                 for (id, _) in drain(scan).await? {
                     self.write(txn, story, id).await?;
                 }

@@ -1,0 +1,144 @@
+//! Locks the rows that a write or a `FOR UPDATE` wants.
+
+use std::sync::Arc;
+
+use synod_store::{Lock, Row, Scan, Table, Transaction, Value as Stored};
+use tokio::task::coop::consume_budget;
+
+use super::find::{Sorter, matches};
+use crate::error::Result;
+use crate::plan::{Rows, Scope, Seek, Span};
+
+/// Rows that a pass has locked cannot tear the next, so a third is rare. More than this many are
+/// error 1020.
+const MAX_PASSES: usize = 100;
+
+/// What [`lock_rows`] found.
+#[derive(Default)]
+pub struct Locked {
+    /// The rows that match, in order.
+    pub matching: Vec<Lock>,
+    /// Keys that were named exactly, but have no matching row. They stay locked, so "look, then
+    /// insert" is safe.
+    pub missed: Vec<Lock>,
+}
+
+/// Locks the rows whose newest version matches, or the first `wanted` of them.
+pub async fn lock_rows(
+    txn: &mut Transaction,
+    table: &Arc<Table>,
+    rows: &Rows<'_>,
+    wanted: u64,
+    scope: Scope<'_>,
+) -> Result<Locked> {
+    let seek = Seek::new(table, rows, scope)?;
+    let mut search = Search { table, rows, scope, seek: &seek, wanted, values: Vec::new(), first_pass: true };
+    let mut locked = search.run(txn).await?;
+    if !seek.ordered {
+        let mut sorter = Sorter::new(rows).keeping(wanted);
+        for &lock in &locked.matching {
+            sorter.push(values_of(txn, lock), lock)?;
+        }
+        locked.matching = sorter.finish().into_iter().map(|(_, lock)| lock).collect();
+    }
+    Ok(locked)
+}
+
+/// Locks rows so that they are exactly those that matched at one moment.
+///
+/// Gaps are not locked, so a transaction may commit between a scan and the locks that follow it.
+/// Seeing its updates but not its inserts would be seeing half of it. So a pass in which a row
+/// that matters turns out to have changed is *torn*, and is made again with its locks kept.
+struct Search<'s> {
+    table: &'s Arc<Table>,
+    rows: &'s Rows<'s>,
+    scope: Scope<'s>,
+    seek: &'s Seek,
+    wanted: u64,
+    values: Vec<Stored>,
+    first_pass: bool,
+}
+
+impl Search<'_> {
+    async fn run(&mut self, txn: &mut Transaction) -> Result<Locked> {
+        if self.seek.spans.iter().any(|span| matches!(span, Span::Range(_))) {
+            // Locked first, these cannot be newer than the scans.
+            for span in &self.seek.spans {
+                if let Span::Point(key) = span {
+                    txn.lock(self.table, key.clone()).await?;
+                }
+            }
+        }
+        for _ in 0..MAX_PASSES {
+            if let Some(locked) = self.pass(txn).await? {
+                return Ok(locked);
+            }
+            self.first_pass = false;
+        }
+        Err(synod_store::Error::Conflict.into())
+    }
+
+    /// Gives `None` if the pass was torn.
+    async fn pass(&mut self, txn: &mut Transaction) -> Result<Option<Locked>> {
+        let (mut locked, mut newest, mut torn) = (Locked::default(), None, false);
+        for span in &self.seek.spans {
+            if self.has_enough(&locked) {
+                break;
+            }
+            consume_budget().await;
+            match span {
+                Span::Point(key) => {
+                    let lock = txn.lock(self.table, key.clone()).await?;
+                    if self.is_match(txn.row(lock))? { &mut locked.matching } else { &mut locked.missed }
+                        .push(lock);
+                }
+                Span::Range(range) => {
+                    let newest = match &newest {
+                        Some(newest) => newest,
+                        None => newest.insert(txn.newest(self.table)?),
+                    };
+                    let scan = txn.scan_newest(newest, range.clone(), self.seek.direction);
+                    torn |= Box::pin(self.lock_scanned(txn, scan, &mut locked)).await?;
+                }
+            }
+        }
+        Ok((!torn).then_some(locked))
+    }
+
+    /// Returns whether it tore the pass.
+    async fn lock_scanned(
+        &mut self,
+        txn: &mut Transaction,
+        mut scan: Scan,
+        locked: &mut Locked,
+    ) -> Result<bool> {
+        let mut torn = false;
+        while !self.has_enough(locked)
+            && let Some((key, scanned)) = scan.next().await?
+        {
+            consume_budget().await;
+            // Going back for rows that do not match, out of key order, would invite deadlocks.
+            if !self.first_pass && !self.is_match(Some(&scanned))? {
+                continue;
+            }
+            let lock = txn.lock(self.table, key).await?;
+            let is_match = self.is_match(txn.row(lock))?;
+            torn |= txn.row(lock) != Some(&scanned) && (is_match || self.is_match(Some(&scanned))?);
+            if is_match { locked.matching.push(lock) } else { txn.unlock(lock) }
+        }
+        Ok(torn)
+    }
+
+    fn is_match(&mut self, row: Option<&Row>) -> Result<bool> {
+        row.map_or(Ok(false), |row| matches(row, usize::MAX, self.rows, self.scope, &mut self.values))
+    }
+
+    fn has_enough(&self, locked: &Locked) -> bool {
+        (self.seek.ordered || self.wanted == 0) && locked.matching.len() as u64 >= self.wanted
+    }
+}
+
+/// The values of a row that [`lock_rows`] found.
+pub fn values_of(txn: &Transaction, lock: Lock) -> Vec<Stored> {
+    txn.row(lock).expect("a matching row stays locked").values().collect()
+}
