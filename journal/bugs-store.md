@@ -1,0 +1,17 @@
+# Bugs in the store
+
+**A flush could end the writer thread** (fixed in 7440733). The writer lingers for 40 ms and then asks for the last
+unwritten position. "None" also meant "the store is closed". If a flush or a checkpoint had written the layers in that
+time, the thread ended without a word. Nothing was lost, but the backlog filled and every commit got "overloaded" for
+good. All 54 tests passed, because none wrote 64 MiB after a flush; the first run of `examples/payments.rs` hit it in four
+of nine runs. Our first guess was a RocksDB write stall. Printing the written position showed that it never moved at
+all. Test: `a_quiet_store_flushes_by_the_clock_even_after_a_flush_by_hand`.
+
+**A locking range read could see half a transaction.** Found by reading the SQL layer against the promises. A range was
+scanned once and its rows were then locked one by one. If a transaction that moved 40 from account 1 to a new account 4
+committed in between, `SELECT SUM(balance) ... FOR UPDATE` saw the debit and not the new row, and an `UPDATE` of the range
+missed it. On a real cluster, with twelve clients moving rows, 304 of 309 such sums were wrong; after the fix, none of 1,219.
+We had filed this under "no gap locks, so phantoms", but a phantom appears *between* statements, and this was
+a wrong answer from one. Now all ranges of a statement are scanned at one sequenced position, and if a row that matters
+has changed by the time it is locked, the pass is made again with the locks kept (`crates/sql/src/run/lock.rs`). Gap
+locks would also mend it, at the cost of an ordered lock table on every insert. Tests: `crates/sql/tests/session/ranges.rs`.
