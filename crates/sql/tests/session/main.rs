@@ -2,6 +2,7 @@
 
 mod connecting;
 mod ids;
+mod ranges;
 mod rows;
 mod support;
 mod transactions;
