@@ -183,6 +183,13 @@ impl Shared {
         peers
     }
 
+    /// Whether [`peers`](Self::peers) can be taken for all that there are. At the start it is empty,
+    /// and without a leader the membership may be an old one.
+    fn knows_every_peer(&self) -> bool {
+        let facts = self.facts.borrow();
+        facts.leader.is_some() && facts.peers.len() + 1 >= facts.chosen.membership.members().len()
+    }
+
     fn publish(&self) {
         let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);

@@ -83,7 +83,7 @@ async fn advance(shared: &Arc<Shared>, reader: &mut Reader) -> io::Result<bool> 
 
 /// Takes over the outcomes of the first peer that has got further. Returns whether all answered.
 async fn adopt(shared: &Arc<Shared>) -> io::Result<bool> {
-    let (before, mut all_answered) = (shared.outcomes.through(), true);
+    let (before, mut all_answered) = (shared.outcomes.through(), shared.knows_every_peer());
     for address in shared.peers() {
         all_answered &= match Peer::dial(shared, &address).await {
             Ok(peer) => adopt_from(shared, peer).await?,

@@ -95,7 +95,7 @@ impl Reader {
         {
             return Fetched::Entries(entries);
         }
-        let (peers, mut lacking) = (self.shared.peers(), 0);
+        let (is_everyone, peers, mut lacking) = (self.shared.knows_every_peer(), self.shared.peers(), 0);
         for address in &peers {
             let Ok(peer) = Peer::dial(&self.shared, address).await else { continue };
             match self.ask(peer, from).await {
@@ -105,7 +105,7 @@ impl Reader {
             }
         }
         match lacking {
-            all if all == peers.len() => Fetched::Nowhere,
+            all if is_everyone && all == peers.len() => Fetched::Nowhere,
             0 => Fetched::Unknown,
             _ => Fetched::Unlikely,
         }

@@ -87,6 +87,26 @@ async fn outcomes_outlive_trimming_restarts_and_the_loss_of_every_folder_in_turn
     ledger.check(&cluster).await;
 }
 
+#[tokio::test]
+async fn a_log_node_that_starts_alone_without_its_entries_waits_for_its_peers_outcomes() {
+    let cluster = Cluster::start().await;
+    let id = cluster.connect_primary().await.scalar("SELECT synod_txn_id()").await.unwrap().to_string();
+    let outcomes = [(id, "aborted")];
+    assert_outcomes(&cluster, 1, &outcomes).await;
+    wait_until("outcomes to be saved", async || cluster.data(log(1)).join("outcomes").exists()).await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    for file in fs::read_dir(cluster.data(log(1))).unwrap().map(|file| file.unwrap().path()) {
+        if file.ends_with("outcomes") || file.extension().is_some_and(|extension| extension == "tail") {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    for member in cluster.members() {
+        cluster.restart_member(member).await;
+    }
+    assert_outcomes(&cluster, 1, &outcomes).await;
+    assert!(!cluster.output(store(1)).contains("checkpoint"));
+}
+
 async fn assert_outcomes(cluster: &Cluster, member: u8, outcomes: &[(String, &str)]) {
     for (id, outcome) in outcomes {
         let ask = async || {
