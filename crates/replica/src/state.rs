@@ -81,6 +81,8 @@ impl Seat {
 pub(crate) struct Lag {
     /// Transactions chosen and not yet applied.
     pub meter: Meter,
+    /// The bytes applied since it was last fresh.
+    pub regained: u64,
     /// What the log node had chosen at the look before last: at least a period ago.
     pub due: Position,
     /// The log node hears from a primary, and what is due is applied.

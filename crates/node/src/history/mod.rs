@@ -193,12 +193,14 @@ impl Shared {
     fn publish(&self) {
         let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);
+        let trimmed = Position(leading.map_or(0, |hole| hole.through.key));
         let needed = policy.retention.needed.0;
         let wanted = holes.iter().filter(|hole| policy.keeps(hole.through));
         let status = HistoryStatus {
-            trimmed: Position(leading.map_or(0, |hole| hole.through.key)),
+            trimmed,
             missing: wanted.map(|hole| hole.through.key.saturating_sub(hole.after.key.max(needed))).sum(),
             bytes: policy.bytes(),
+            profile: policy.profile(trimmed),
         };
         let whole = as_of >= Base::FOUNDING_SLOT
             && holes.iter().all(|hole| self.is_flushed(Position(hole.through.key)));

@@ -4,6 +4,7 @@
 use synod_config::LogConfig;
 use synod_paxos::Retention;
 use synod_segments::{Point, SegmentInfo, Space};
+use synod_types::Position;
 
 pub struct Policy {
     pub retention: Retention,
@@ -37,6 +38,15 @@ impl Policy {
         self.ends.first().map_or(0, |&(_, bytes)| bytes)
     }
 
+    /// `start` and the ends of evenly spaced files, each with the bytes that follow it.
+    pub fn profile<const MARKS: usize>(&self, start: Position) -> [(Position, u64); MARKS] {
+        std::array::from_fn(|mark| {
+            let files = mark * self.ends.len() / (MARKS - 1);
+            let position = self.ends[..files].last().map_or(start, |(end, _)| Position(end.key));
+            (position, self.ends.get(files).map_or(0, |&(_, bytes)| bytes))
+        })
+    }
+
     pub fn is_over_budget(&self) -> bool {
         self.bytes() > self.budget
     }
@@ -58,24 +68,34 @@ impl Policy {
 
 #[cfg(test)]
 mod tests {
+    use synod_client::HistoryStatus;
     use synod_config::{Config, Ports};
     use synod_segments::Span;
-    use synod_types::{ClusterId, MemberId, Position};
+    use synod_types::{ClusterId, MemberId};
 
     use super::*;
 
-    /// The last of ten 100-byte files of ten transactions each that may go, with a minimum of 200
-    /// bytes and a budget of 600.
-    fn spent(flushed: u64, needed: u64, free: u64) -> Option<u64> {
+    /// Ten 100-byte files of ten transactions each, with a minimum of 200 bytes and a budget of 600.
+    fn policy(flushed: u64, needed: u64, free: u64) -> Policy {
         let config = Config::local(ClusterId(1), MemberId::new(1), 1, Ports(4400)).log;
         let config = LogConfig { retention_minimum: 200, retention_budget: 600, ..config };
         let point = |file| Point { index: file, key: 10 * file };
         let file =
             |file| SegmentInfo { span: Span { after: point(file), through: point(file + 1) }, bytes: 100 };
         let retention = Retention { flushed: Position(flushed), needed: Position(needed) };
-        let policy =
-            Policy::new(&config, retention, (0..10).map(file).collect(), Some(Space { total: 0, free }));
-        policy.spent().map(|end| end.index)
+        Policy::new(&config, retention, (0..10).map(file).collect(), Some(Space { total: 0, free }))
+    }
+
+    /// The last file that may go.
+    fn spent(flushed: u64, needed: u64, free: u64) -> Option<u64> {
+        policy(flushed, needed, free).spent().map(|end| end.index)
+    }
+
+    #[test]
+    fn the_profile_turns_a_lag_into_bytes() {
+        let status = HistoryStatus { profile: policy(0, 0, 0).profile(Position(0)), ..Default::default() };
+        let lags = [0, 25, 100, 101].map(|applied| status.bytes_after(Position(applied)));
+        assert_eq!(lags, [1000, 750, 0, 0].map(Some));
     }
 
     #[test]

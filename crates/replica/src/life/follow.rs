@@ -52,7 +52,9 @@ impl Follower<'_> {
         }
         let mut subscription = self.life.log.subscribe(self.store.position()).await?;
         loop {
-            self.store.apply(subscription.next().await?).await?;
+            let batch = subscription.next().await?;
+            self.life.state.lag.lock().regained += batch.body().len() as u64;
+            self.store.apply(batch).await?;
             // Batches that have already arrived never make this wait, and renewals share the thread.
             tokio::task::yield_now().await;
         }

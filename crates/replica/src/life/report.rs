@@ -55,6 +55,9 @@ pub(super) async fn watch_lag(life: &Life) -> Infallible {
             let mut lag = life.state.lag.lock();
             lag.due = chosen_before;
             lag.is_fresh = status.as_ref().is_some_and(|it| it.view.primary.is_some()) && applied >= lag.due;
+            if lag.is_fresh {
+                lag.regained = 0;
+            }
             if let Some(status) = status {
                 lag.meter.set_left(status.chosen.since(applied));
                 chosen_before = status.chosen;

@@ -20,6 +20,8 @@ pub struct StoreStatus {
     pub is_fresh: bool,
     /// In transactions, while it is further behind than that.
     pub catch_up: Option<Progress>,
+    /// The bytes of log applied since it was last fresh.
+    pub regained: u64,
     /// In bytes, while it fetches a checkpoint.
     pub rebuild: Option<Progress>,
 }

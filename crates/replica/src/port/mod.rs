@@ -55,6 +55,7 @@ fn status(state: &State) -> StoreStatus {
         flushed: store.flushed(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
+        regained: lag.regained,
         rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
     }
 }

@@ -89,7 +89,7 @@ pub enum Role {
 pub struct Progress {
     /// What it is doing.
     pub task: String,
-    /// How much is done: bytes of a checkpoint, or else transactions.
+    /// How much is done: bytes where they are known, or else transactions.
     pub done: u64,
     /// Out of how much.
     pub total: u64,
@@ -169,7 +169,7 @@ impl MemberReport {
             log_bytes: log.map(|log| log.history.bytes),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
-            progress: head.and_then(|head| Progress::of(seen, head)),
+            progress: head.and_then(|head| Progress::of(seen, survey, head)),
         }
     }
 
@@ -196,7 +196,7 @@ fn role(id: MemberId, seen: &Sighting, survey: &Survey) -> Role {
 }
 
 impl Progress {
-    fn of(seen: &Sighting, head: Position) -> Option<Self> {
+    fn of(seen: &Sighting, survey: &Survey, head: Position) -> Option<Self> {
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
         let task = |task: &str, done, total| Self { task: task.into(), done, total, seconds_left: None };
         let reported = |name, job: synod_replica::Progress| Self {
@@ -208,6 +208,15 @@ impl Progress {
         }
         // The store can apply only what its log node has, so its lag is the measure of the whole.
         if let Some(store) = store.filter(|store| head.since(store.applied) > BEHIND) {
+            // In bytes where it can be, since a million payments may weigh less than one bulk update.
+            let logs = survey.0.values().filter_map(|seen| seen.log.as_ref().ok());
+            if let Some(left) = logs.filter_map(|log| log.history.bytes_after(store.applied)).max() {
+                let seconds_left = store.catch_up.and_then(|job| job.time_left).map(|left| left.as_secs());
+                return Some(Self {
+                    seconds_left,
+                    ..task("catching up", store.regained, store.regained + left)
+                });
+            }
             let from_outside = || task("catching up", store.applied.0, head.0);
             return Some(store.catch_up.map_or_else(from_outside, |job| reported("catching up", job)));
         }

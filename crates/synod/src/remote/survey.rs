@@ -28,6 +28,7 @@ pub struct Sighting {
     pub store: Result<StoreStatus, String>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "there are two of these for each member")]
 enum Answer {
     Log(Result<Status, String>),
     Store(Result<StoreStatus, String>),
