@@ -11,6 +11,6 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static ALLOCATOR_SETTINGS: &[u8; 78] =
     b"background_thread:true,max_background_threads:1,dirty_decay_ms:5000,narenas:8\0";
 
-fn main() -> std::process::ExitCode {
+fn main() {
     synod::commands::main()
 }

@@ -1,6 +1,6 @@
 //! What a process asks of the operating system before it does its job.
 
-use std::io;
+use std::io::{self, Write};
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use synod_telemetry::logging;
@@ -55,4 +55,13 @@ pub fn termination() -> io::Result<impl Future<Output = ()> + Send + use<>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Ends the process without running C++ destructors, which would pull RocksDB's locks from under its
+/// threads. Nothing is lost by that: whatever must survive has to survive `kill -9` too.
+pub fn exit(status: i32) -> ! {
+    io::stdout().flush().ok();
+    logging::flush();
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status) }
 }

@@ -17,7 +17,7 @@ mod txn;
 mod up;
 mod verify;
 
-use std::process::ExitCode;
+use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -95,15 +95,18 @@ enum Command {
 struct Usage(String);
 
 /// Runs the command that this process was started with.
-pub fn main() -> ExitCode {
+pub fn main() -> ! {
     system::abort_on_panic();
     system::raise_open_file_limit();
     system::report_file_size_limit();
-    let outcome = run(Cli::parse().command);
-    synod_telemetry::logging::flush();
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
-    eprintln!("error: {error:#}");
-    ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+    let Err(error) = run(Cli::parse().command) else { system::exit(0) };
+    // A server's last words take the queue: a pipe that is blocked must not keep it half alive.
+    if tracing::enabled!(tracing::Level::ERROR) {
+        tracing::error!("{error:#}");
+    } else {
+        writeln!(io::stderr(), "error: {error:#}").ok();
+    }
+    system::exit(if error.is::<Usage>() { 2 } else { 1 })
 }
 
 fn run(command: Command) -> Result<()> {
