@@ -183,7 +183,7 @@ impl Attachment {
 
 impl Reporter {
     /// How often a lease period to [`report`](Self::report), at least, even when nothing changes.
-    pub const REPORTS_PER_PERIOD: u32 = 10;
+    pub const REPORTS_PER_PERIOD: u32 = 5;
 
     /// Tells the log node how far this database has got. One that falls silent is not elected.
     pub fn report(&self, report: Report) {

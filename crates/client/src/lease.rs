@@ -30,7 +30,7 @@ struct Order {
 }
 
 impl Lease {
-    /// How often a lease period to [`renew`](Self::renew).
+    /// How often a lease period to [`renew`](Self::renew). Half of that will do while nothing commits.
     pub const RENEWALS_PER_PERIOD: u32 = 20;
 
     pub(crate) fn new(reporter: Reporter, epoch: Epoch, tip: Tip) -> Self {

@@ -42,7 +42,7 @@ impl Config {
         }
     }
 
-    /// Between two beats. Stores renew and report at this pace too.
+    /// Between two beats, and between a primary's renewals. An idle cluster takes twice as long.
     pub fn heartbeat(&self) -> Duration {
         self.lease / 20
     }

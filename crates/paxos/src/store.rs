@@ -5,7 +5,7 @@ use synod_types::Position;
 
 use crate::{Core, Reason, Time};
 
-/// A store's account of itself. It sends one at least every [`heartbeat`](crate::Config::heartbeat).
+/// A store's account of itself. It sends several in each lease period.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoreReport {
     /// It has rejoined, and would take the lease.

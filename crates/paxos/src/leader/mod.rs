@@ -138,7 +138,9 @@ impl Core {
 
     fn heartbeat(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
-        leader.beat_at = now + self.config.heartbeat();
+        // Beats are nearly all that an idle cluster costs. The slack that they buy matters under load.
+        let is_idle = leader.recently_chosen == self.log.end();
+        leader.beat_at = now + self.config.heartbeat() * if is_idle { 2 } else { 1 };
         leader.recently_chosen = leader.recently_chosen.max(self.log.chosen());
         let own = self.store.progress(now).report;
         let report = |member| match leader.peers.iter().find(|peer| peer.member == member) {

@@ -135,11 +135,18 @@ impl<'a> Pump<'a> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (stop, failed) = (life.state.told_to_stop(), store.failed());
         tokio::pin!(stop, failed);
+        let mut chosen_at_tick = Position(0);
         loop {
             let has_room = self.in_flight.len() < trial::DEPTH.unwrap_or(PIPELINE_DEPTH) && self.may_send();
             let ending = tokio::select! {
                 biased;
-                _ = ticks.tick() => self.tick(),
+                _ = ticks.tick() => {
+                    // An idle primary renews at half the pace: waking up is all that it costs.
+                    if std::mem::replace(&mut chosen_at_tick, self.chosen) == self.chosen && self.in_flight.is_empty() {
+                        ticks.reset_after(2 * ticks.period());
+                    }
+                    self.tick()
+                }
                 fault = &mut failed => return Err(Setback::Fault(fault)),
                 () = &mut stop => Some(Ending::Planned(Setback::Stop, "the process is stopping")),
                 event = self.attachment.next() => self.handle(event?)?,
