@@ -6,7 +6,7 @@
 //! binlog/       what this store sequenced as primary
 //! incoming/     a checkpoint being fetched
 //! outgoing/N/   a checkpoint lent to member N
-//! retired/      rows that were replaced; removed once the store has caught up
+//! retired/      rows that were replaced; removed once there are good ones again
 //! diverged-T/   rows that the log contradicts; kept for the operator
 //! ```
 //!
@@ -73,11 +73,9 @@ impl Folder {
         self.path.join("outgoing")
     }
 
-    /// Moves the rows out of the way. They stay until [`tidy`](Self::tidy), in case no peer has any.
+    /// Moves the rows out of the way. They are not removed yet, in case no peer has any.
     pub fn retire_engine(&self) -> io::Result<()> {
-        let retired = self.path.join("retired");
-        fs::create_dir_all(&retired)?;
-        rename(&self.engine(), &retired.join(timestamp()))
+        self.retire(&self.engine())
     }
 
     /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.
@@ -90,13 +88,26 @@ impl Folder {
     /// Makes a complete checkpoint the store's rows.
     pub fn install(&self, checkpoint: &Path) -> io::Result<()> {
         self.retire_engine()?;
-        rename(checkpoint, &self.engine())?;
-        remove(&self.incoming())
+        rename(checkpoint, &self.engine())
     }
 
-    /// Removes what a store that has caught up no longer needs.
-    pub fn tidy(&self) -> io::Result<()> {
-        remove(&self.path.join("retired"))
+    /// Retires what remains of any transfer, and names all that is retired. Nothing will use those
+    /// paths again, so they can be removed at leisure.
+    pub fn leftovers(&self) -> io::Result<Vec<PathBuf>> {
+        self.retire(&self.incoming())?;
+        match fs::read_dir(self.path.join("retired")) {
+            Err(error) if is_missing(&error) => Ok(Vec::new()),
+            entries => entries?.map(|entry| Ok(entry?.path())).collect(),
+        }
+    }
+
+    fn retire(&self, folder: &Path) -> io::Result<()> {
+        if !folder.exists() {
+            return Ok(());
+        }
+        let retired = self.path.join("retired");
+        fs::create_dir_all(&retired)?;
+        rename(folder, &retired.join(timestamp()))
     }
 }
 

@@ -23,7 +23,8 @@ const MAX_BINLOG_FILE_BYTES: u64 = 16 << 20;
 
 impl Replica {
     /// Opens the store's folder and ports, and sets it going. It starts out
-    /// [recovering](crate::Role::Recovering), and needs no log node yet.
+    /// [recovering](crate::Role::Recovering), and needs no log node yet. Call it on the runtime
+    /// that will serve SQL: a primary gives up its lease if that gets stuck.
     pub async fn start(config: &Config, metrics: Metrics) -> Result<Self, Error> {
         let (config, counts) = (Arc::new(config.clone()), Counts::new(&metrics));
         let credentials = credentials(&config)?;
@@ -46,8 +47,8 @@ impl Replica {
         spawn_for_life(&state, port::serve(listener, state.clone(), lender.clone()));
 
         let replica = Self { member: config.member, state: state.clone(), log: Log::Node(log()) };
-        let log = log();
-        run_on_own_thread(Life { config, credentials, log, state, rows, binlog, lender, counts })?;
+        let (log, sessions) = (log(), tokio::runtime::Handle::current());
+        run_on_own_thread(Life { config, credentials, log, state, rows, binlog, lender, counts, sessions })?;
         Ok(replica)
     }
 }

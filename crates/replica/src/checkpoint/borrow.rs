@@ -23,9 +23,9 @@ use crate::{Error, folder};
 const SILENCE: Duration = Duration::from_secs(15);
 
 /// What was fetched from a lender that is away is worth waiting for about as long as it would take
-/// to fetch again, at a gigabit; but a restart is always waited for, and a funeral never.
+/// to fetch again, at a gigabit; but no less than a restart takes, nor more than a reboot.
 const BYTES_PER_SECOND: u64 = 100_000_000;
-const MIN_PATIENCE: Duration = Duration::from_secs(3);
+const MIN_PATIENCE: Duration = Duration::from_secs(5);
 const MAX_PATIENCE: Duration = Duration::from_secs(10 * 60);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 
@@ -66,6 +66,9 @@ impl Borrower<'_> {
     /// Tries each of `lenders` in turn, and gives the folder of a complete checkpoint.
     pub async fn fetch(&self, mut lenders: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
         let begun_with = folder::load::<MemberId>(&self.incoming.join("lender"))?;
+        if lenders.is_empty() {
+            tracing::warn!("the log cannot bring the rows up to date, and no other member has any to lend");
+        }
         let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
         // By chance among equals, so that one lender with damaged files cannot be asked for ever.
         lenders.shuffle(&mut rand::rng());

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease};
 use synod_store::Tenure;
-use synod_types::{Batch, Position};
+use synod_types::{Batch, Epoch, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::pacing::Pacer;
+use super::vitals::{Ailment, Pulse, Vitals};
 use super::{Life, Memory, Setback, rejoin};
 use crate::trial;
 
@@ -24,10 +25,6 @@ const PIPELINE_DEPTH: usize = 4;
 /// The most that is sent and not yet chosen, apart from one last batch. Beyond it commits wait in
 /// the store, which refuses them in the end.
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
-
-/// A disk that takes nothing for this many periods is stuck, not slow. The engine's own write
-/// stalls under overload must stay below it, since overload may never cost the lease.
-const STUCK_AFTER_PERIODS: u32 = 5;
 
 /// Serves as the primary for as long as the lease lasts, and settles every commit afterwards.
 pub(super) async fn tenure(
@@ -56,26 +53,28 @@ pub(super) async fn tenure(
     let chosen = pump.finish();
     tracing::info!("no longer primary of epoch {epoch}: {why}");
 
-    let closed = if chosen == tenure.sequenced() {
-        Some(chosen)
-    } else {
-        // Unless it is asked to stop. Then the clients that still wait hear "unknown".
-        let give_up = async {
-            life.state.told_to_stop().await;
-            sleep(period).await
-        };
-        tokio::select! {
-            closed = rejoin::closed_at(life, memory, epoch) => Some(closed),
-            () = give_up => None,
-        }
+    let closed = match chosen == tenure.sequenced() {
+        true => Some(chosen),
+        false => learn_closing(life, memory, epoch, period).await,
     };
-    match closed.map(|closed| tenure.settle(closed)) {
-        Some(Ok(refused)) => life.counts.refused.add(refused),
-        Some(Err(error)) if !matches!(setback, Setback::Fault(_)) => return error.into(),
-        Some(Err(_)) => {}
-        None => return Setback::Stop,
+    // An error here is a fault of the rows, which the next round meets first thing.
+    if let Some(Ok(refused)) = closed.map(|closed| tenure.settle(closed)) {
+        life.counts.refused.add(refused);
     }
     setback
+}
+
+/// Waits to hear where `epoch` was closed. A store that is stopping or has failed waits only for a
+/// period, and leaves its clients with "unknown".
+async fn learn_closing(life: &Life, memory: &mut Memory, epoch: Epoch, period: Duration) -> Option<Position> {
+    let give_up = async {
+        let _ = life.unless_upset(std::future::pending::<()>()).await;
+        sleep(period).await;
+    };
+    tokio::select! {
+        closed = rejoin::closed_at(life, memory, epoch) => Some(closed),
+        () = give_up => None,
+    }
 }
 
 /// How a tenure ends while the store and its log node both work.
@@ -103,10 +102,7 @@ struct Pump<'a> {
     chosen: Position,
     pacer: Pacer,
     is_paced: bool,
-    log_node: Watchdog,
-    disk: Watchdog,
-    /// What the engine had taken at the last tick.
-    written: Position,
+    vitals: Vitals,
 }
 
 impl<'a> Pump<'a> {
@@ -123,9 +119,7 @@ impl<'a> Pump<'a> {
             chosen: start,
             pacer: Pacer::new(period, start),
             is_paced: false,
-            log_node: Watchdog::new(Lease::RENEWALS_PER_PERIOD / 2),
-            disk: Watchdog::new(Lease::RENEWALS_PER_PERIOD * STUCK_AFTER_PERIODS),
-            written: start,
+            vitals: Vitals::new(period, life.sessions.clone()),
         }
     }
 
@@ -190,21 +184,23 @@ impl<'a> Pump<'a> {
     }
 
     fn tick(&mut self) -> Option<Ending> {
-        // The view goes blank when a log node that is frozen or cut off has said nothing for two
-        // periods. The lease is long gone then, and clients should not be kept waiting on it.
-        if self.log_node.has_run_out(self.life.state.view.borrow().is_some()) {
-            return Some(Ending::Forced("the log node has fallen silent"));
-        }
-        let written = self.life.state.store().stats().written;
-        let engine_moves = written >= self.chosen || written > std::mem::replace(&mut self.written, written);
-        if self.disk.has_run_out(engine_moves && self.life.binlog.has_room()) {
-            return Some(Ending::Planned(Setback::LeaseEnded, "the store's disk is stuck"));
+        let pulse = Pulse {
+            hears_log_node: self.life.state.view.borrow().is_some(),
+            binlog_has_room: self.life.binlog.has_room(),
+            sent: self.in_flight.back().map_or(self.chosen, |sent| sent.through),
+            chosen: self.chosen,
+            written: self.life.state.store().stats().written,
+        };
+        match self.vitals.check(pulse) {
+            Some(Ailment::LogNodeSilent) => return Some(Ending::Forced("the log node has fallen silent")),
+            Some(Ailment::Stuck(why)) => return Some(Ending::Planned(Setback::LeaseEnded, why)),
+            None => {}
         }
         self.pace(Instant::now());
         // This takes the store's commit lock, which is the proof of life that a renewal stands for.
-        // It also goes past the pipeline's depth, so that all that is sequenced reaches the binlog.
         self.tenure.sequenced();
         self.lease.renew();
+        // Past the pipeline's depth, so that even with the log stalled all reaches the binlog.
         while let Some(batch) = self.may_send().then(|| self.tenure.take_batch()).flatten() {
             self.send(batch);
         }
@@ -266,7 +262,7 @@ impl<'a> Pump<'a> {
             self.send(batch);
         }
         self.lease.renew();
-        let limit: Duration = self.attachment.period() / 2;
+        let limit = self.attachment.period() / 2;
         let drained = async {
             while !self.in_flight.is_empty() {
                 let Ok(event) = self.attachment.next().await else { return };
@@ -291,22 +287,5 @@ impl<'a> Pump<'a> {
     fn depose(&self) {
         self.tenure.depose();
         self.life.state.withdraw();
-    }
-}
-
-/// Counts ticks, not time, so that a pause of this process is not blamed on what it watches.
-struct Watchdog {
-    limit: u32,
-    bad_ticks: u32,
-}
-
-impl Watchdog {
-    fn new(limit: u32) -> Self {
-        Self { limit, bad_ticks: 0 }
-    }
-
-    fn has_run_out(&mut self, is_well: bool) -> bool {
-        self.bad_ticks = if is_well { 0 } else { self.bad_ticks + 1 };
-        self.bad_ticks > self.limit
     }
 }

@@ -10,6 +10,7 @@ mod pacing;
 mod rejoin;
 mod report;
 mod rows;
+mod vitals;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +44,8 @@ pub(crate) struct Life {
     pub binlog: Binlog,
     pub lender: Arc<Lender>,
     pub counts: Counts,
+    /// The runtime that SQL sessions run on.
+    pub sessions: tokio::runtime::Handle,
 }
 
 /// What one round leaves for the next.
@@ -196,6 +199,7 @@ impl Life {
         let store = self.rows.replace(self.state.store(), checkpoint).await.map_err(Setback::Fatal)?;
         self.state.replace_store(store);
         *self.state.rebuild.lock() = None;
+        self.rows.tidy();
         Ok(())
     }
 

@@ -64,12 +64,12 @@ impl Rows {
         .await
     }
 
-    /// Frees, in the background, the space that a store no longer needs once it has caught up.
+    /// Frees, in the background, the space of all rows but the present ones. Call it once those are
+    /// known to be good.
     pub fn tidy(&self) {
-        let folder = Arc::downgrade(&self.folder);
+        let leftovers = self.folder.leftovers();
         tokio::task::spawn_blocking(move || {
-            let Some(folder) = folder.upgrade() else { return };
-            if let Err(error) = folder::remove(&folder.incoming()).and_then(|()| folder.tidy()) {
+            if let Err(error) = leftovers.and_then(|all| all.iter().try_for_each(|it| folder::remove(it))) {
                 tracing::warn!("cannot remove rows that were replaced: {error}");
             }
         });
