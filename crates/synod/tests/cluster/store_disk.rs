@@ -164,6 +164,52 @@ async fn a_damaged_binlog_is_found_and_costs_nothing() {
 }
 
 #[tokio::test]
+async fn no_damage_to_any_one_file_keeps_a_store_down_or_reaches_a_client() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    payments.wait_for_more(200).await;
+    let ledger = payments.finish().await;
+    let member = cluster.primary().await;
+    let (folder, whole) = (cluster.data(store(member)), cluster.data(store(member)).with_extension("whole"));
+    cluster.stop(store(member)).await;
+    copy_folder(&folder, &whole);
+    for file in files_in(&folder).iter().filter(|file| bytes_in(file) > 0).collect::<Vec<_>>() {
+        for harm in [flip_a_bit, truncate, delete] {
+            cluster.kill(store(member));
+            std::fs::remove_dir_all(&folder).unwrap();
+            copy_folder(&whole, &folder);
+            println!("harming {}", file.display());
+            harm(file);
+            cluster.restart(store(member)).await;
+            // A pass ends without finding anything only on rows that are whole.
+            let is_clean = async || cluster.metric(store(member), "synod_store_scrubs_total").await > 0.0;
+            wait_until("a clean scrub", is_clean).await;
+            ledger.check_member(&cluster, member).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn memory_stays_bounded_while_the_data_grows_and_while_a_replica_catches_up() {
+    const MEMO_BYTES: usize = 32 << 10;
+    const DATA_BYTES: usize = 400 << 20;
+    let cluster = Cluster::of(3).set("store.memory=32MiB").start().await;
+    let payments = cluster.pay_with(8, MEMO_BYTES).await;
+    let late = cluster.others(cluster.primary().await)[0];
+    cluster.kill(store(late));
+    payments.wait_for_more(DATA_BYTES / MEMO_BYTES).await;
+    cluster.restart(store(late)).await;
+    payments.finish().await.check(&cluster).await;
+    for member in cluster.members() {
+        let pid = cluster.pid(store(member)).unwrap().as_raw_nonzero();
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        println!("member {member} peaked at {peak} KiB");
+        assert!(peak.parse::<usize>().unwrap() << 10 < DATA_BYTES / 2, "member {member} took {peak} KiB");
+    }
+}
+
+#[tokio::test]
 async fn the_scrub_finds_damage_that_no_query_has_met() {
     let cluster = Cluster::of(3).set("store.scrub_interval=200ms").start().await;
     let payments = cluster.pay_with(4, 4096).await;
@@ -210,13 +256,24 @@ async fn a_store_whose_disk_is_full_stops_and_rejoins_once_there_is_room() {
     payments.finish().await.check(&cluster).await;
 }
 
+/// They would race with the engine's threads, which too seldom goes wrong to test for. But the
+/// dynamic loader can be asked whether it ran them.
+#[tokio::test]
+async fn a_store_that_fails_exits_without_running_the_engines_destructors() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay_with(4, 16 << 10).await;
+    let member = cluster.others(cluster.primary().await)[0];
+    payments.wait_for_more(100).await;
+    cluster.kill(store(member));
+    cluster.spawn_with(store(member), |command| limit_files(command.env("LD_DEBUG", "libs")));
+    assert_eq!(cluster.exit_status(store(member)).await.code(), Some(1));
+    let output = cluster.output(store(member));
+    assert!(output.contains("calling init") && !output.contains("calling fini"));
+}
+
 /// Makes writes fail beyond 512 KiB of any file: a full disk that needs no privileges.
 fn limit_files(command: &mut std::process::Command) {
-    let limit = || {
-        // SAFETY: ignoring a signal runs no code of ours.
-        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-        Ok(setrlimit(Resource::Fsize, Rlimit { current: Some(512 << 10), maximum: None })?)
-    };
-    // SAFETY: these are two system calls, which may be made between fork and exec.
+    let limit = || Ok(setrlimit(Resource::Fsize, Rlimit { current: Some(512 << 10), maximum: None })?);
+    // SAFETY: this is one system call, which may be made between fork and exec.
     unsafe { command.pre_exec(limit) };
 }
