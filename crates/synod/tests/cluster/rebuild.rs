@@ -30,15 +30,21 @@ impl LeftBehind {
         Self { cluster, payments, member }
     }
 
-    /// Starts the store, and lets 2 MiB of a checkpoint through to it. Gives the lender.
+    /// Starts the store, and lets 2 MiB of a checkpoint through to it. Gives the lender, once more
+    /// has been written than a log node would keep for nobody's sake.
     async fn stall_transfer(&self) -> u8 {
         let Self { cluster, member, .. } = self;
+        for member in cluster.members() {
+            cluster.edit(member, |config| config.log.retention_budget = 1024 * MIB);
+            cluster.restart(log(member)).await;
+        }
         let lenders = cluster.others(*member);
         lenders
             .iter()
             .for_each(|&lender| cluster.link(Link::Store(*member, lender)).cut_replies_after(2 * MIB));
         cluster.restart(store(*member)).await;
         wait_until("a part of it to arrive", async || bytes_in(&self.incoming()) > MIB / 2).await;
+        self.payments.wait_for_more(40 * MIB as usize / MEMO_BYTES).await;
         let is_lending =
             |lender: &u8| cluster.data(store(*lender)).join(format!("outgoing/{member}")).exists();
         lenders.into_iter().find(is_lending).unwrap()
