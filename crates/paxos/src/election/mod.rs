@@ -13,6 +13,8 @@ mod tally;
 mod turn;
 mod voter;
 
+use std::collections::BTreeSet;
+
 use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Witness};
 
 use self::adoption::Adoption;
@@ -116,19 +118,18 @@ impl Core {
                 self.turn.stand_back(count.best.chosen, now + self.config.stagger());
             }
         } else if resend {
-            self.canvass(&count.best.membership, &Message::Probe { vacant });
+            let audience = willing.audience(self.log.membership());
+            self.canvass(audience, &Message::Probe { vacant });
         }
     }
 
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Vec<NodeId>>) {
-        // A probe may have shown members that this log has not heard of.
-        let membership = match &self.state {
+        let audience = match &self.state {
             State::Surveying(_) => return,
-            State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => {
-                willing.count(self.me.node, self.log.summary(), &self.witnesses).best.membership
-            }
-            _ => self.log.membership().clone(),
-        };
+            State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => willing,
+            _ => &Tally::default(),
+        }
+        .audience(self.log.membership());
         if !self.disk.has_synced(self.identity_saved) {
             return;
         }
@@ -142,7 +143,7 @@ impl Core {
             gives_up_at += self.config.lease;
         }
         self.tell(Event::Standing { epoch, vacant });
-        self.canvass(&membership, &Message::Prepare { epoch, vacant });
+        self.canvass(audience, &Message::Prepare { epoch, vacant });
         let phase = Phase::Preparing { epoch, promises: Tally::default() };
         self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
     }
@@ -199,10 +200,9 @@ impl Core {
         }
     }
 
-    /// Learners are asked too: a newer log than this one may give them a vote.
-    fn canvass(&mut self, membership: &Membership, message: &Message) {
-        let me = self.member();
-        for to in membership.members().iter().map(|member| member.id).filter(|&id| id != me) {
+    fn canvass(&mut self, mut audience: BTreeSet<MemberId>, message: &Message) {
+        audience.remove(&self.member());
+        for to in audience {
             self.send_with_witnesses(to, message.clone());
         }
     }

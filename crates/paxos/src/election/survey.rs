@@ -76,7 +76,8 @@ impl Core {
                 self.state = State::Surveying(Survey::Adopting { adoption, gives_up_at });
             } else if now >= *resend_at {
                 *resend_at = now + self.config.heartbeat();
-                self.canvass(&count.best.membership, &Message::Survey);
+                let audience = answers.audience(self.log.membership());
+                self.canvass(audience, &Message::Survey);
             }
         }
         // No need to wait for the disk: every vote waits for all writes before it.

@@ -1,6 +1,8 @@
 //! Counting the answers to a probe, a prepare or a survey.
 
-use synod_types::{NodeId, Witness};
+use std::collections::BTreeSet;
+
+use synod_types::{MemberId, Membership, NodeId, Witness};
 
 use crate::witness::Witnesses;
 use crate::{Summary, quorum};
@@ -23,6 +25,14 @@ impl Tally {
             Ok(at) => self.0[at] = (from, summary),
             Err(at) => self.0.insert(at, (from, summary)),
         }
+    }
+
+    /// Whom to ask next: every member of every log seen, and everyone who has answered. Which log
+    /// is highest depends on who answers, so a learner or a former member may yet decide the count.
+    pub fn audience(&self, own: &Membership) -> BTreeSet<MemberId> {
+        let memberships = self.0.iter().map(|(_, summary)| &summary.membership).chain([own]);
+        let named = memberships.flat_map(Membership::members).map(|member| member.id);
+        named.chain(self.0.iter().map(|(from, _)| from.node.member)).collect()
     }
 
     /// Witnesses are consulted now, not as answers come: a later answer may expose an earlier one.
@@ -55,5 +65,29 @@ impl Count {
 
     pub fn includes(&self, nodes: &[NodeId]) -> bool {
         nodes.iter().all(|node| *node == self.me || self.others.contains(node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_types::{Epoch, Incarnation, Mark, Position, Slot};
+
+    use super::*;
+
+    /// Without member 1's answer, the highest log is one in which member 1's vote is needed.
+    #[test]
+    fn the_only_holder_of_its_own_removal_is_asked_again() {
+        let of = |numbers: &[u8]| {
+            Membership::founding(numbers.iter().map(|&n| (MemberId::new(n), Default::default())))
+        };
+        let node = NodeId { member: MemberId::new(1), incarnation: Incarnation::FOUNDING };
+        let from =
+            Witness { node, boot: 1, nonce: 1, began: Mark::default(), reached: Mark::default(), old: false };
+        let mut tally = Tally::default();
+        tally.add(
+            from,
+            Summary { last_epoch: Epoch(84), end: Slot(34), chosen: Position(0), membership: of(&[2, 3, 4]) },
+        );
+        assert_eq!(tally.audience(&of(&[2, 3, 5])), [1, 2, 3, 4, 5].map(MemberId::new).into());
     }
 }
