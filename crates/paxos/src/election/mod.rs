@@ -124,12 +124,14 @@ impl Core {
     }
 
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Vec<NodeId>>) {
+        let own = self.log.membership();
         let audience = match &self.state {
             State::Surveying(_) => return,
-            State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => willing,
-            _ => &Tally::default(),
-        }
-        .audience(self.log.membership());
+            State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => {
+                willing.audience(own)
+            }
+            _ => Tally::default().audience(own),
+        };
         if !self.disk.has_synced(self.identity_saved) {
             return;
         }
