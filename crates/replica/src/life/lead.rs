@@ -185,6 +185,7 @@ impl<'a> Pump<'a> {
 
     fn tick(&mut self) -> Option<Ending> {
         let pulse = Pulse {
+            at: Instant::now(),
             hears_log_node: self.life.state.view.borrow().is_some(),
             binlog_has_room: self.life.binlog.has_room(),
             sent: self.in_flight.back().map_or(self.chosen, |sent| sent.through),
@@ -196,7 +197,7 @@ impl<'a> Pump<'a> {
             Some(Ailment::Stuck(why)) => return Some(Ending::Planned(Setback::LeaseEnded, why)),
             None => {}
         }
-        self.pace(Instant::now());
+        self.pace(pulse.at);
         // This takes the store's commit lock, which is the proof of life that a renewal stands for.
         self.tenure.sequenced();
         self.lease.renew();

@@ -3,9 +3,8 @@
 //! A frozen process or a wedged commit lock stops the renewals by itself. These are the ways of
 //! being stuck that the pump would survive, renewing a lease under which nothing can commit.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use synod_client::Lease;
 use synod_types::Position;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -18,6 +17,7 @@ const STUCK_AFTER_AT_LEAST: Duration = Duration::from_secs(5);
 /// What the pump sees at one tick.
 #[derive(Clone, Copy)]
 pub(super) struct Pulse {
+    pub at: Instant,
     pub hears_log_node: bool,
     pub binlog_has_room: bool,
     pub sent: Position,
@@ -34,9 +34,9 @@ pub(super) enum Ailment {
     Stuck(&'static str),
 }
 
-/// Counts ticks, not time, so that a pause of the whole process is not blamed on one of its parts.
+/// For how long each part has stood still.
 pub(super) struct Vitals {
-    stuck_after: u32,
+    period: Duration,
     before: Option<Pulse>,
     sessions: Handle,
     /// An empty task on the sessions' threads, which shows that they still get round to things.
@@ -48,49 +48,52 @@ pub(super) struct Vitals {
 }
 
 impl Vitals {
-    /// For a pump that ticks at every renewal, and whose SQL sessions run on `sessions`.
+    /// For a primary whose SQL sessions run on `sessions`.
     pub fn new(period: Duration, sessions: Handle) -> Self {
-        let limit = (period * STUCK_AFTER_PERIODS).max(STUCK_AFTER_AT_LEAST);
         Self {
-            stuck_after: limit.div_duration_f64(period / Lease::RENEWALS_PER_PERIOD) as u32,
+            period,
             before: None,
             probe: sessions.spawn(async {}),
             sessions,
-            log_node: Streak(0),
-            appends: Streak(0),
-            disk: Streak(0),
-            threads: Streak(0),
+            log_node: Streak::default(),
+            appends: Streak::default(),
+            disk: Streak::default(),
+            threads: Streak::default(),
         }
     }
 
     pub fn check(&mut self, now: Pulse) -> Option<Ailment> {
         let before = self.before.replace(now).unwrap_or(now);
+        // A long step is a pause of the whole process, which is not to be blamed on one of its parts.
+        let step = (now.at - before.at).min(self.period / 4);
         let appends_move = now.chosen >= now.sent || now.chosen > before.chosen;
         let disk_moves = now.binlog_has_room && (now.written >= now.chosen || now.written > before.written);
         // Every tick would wake an idle store's threads for nothing; once a period is enough.
-        let threads_move = self.threads.0 >= Lease::RENEWALS_PER_PERIOD && self.probe.is_finished();
+        let threads_move = self.threads.0 >= self.period && self.probe.is_finished();
         if threads_move {
             self.probe = self.sessions.spawn(async {});
         }
         let streaks = [
-            (self.appends.count(!appends_move), "its appends do not get through"),
-            (self.disk.count(!disk_moves), "its disk is stuck"),
-            (self.threads.count(!threads_move), "its SQL threads are stuck"),
+            (self.appends.count(!appends_move, step), "its appends do not get through"),
+            (self.disk.count(!disk_moves, step), "its disk is stuck"),
+            (self.threads.count(!threads_move, step), "its SQL threads are stuck"),
         ];
         // The view goes blank only after two silent periods; half of one more allows for a redial.
-        if self.log_node.count(!now.hears_log_node) > Lease::RENEWALS_PER_PERIOD / 2 {
+        if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
             return Some(Ailment::LogNodeSilent);
         }
-        streaks.into_iter().find(|&(ticks, _)| ticks > self.stuck_after).map(|(_, what)| Ailment::Stuck(what))
+        let limit = (self.period * STUCK_AFTER_PERIODS).max(STUCK_AFTER_AT_LEAST);
+        streaks.into_iter().find(|&(length, _)| length > limit).map(|(_, what)| Ailment::Stuck(what))
     }
 }
 
-/// For how many ticks in a row something has been so.
-struct Streak(u32);
+/// For how long something has been so without a break.
+#[derive(Default)]
+struct Streak(Duration);
 
 impl Streak {
-    fn count(&mut self, is_so: bool) -> u32 {
-        self.0 = if is_so { self.0.saturating_add(1) } else { 0 };
+    fn count(&mut self, is_so: bool, step: Duration) -> Duration {
+        self.0 = if is_so { self.0 + step } else { Duration::ZERO };
         self.0
     }
 }
@@ -101,27 +104,30 @@ mod tests {
 
     use super::*;
 
-    /// The first ailment within 20 periods, and the period in which it is found.
+    /// The first ailment within 20 periods, and the period in which it is found. A primary that is
+    /// stuck looks idle, so this ticks at the idle pace.
     fn watch(are_threads_stuck: bool, pulse: impl Fn(u64) -> Pulse) -> Option<(Ailment, u64)> {
         let sessions = Builder::new_current_thread().build().unwrap();
         let mut vitals = Vitals::new(Duration::from_secs(1), sessions.handle().clone());
-        (0..400).find_map(|tick| {
+        let began = Instant::now();
+        (0..200).find_map(|tick| {
             if !are_threads_stuck {
                 sessions.block_on(tokio::task::yield_now());
             }
-            Some((vitals.check(pulse(tick))?, tick / 20))
+            let at = began + Duration::from_millis(100 * tick);
+            Some((vitals.check(Pulse { at, ..pulse(tick) })?, tick / 10))
         })
     }
 
     fn at(sent: u64, chosen: u64, written: u64) -> Pulse {
         let [sent, chosen, written] = [sent, chosen, written].map(Position);
-        Pulse { hears_log_node: true, binlog_has_room: true, sent, chosen, written }
+        Pulse { at: Instant::now(), hears_log_node: true, binlog_has_room: true, sent, chosen, written }
     }
 
     #[test]
     fn neither_idleness_nor_a_crawl_is_an_ailment() {
         assert_eq!(watch(false, |_| at(7, 7, 7)), None);
-        assert_eq!(watch(false, |tick| at(9000, 1000 + tick / 80, tick / 80)), None);
+        assert_eq!(watch(false, |tick| at(9000, 1000 + tick / 40, tick / 40)), None);
     }
 
     #[test]
