@@ -97,8 +97,8 @@ impl Sink for Answers {
     }
 
     fn error(&mut self, error: &Error) {
-        // 1030 would mean that the store was handed something that SQL should have refused.
-        assert!(!self.finished && error.state.len() == 5 && error.code != 1030, "{error}");
+        // 1815 would mean that the store was handed something that SQL should have refused.
+        assert!(!self.finished && error.state.len() == 5 && error.code != 1815, "{error}");
         (self.finished, self.error) = (true, Some(error.clone()));
     }
 

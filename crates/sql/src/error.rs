@@ -64,7 +64,9 @@ errors! {
     recovering() = 1040 "08004" "This member is still recovering; try again shortly, or try another";
     fenced() = 1927 "70100" "Connection was killed: a lookup of its transaction ID has aborted the transaction";
     disconnected() = 1158 "08S01" "The client has disconnected";
-    storage(fault: impl Display) = 1030 "HY000" "The store has failed; try another member: {fault}";
+    store_failed(fault: impl Display) = 1040 "08004"
+        "This member's store has failed, so nothing was done; try another member: {fault}";
+    internal(what: impl Display) = 1815 "HY000" "Internal error; nothing was committed: {what}";
 }
 
 // The statement's text and names.

@@ -37,7 +37,21 @@ impl From<StoreError> for Error {
             StoreError::BadSchema(why) => Self::unsupported(why),
             StoreError::KeyTooLong => Self::key_too_long(),
             StoreError::Closed => Self::recovering(),
-            other => Self::storage(other),
+            // Once a commit is sequenced, the session turns every failure into 1180 instead.
+            StoreError::Fault(fault) => Self::store_failed(fault),
+            other => Self::internal(other),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_store::Fault;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_disk_is_reported_as_nothing_done() {
+        assert_eq!(Error::from(StoreError::Fault(Fault::Disk("input/output error".into()))).code, 1040);
     }
 }
