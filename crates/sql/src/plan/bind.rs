@@ -9,6 +9,7 @@ use super::types::{Class, Typed};
 use super::{Context, Expr, same_column};
 use crate::error::{Error, Result};
 use crate::syntax::ast::{self, Aggregate, ColumnName, ExprKind, Function, Listed, TableName, Unary};
+use crate::value::{Number, Strictness};
 use crate::{ColumnType, Value};
 
 /// A value that a statement works out once, and that its expressions then refer to by index.
@@ -168,7 +169,7 @@ fn unary(operator: Unary, operand: Typed<'_>) -> Result<Typed<'_>> {
     Ok(Typed { expr: Expr::Unary(operator, Box::new(operand)), kind })
 }
 
-fn listed(operator: Listed, list: Vec<Typed<'_>>) -> Result<Typed<'_>> {
+fn listed(operator: Listed, mut list: Vec<Typed<'_>>) -> Result<Typed<'_>> {
     let class = list.iter().map(|item| item.kind.class()).max().unwrap_or(Class::Null);
     let kind = match operator {
         Listed::And | Listed::Or => {
@@ -180,8 +181,11 @@ fn listed(operator: Listed, list: Vec<Typed<'_>>) -> Result<Typed<'_>> {
             ColumnType::computed(class, list.iter().map(|item| item.kind.scale()).max().unwrap_or(0))
         }
     };
-    if operator == Listed::In && is_searchable(&list) {
-        return Ok(logical(among(list)));
+    if operator == Listed::In {
+        read_quoted_numbers(&mut list);
+        if is_searchable(&list) {
+            return Ok(logical(among(list)));
+        }
     }
     let as_text = kind.class() >= Class::Text;
     let expr = Expr::List(
@@ -201,6 +205,20 @@ fn check_comparable(list: &[Typed<'_>]) -> Result<()> {
         return Err(Error::unsupported("comparing a string with both strings and numbers"));
     }
     list[1..].iter().try_for_each(|item| list[0].kind.meets(item.kind))
+}
+
+/// Some drivers quote every value: `id IN ('1', '2')`. Read each once, and not once for every row.
+fn read_quoted_numbers(list: &mut [Typed<'_>]) {
+    if !matches!(list[0].kind.class(), Class::Int | Class::Decimal) {
+        return;
+    }
+    for item in &mut list[1..] {
+        if let Expr::Constant(text @ Value::Bytes(_)) = &item.expr
+            && let Ok(Some(Number::Decimal(number))) = Number::of(text, Strictness::Strict)
+        {
+            *item = Typed::constant(Value::Decimal(number));
+        }
+    }
 }
 
 /// Whether an `IN` list holds only constants that sort the way they compare with its subject.
