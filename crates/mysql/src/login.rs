@@ -85,8 +85,7 @@ impl Client {
         }
         link.inbox.set_limit(MAX_PACKET_BYTES);
 
-        let who =
-            synod_sql::Login { user: login.user, host: self.host.to_string(), connection_id: self.id, tls };
+        let who = synod_sql::Login { user: login.user, host: self.host.to_string(), connection_id: self.id };
         let mut session = Session::open(self.shared.replica.clone(), self.seat.clone(), who);
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;

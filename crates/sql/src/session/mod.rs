@@ -35,8 +35,6 @@ pub struct Login {
     pub host: String,
     /// What `CONNECTION_ID()` returns.
     pub connection_id: u32,
-    /// Whether the connection is encrypted.
-    pub tls: bool,
 }
 
 /// A SQL session. Dropping it rolls back its open transaction; a sequenced commit goes on.
@@ -92,7 +90,7 @@ impl Session {
 
     async fn run_all(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) -> Result<()> {
         let mut parser = Parser::new(sql);
-        if sql.trim_ascii().is_empty() {
+        if sql.iter().all(|byte| byte.is_ascii_whitespace() || *byte == b';') {
             return Err(Error::empty_query());
         }
         if parser.is_finished() {
