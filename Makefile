@@ -43,6 +43,11 @@ sim: ## Simulate the Paxos core under faults (SIM_SEEDS=100000)
 planted: ## Show that the simulator catches each of six planted bugs
 	@scripts/planted
 
+.PHONY: fuzz
+fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SECONDS=600; needs nightly)
+	@scripts/packages build
+	@scripts/fuzz $(or $(FUZZ_SECONDS),600)
+
 .PHONY: lint
 lint: ## Check the format, and run clippy with warnings denied
 	@scripts/packages build
