@@ -45,6 +45,15 @@ pub struct Args {
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u64).range(3..=1 << 32))]
     pub accounts: u64,
 
+    /// Random letters in each account's row, to make the data larger than memory
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(..=1000))]
+    pub account_bytes: u16,
+
+    /// Keep the accounts in this table from run to run, adding any that are missing. Every payment
+    /// is still checked, but only the first 200,000 balances are
+    #[arg(long, value_name = "TABLE", conflicts_with_all = ["drop", "scans"])]
+    pub keep_accounts: Option<String>,
+
     /// How accounts are chosen
     #[arg(long, value_enum, default_value_t = Skew::Zipf)]
     pub skew: Skew,

@@ -13,7 +13,7 @@ use synod_wire::Value;
 
 use crate::servers::{Errand, Servers};
 use crate::tally::{Fate, Ledger};
-use crate::workload::{OPENING_BALANCE, Tables, Workload};
+use crate::workload::{Tables, Workload};
 use crate::{PaymentKind, block_on};
 
 /// About how much one statement reads.
@@ -50,8 +50,8 @@ impl Verdict {
 struct Audit<'a> {
     workload: &'a Workload,
     ledger: &'a Ledger,
-    /// For each account, what the payments seen so far have moved.
-    moved: Vec<AtomicI64>,
+    /// For each account that is checked, what the payments seen so far leave it with.
+    balances: Vec<AtomicI64>,
     verdict: Mutex<&'a mut Verdict>,
 }
 
@@ -59,10 +59,11 @@ pub fn check(
     workload: &Workload,
     servers: &Servers,
     ledger: &Ledger,
+    opening: &[i64],
     verdict: &mut Verdict,
 ) -> anyhow::Result<()> {
     let Tables { accounts, payments, entries, bulk, .. } = &workload.tables;
-    let audit = Audit::new(workload, ledger, verdict);
+    let audit = Audit::new(workload, ledger, opening, verdict);
     let select = async |errand: &mut Errand<'_>, table: &str, key: &str, order: &str, ids: &Range<u64>| {
         let Range { start, end } = ids;
         let sql = format!("SELECT * FROM {table} WHERE {key} >= {start} AND {key} < {end} ORDER BY {order}");
@@ -79,7 +80,7 @@ pub fn check(
         audit.payments(ids, &rows, &lines);
         Ok(())
     })?;
-    servers.in_parallel(1..workload.accounts + 1, PIECE_BYTES as u64 / 100, async |errand, ids| {
+    servers.in_parallel(1..opening.len() as u64 + 1, PIECE_BYTES as u64 / 100, async |errand, ids| {
         audit.accounts(ids.clone(), &select(errand, accounts, "id", "id", &ids).await?);
         Ok(())
     })?;
@@ -95,9 +96,9 @@ pub fn check(
 }
 
 impl<'a> Audit<'a> {
-    fn new(workload: &'a Workload, ledger: &'a Ledger, verdict: &'a mut Verdict) -> Self {
-        let moved = (0..=workload.accounts).map(|_| AtomicI64::default()).collect();
-        Self { workload, ledger, moved, verdict: Mutex::new(verdict) }
+    fn new(workload: &'a Workload, ledger: &'a Ledger, opening: &[i64], verdict: &'a mut Verdict) -> Self {
+        let balances = opening.iter().copied().map(AtomicI64::new).collect();
+        Self { workload, ledger, balances, verdict: Mutex::new(verdict) }
     }
 
     fn fault(&self, fault: String) {
@@ -137,7 +138,9 @@ impl<'a> Audit<'a> {
 
     fn payment(&self, id: u64, row: &[Value], due_entries: &mut Vec<Vec<Value>>) {
         for (account, change) in self.workload.payment(id).changes() {
-            self.moved[account as usize].fetch_add(change, Relaxed);
+            if let Some(balance) = self.balances.get(account as usize - 1) {
+                balance.fetch_add(change, Relaxed);
+            }
         }
         let (due_row, entries) = rows_of(self.workload, id);
         due_entries.extend(entries);
@@ -151,8 +154,8 @@ impl<'a> Audit<'a> {
             return self.fault(format!("there are {} of the accounts {ids:?}", rows.len()));
         }
         for (id, row) in ids.zip(rows) {
-            let due = OPENING_BALANCE + self.moved[id as usize].load(Relaxed);
-            if *row != [int(id), due.into()] {
+            let due = self.balances[id as usize - 1].load(Relaxed);
+            if !row.starts_with(&[int(id), due.into()]) {
                 self.fault(format!("account {id} reads {row:?}, but its payments leave it {due}"));
             }
         }
@@ -193,6 +196,8 @@ mod tests {
     use crate::tally::Fates;
     use crate::workload::tests::workload;
 
+    const OPENING_BALANCE: i64 = 1000;
+
     /// Payments 0 and 1 were acknowledged, 2 is unknown and 3 was refused. The tables hold those
     /// in `present`, until `spoil` has been at the payments, entries and accounts.
     fn faults(present: &[u64], spoil: impl Fn(&mut [Vec<Vec<Value>>; 3])) -> String {
@@ -210,7 +215,7 @@ mod tests {
         spoil(&mut tables);
 
         let (ledger, mut verdict) = (Ledger(vec![fates]), Verdict::default());
-        let audit = Audit::new(&workload, &ledger, &mut verdict);
+        let audit = Audit::new(&workload, &ledger, &[OPENING_BALANCE; 5], &mut verdict);
         audit.payments(0..ledger.end(), &tables[0], &tables[1]);
         audit.accounts(1..6, &tables[2]);
         audit.conclude();

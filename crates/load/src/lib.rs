@@ -68,13 +68,14 @@ pub fn measure(args: &Args, target: &Target, stop: &AtomicBool) -> anyhow::Resul
     let servers = block_on(Servers::find(args, target))?;
 
     progress(format!("Making {} accounts in {}", args.accounts, workload.tables.accounts));
-    workload.create_tables(&servers).context("cannot make the tables")?;
+    let opening = workload.create_tables(&servers).context("cannot make the tables")?;
 
     let (mut report, ledger) = drive::pay(args, &workload, &servers, stop, &progress)?;
 
     progress("Reading everything back".into());
     let began = Instant::now();
-    check::check(&workload, &servers, &ledger, &mut report.check).context("cannot read the payments back")?;
+    check::check(&workload, &servers, &ledger, &opening, &mut report.check)
+        .context("cannot read the payments back")?;
     progress(format!("Checked in {:.1} s", began.elapsed().as_secs_f64()));
     if args.drop && report.check.ok {
         block_on(workload.drop_tables(&servers))?;

@@ -24,6 +24,8 @@ pub struct Workload {
     pub memo_bytes: usize,
     pub large_transaction_rows: u64,
     pub tables: Tables,
+    account_bytes: usize,
+    keeps_accounts: bool,
     skew: Skew,
     picker: Picker,
 }
@@ -57,7 +59,9 @@ impl Workload {
             kind: args.payment,
             memo_bytes: args.memo_bytes as usize,
             large_transaction_rows: args.large_transactions.unwrap_or(0),
-            tables: Tables::new(),
+            tables: Tables::new(args.keep_accounts.clone()),
+            account_bytes: args.account_bytes.into(),
+            keeps_accounts: args.keep_accounts.is_some(),
             skew: args.skew,
             picker: Picker::new(args.skew, args.accounts),
         }

@@ -1,12 +1,19 @@
 //! A run's own tables.
 
-use super::Workload;
+use std::ops::Range;
+
+use synod_wire::Value;
+
+use super::{Random, Workload};
 use crate::servers::{Errand, Servers};
 use crate::{PaymentKind, block_on};
 
 pub const OPENING_BALANCE: i64 = 1_000_000;
 
 const ROWS_PER_INSERT: u64 = 1000;
+
+/// Accounts are kept when they take long to make, and then they take long to read as well.
+const KEPT_ACCOUNTS_CHECKED: u64 = 200_000;
 
 /// Their names.
 pub struct Tables {
@@ -19,11 +26,11 @@ pub struct Tables {
 }
 
 impl Tables {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(kept_accounts: Option<String>) -> Self {
         let prefix = format!("load_{:08x}", rand::random::<u32>());
         let [accounts, payments, entries, bulk] =
             ["accounts", "payments", "entries", "bulk"].map(|table| format!("{prefix}_{table}"));
-        Self { prefix, accounts, payments, entries, bulk }
+        Self { prefix, accounts: kept_accounts.unwrap_or(accounts), payments, entries, bulk }
     }
 }
 
@@ -43,13 +50,18 @@ impl Workload {
         );
         let entry = "payment BIGINT NOT NULL, line INT NOT NULL, account BIGINT NOT NULL, \
                      amount BIGINT NOT NULL, PRIMARY KEY (payment, line)";
-        [(accounts.as_str(), balances.into()), (payments, payment)]
+        let account = match self.account_bytes {
+            0 => balances.into(),
+            bytes => format!("{balances}, profile VARCHAR({bytes}) NOT NULL"),
+        };
+        [(accounts.as_str(), account), (payments, payment)]
             .into_iter()
             .chain((self.kind == PaymentKind::DoubleEntry).then(|| (entries.as_str(), entry.into())))
             .chain((self.large_transaction_rows > 0).then(|| (bulk.as_str(), balances.into())))
     }
 
-    pub fn create_tables(&self, servers: &Servers) -> anyhow::Result<()> {
+    /// Returns the opening balances of the accounts that are to be checked, from the first on.
+    pub fn create_tables(&self, servers: &Servers) -> anyhow::Result<Vec<i64>> {
         block_on(async {
             let mut errand = Errand::new(servers);
             for (table, columns) in self.schema() {
@@ -57,8 +69,18 @@ impl Workload {
             }
             anyhow::Ok(())
         })?;
-        fill(servers, &self.tables.accounts, self.accounts)?;
-        fill(servers, &self.tables.bulk, self.large_transaction_rows)
+        fill(servers, &self.tables.bulk, 1..self.large_transaction_rows + 1, 0)?;
+        let accounts = &self.tables.accounts;
+        let numbers = |sql: String| {
+            let rows = block_on(Errand::new(servers).query(&sql))?.rows;
+            anyhow::Ok(rows.concat().iter().filter_map(Value::as_i64).collect::<Vec<_>>())
+        };
+        let last = numbers(format!("SELECT id FROM {accounts} ORDER BY id DESC LIMIT 1"))?.pop().unwrap_or(0);
+        fill(servers, accounts, last as u64 + 1..self.accounts + 1, self.account_bytes)?;
+        if !self.keeps_accounts {
+            return Ok(vec![OPENING_BALANCE; self.accounts as usize]);
+        }
+        numbers(format!("SELECT balance FROM {accounts} ORDER BY id LIMIT {KEPT_ACCOUNTS_CHECKED}"))
     }
 
     pub async fn drop_tables(&self, servers: &Servers) -> anyhow::Result<()> {
@@ -70,9 +92,17 @@ impl Workload {
     }
 }
 
-fn fill(servers: &Servers, table: &str, rows: u64) -> anyhow::Result<()> {
-    servers.in_parallel(1..rows + 1, ROWS_PER_INSERT, async |errand, ids| {
-        let values: Vec<_> = ids.map(|id| format!("({id}, {OPENING_BALANCE})")).collect();
-        errand.insert(&format!("INSERT INTO {table} (id, balance) VALUES {}", values.join(", "))).await
+fn fill(servers: &Servers, table: &str, ids: Range<u64>, profile_bytes: usize) -> anyhow::Result<()> {
+    let row = |id| {
+        let mut profile = Vec::new();
+        Random::new(0, id).letters(profile_bytes, &mut profile);
+        match profile_bytes {
+            0 => format!("({id}, {OPENING_BALANCE})"),
+            _ => format!("({id}, {OPENING_BALANCE}, '{}')", String::from_utf8_lossy(&profile)),
+        }
+    };
+    servers.in_parallel(ids, ROWS_PER_INSERT, async |errand, ids| {
+        let values: Vec<_> = ids.map(row).collect();
+        errand.insert(&format!("INSERT INTO {table} VALUES {}", values.join(", "))).await
     })
 }
