@@ -58,16 +58,6 @@ pub trait File: Send + Sync {
     /// Drops a range from the page cache, so that the next read of it reaches the disk.
     fn uncache(&self, _offset: u64, _length: u64) {}
 
-    /// Reserves space up to `size` without writing it.
-    fn allocate(&self, _from: u64, size: u64) -> io::Result<()> {
-        self.set_size(size)
-    }
-
-    /// Writes whole 4 KiB blocks, past the page cache.
-    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_at(bytes, offset)
-    }
-
     /// The whole file.
     fn read_all(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.size()? as usize];

@@ -5,9 +5,9 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use super::{File, Folder, Identity, Lock, Space};
@@ -35,7 +35,7 @@ impl RealFolder {
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let path = self.path.join(name);
         let file = OpenOptions::new().read(true).write(true).create_new(create).open(&path);
-        Ok(Arc::new(RealFile { file: file.map_err(failed("open", &path))?, path, direct: OnceLock::new() }))
+        Ok(Arc::new(RealFile { file: file.map_err(failed("open", &path))?, path }))
     }
 }
 
@@ -103,7 +103,6 @@ impl Folder for RealFolder {
 struct RealFile {
     path: PathBuf,
     file: fs::File,
-    direct: OnceLock<fs::File>,
 }
 
 impl File for RealFile {
@@ -150,27 +149,6 @@ impl File for RealFile {
             born: born.map_or(0, |since| since.as_nanos() as u64),
             changed: metadata.ctime().wrapping_mul(1_000_000_000).wrapping_add(metadata.ctime_nsec()) as u64,
         })
-    }
-
-    fn allocate(&self, from: u64, size: u64) -> io::Result<()> {
-        // SAFETY: the descriptor is open, and the call touches no memory of ours.
-        match unsafe { libc::fallocate(self.file.as_raw_fd(), 0, from as i64, (size - from) as i64) } {
-            0 => Ok(()),
-            _ => Err(failed("allocate", &self.path)(io::Error::last_os_error())),
-        }
-    }
-
-    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        if self.direct.get().is_none() {
-            let _ = self
-                .direct
-                .set(OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(&self.path)?);
-        }
-        let mut padded = vec![0; bytes.len() + 4096];
-        let start = padded.as_ptr().align_offset(4096);
-        let aligned = &mut padded[start..][..bytes.len()];
-        aligned.copy_from_slice(bytes);
-        self.direct.wait().write_all_at(aligned, offset).map_err(failed("write", &self.path))
     }
 
     fn uncache(&self, offset: u64, length: u64) {

@@ -100,7 +100,6 @@ impl Log {
             return Ok(());
         }
         self.flush()?;
-        self.tail.prepare(self.tail.end.offset - self.watermark.synced.offset)?;
         self.tail.file.sync()?;
         self.watermark.synced = self.tail.end;
         self.watermark.write(&*self.watermark_file, self.segments.options.owner)
@@ -137,7 +136,7 @@ impl Log {
     /// Ends the tail at `place`. The new generation is what kills the records beyond it.
     fn rewind(&mut self, place: Place) -> io::Result<()> {
         self.commit(Watermark { synced: place, ..self.watermark })?;
-        (self.tail.end, self.tail.prepared) = (place, 0);
+        self.tail.end = place;
         self.tail.index.truncate(place.point);
         self.publish();
         if let Some(tail) = self.segments.catalog().get(self.tail_id) {
