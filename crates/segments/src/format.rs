@@ -1,7 +1,8 @@
 //! The bytes and names of a log's files. docs/formats.md draws them.
 //!
 //! A record's checksum covers the log's owner, the segment and the offset, so bytes that are
-//! zeroed, moved or left over from another file never validate.
+//! zeroed, moved or left over from another file never validate. Records are *whitened*, so that
+//! whatever they hold, a run of zeros on disk is space that was never written.
 
 use std::io;
 
@@ -10,14 +11,20 @@ use bytes::{Buf, BufMut};
 use crate::{File, Point, Seek, Span, Wrapper};
 
 /// The version of segments and of the watermark.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 const SEGMENT: Wrapper = Wrapper { magic: b"SynodSeg", version: VERSION };
 
 /// Where a segment's first record starts.
-pub const PREAMBLE_BYTES: u64 = 20;
+pub const PREAMBLE_BYTES: u64 = 24;
 
-pub const HEADER_BYTES: usize = 44;
+pub const HEADER_BYTES: usize = 48;
+
+/// Records are padded to a multiple of this, so at least this much of one lies in each of its sectors.
+pub const WORD: usize = 8;
+
+/// What a disk writes whole or not at all.
+pub const SECTOR_BYTES: u64 = 512;
 
 /// A seek reads at most this much before its record. A 64 MiB segment's index takes 6 KiB.
 const INDEX_STRIDE: u64 = 256 << 10;
@@ -50,6 +57,19 @@ impl Salt {
         hasher.finalize()
     }
 
+    /// Whitens whole words, or undoes that.
+    pub fn whiten(self, bytes: &mut [u8]) {
+        let mask = self.mask();
+        for word in bytes.as_chunks_mut::<WORD>().0 {
+            *word = (u64::from_le_bytes(*word) ^ mask).to_le_bytes();
+        }
+    }
+
+    /// A word of a record is stored as zeros only if it equals this, which no client can guess.
+    pub fn mask(self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&self.after.index.to_le_bytes(), self.owner)
+    }
+
     /// Where the segment's first record lies.
     pub fn start(self) -> Place {
         Place { offset: PREAMBLE_BYTES, point: self.after }
@@ -64,11 +84,16 @@ pub struct Header {
     /// The watermark's generation when this was written.
     pub generation: u32,
     /// How much of the file was durable when this was written.
-    pub synced: u32,
+    pub synced: u64,
     pub payload_checksum: u32,
 }
 
 impl Header {
+    /// The whole record's size, with its padding.
+    pub fn record_bytes(&self) -> usize {
+        HEADER_BYTES + (self.length as usize).next_multiple_of(WORD)
+    }
+
     pub fn encode(&self, salt: Salt, offset: u64) -> [u8; HEADER_BYTES] {
         let Span { after, through } = self.span;
         let mut bytes = [0; HEADER_BYTES];
@@ -76,7 +101,8 @@ impl Header {
         out.put_u64_le(through.index);
         out.put_u64_le(through.key);
         out.put_u64_le(after.key);
-        for field in [self.length, self.generation, self.synced, self.payload_checksum] {
+        out.put_u64_le(self.synced);
+        for field in [self.length, self.generation, self.payload_checksum] {
             out.put_u32_le(field);
         }
         let checksum = salt.checksum(offset, &bytes[..HEADER_BYTES - 4]);
@@ -93,9 +119,9 @@ impl Header {
         let after = Point { index: through.index.checked_sub(1)?, key: fields.get_u64_le() };
         Some(Self {
             span: Span { after, through },
+            synced: fields.get_u64_le(),
             length: fields.get_u32_le(),
             generation: fields.get_u32_le(),
-            synced: fields.get_u32_le(),
             payload_checksum: fields.get_u32_le(),
         })
     }

@@ -7,10 +7,12 @@
 //! - After a crash the log holds a prefix of what was appended, with all that was synced.
 //! - What was cut never comes back.
 //! - Damaged bytes are never returned. Records that are lost, to a flipped bit or to a truncated or
-//!   missing file, become a *hole*: the log still knows that they were there, also at its very end.
+//!   missing file, become a *hole*. A loss at the very end never passes for a torn write, even
+//!   after a power cut: the log knows that the records were there, or says that it cannot be sure.
 //! - Opening lists the folder and reads the newest segment only.
 //!
-//! It assumes that a disk writes a 512-byte sector whole or not at all. After any error from a
+//! It assumes that a disk writes a 512-byte sector whole or not at all, and that a sector written in the
+//! last sync before a power cut does not turn back into zeros. After any error from a
 //! write or a sync, drop the log and stop: only opening it again tells what the disk holds.
 //!
 //! ```

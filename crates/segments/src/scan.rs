@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 
-use crate::format::{HEADER_BYTES, Header, Place, Salt};
+use crate::format::{HEADER_BYTES, Header, Place, SECTOR_BYTES, Salt, WORD};
 use crate::{File, Span};
 
 pub enum Step {
@@ -30,6 +30,11 @@ impl<'a> Scanner<'a> {
         Ok(Self { file, salt, size: file.size()?, read_ahead, window: Bytes::new(), window_offset: 0, place })
     }
 
+    /// Makes it read no further than `size`.
+    pub fn up_to(self, size: u64) -> Self {
+        Self { size: self.size.min(size), ..self }
+    }
+
     /// Just after the last record or gap returned.
     pub fn place(&self) -> Place {
         self.place
@@ -40,10 +45,11 @@ impl<'a> Scanner<'a> {
         let header = Header::decode(&self.fetch(offset, HEADER_BYTES)?, self.salt, offset);
         if let Some(header) = header.filter(|header| header.span.after == point) {
             let (start, length) = (offset + HEADER_BYTES as u64, header.length as usize);
-            let mut payload = self.fetch(start, length)?;
+            let mut payload = self.fetch(start, length.next_multiple_of(WORD))?;
             payload.truncate(length);
             if payload.len() == length && crc32fast::hash(&payload) == header.payload_checksum {
-                self.place = Place { offset: start + length as u64, point: header.span.through };
+                self.place =
+                    Place { offset: offset + header.record_bytes() as u64, point: header.span.through };
                 return Ok(Step::Record(header, payload));
             }
         }
@@ -56,6 +62,19 @@ impl<'a> Scanner<'a> {
         })
     }
 
+    /// Whether the bad record at `offset` has a sector that was never written. If so it was never
+    /// synced. If not, it was written whole, and then damaged or cut short by someone else.
+    pub fn is_torn(&mut self, offset: u64) -> io::Result<bool> {
+        let header = Header::decode(&self.fetch(offset, HEADER_BYTES)?, self.salt, offset);
+        let length = header.map_or(HEADER_BYTES, |header| header.record_bytes());
+        let (bytes, unwritten) = (self.fetch(offset, length)?, self.salt.mask().to_le_bytes());
+        let record = &bytes[..length.min(bytes.len())];
+        let (first, rest) =
+            record.split_at(record.len().min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize));
+        let mut parts = [first].into_iter().chain(rest.chunks(SECTOR_BYTES as usize));
+        Ok(parts.any(|part| !part.is_empty() && part.chunks(WORD).all(|word| word == unwritten)))
+    }
+
     fn find_later_header(&mut self) -> io::Result<Option<Place>> {
         let lost = self.place.point.index.saturating_add(1);
         let plausible = lost.saturating_add(1)..=lost.saturating_add(self.size / HEADER_BYTES as u64);
@@ -65,25 +84,27 @@ impl<'a> Scanner<'a> {
             if bytes.len() < HEADER_BYTES {
                 return Ok(None);
             }
-            for (offset, candidate) in (start..).zip(bytes.windows(HEADER_BYTES)) {
+            for (offset, candidate) in (start..).step_by(WORD).zip(bytes.windows(HEADER_BYTES).step_by(WORD))
+            {
                 if plausible.contains(&Header::peek_index(candidate))
                     && let Some(header) = Header::decode(candidate, self.salt, offset)
                 {
                     return Ok(Some(Place { offset, point: header.span.after }));
                 }
             }
-            start += (bytes.len() - HEADER_BYTES + 1) as u64;
+            start += (bytes.len() - HEADER_BYTES + WORD) as u64;
         }
     }
 
-    /// The bytes from `offset`: at least `length` of them, unless the file ends first.
+    /// The words from `offset`, no longer whitened: at least `length` bytes, unless the file ends first.
     fn fetch(&mut self, offset: u64, length: usize) -> io::Result<Bytes> {
         let window_end = self.window_offset + self.window.len() as u64;
         if offset < self.window_offset || offset + length as u64 > window_end {
-            let wanted = length.max(self.read_ahead) as u64;
+            let wanted = length.max(self.read_ahead).next_multiple_of(WORD) as u64;
             let mut bytes = vec![0; wanted.min(self.size.saturating_sub(offset)) as usize];
             let read = self.file.read_at(&mut bytes, offset)?;
-            bytes.truncate(read);
+            bytes.truncate(read / WORD * WORD);
+            self.salt.whiten(&mut bytes);
             (self.window, self.window_offset) = (bytes.into(), offset);
         }
         Ok(self.window.slice((offset - self.window_offset) as usize..))

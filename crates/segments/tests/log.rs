@@ -75,13 +75,45 @@ fn a_flipped_bit_costs_at_most_its_own_record() {
 #[test]
 fn a_tail_truncated_anywhere_does_not_pass_for_a_torn_one() {
     let original = disk_with(30);
-    let (name, size) = tail_of(&original);
-    for length in 0..size {
+    let (name, _) = tail_of(&original);
+    // The last record ends in four bytes of padding.
+    for length in 0..open(&original).segments().list()[2].bytes - 4 {
         let disk = original.copy();
         disk.truncate(&name, length);
         drop(open(&disk));
         let log = open(&disk);
         assert_eq!((log.end(), missing(&log).last()), (point(30), Some(&30)), "cut to {length}");
+    }
+}
+
+/// The power is cut before the watermark reaches the disk, and then the tail is damaged.
+#[test]
+fn no_damage_to_the_last_sync_before_a_power_cut_passes_for_a_torn_write() {
+    let (original, stale) = (disk_with(0), SimDisk::new(0));
+    let mut log = open(&original);
+    stale.overwrite_with(&original);
+    // Zeros and lone bits, in records that end at many places in a sector.
+    let records = [vec![0; 1100], vec![], vec![1], [vec![0; 700], vec![1]].concat(), vec![0; 41]];
+    records.iter().for_each(|record| log.append(0, record).unwrap());
+    log.sync().unwrap();
+    let (name, size) = tail_of(&original);
+    stale.delete(&name);
+    original.overwrite_with(&stale);
+
+    let is_noticed = |harm: &dyn Fn(&SimDisk)| {
+        let disk = original.copy();
+        harm(&disk);
+        drop(open(&disk));
+        let log = open(&disk);
+        let found = contents(&log);
+        !log.is_end_certain() || found.contains(&None) || found.into_iter().flatten().eq(records.clone())
+    };
+    assert!(is_noticed(&|disk| disk.delete(&name)));
+    for length in 0..size {
+        assert!(is_noticed(&|disk| disk.truncate(&name, length)), "cut to {length}");
+    }
+    for bit in 0..8 * size {
+        assert!(is_noticed(&|disk| disk.flip_bit(&name, bit)), "bit {bit}");
     }
 }
 
@@ -173,7 +205,7 @@ fn files_of_another_owner_never_validate_and_those_of_another_version_are_refuse
     let log = Log::open(Arc::new(disk.copy()), Options { owner: 8, ..OPTIONS }).unwrap();
     assert!(!log.is_end_certain() && contents(&log).iter().all(Option::is_none));
 
-    let future = Wrapper { magic: b"SynodEnd", version: 2 }.wrap(b"");
+    let future = Wrapper { magic: b"SynodEnd", version: 99 }.wrap(b"");
     disk.create("watermark").unwrap().write_at(&future, 0).unwrap();
     assert_eq!(Log::open(Arc::new(disk), OPTIONS).err().unwrap().kind(), ErrorKind::Unsupported);
 }
@@ -190,11 +222,12 @@ fn on_a_real_disk_every_key_is_found_and_trimming_takes_whole_files() {
         log.append(point(index).key, &payload(index)).unwrap();
     }
     log.sync().unwrap();
-    log.segments().trim(4000).unwrap();
+    let [first_file, second_file, ..] = log.segments().list()[..] else { panic!("it has rolled") };
+    log.segments().trim(second_file.span.through.index - 1).unwrap();
 
     let log = Log::open(folder, options).unwrap();
     let (mut reader, trimmed) = (log.segments().reader(), log.segments().holes()[0].through);
-    assert!((3000..=4000).contains(&trimmed.index));
+    assert_eq!(trimmed, first_file.span.through);
     for key in (1..=100_000).step_by(73) {
         match reader.read(Seek::Key(key), u64::MAX, 1).unwrap() {
             Found::Records(records) => assert_eq!(records[0].payload, payload(key.div_ceil(10))),

@@ -1,13 +1,25 @@
 //! Frames records onto the end of one segment file.
+//!
+//! Records are only ever written into zeros that are already durably part of the file. So a crash
+//! leaves zeros where a write did not land, and never the end of the file: that is what recovery
+//! relies on to tell a torn record from a damaged or truncated one.
 
 use std::io;
 use std::sync::Arc;
 
-use crate::format::{self, HEADER_BYTES, Header, Place, Salt, SparseIndex};
+use crate::format::{self, HEADER_BYTES, Header, Place, Salt, SparseIndex, WORD};
 use crate::{File, Point, Span};
 
 /// Buffered records are written once they reach this size, which also bounds the idle buffer.
 const BUFFER_BYTES: usize = 1 << 20;
+
+/// The most zeros written ahead at once. One sync in many pays for them, in about a millisecond.
+const MAX_ZEROS_BYTES: u64 = 1 << 20;
+
+/// A sync of more than this is bound by bandwidth, which writing zeros first would halve.
+const MAX_SMALL_SYNC_BYTES: u64 = MAX_ZEROS_BYTES / 4;
+
+const BLOCK_BYTES: u64 = 4096;
 
 pub struct Appender {
     pub file: Arc<dyn File>,
@@ -16,21 +28,44 @@ pub struct Appender {
     /// After the last record, written or buffered.
     pub end: Place,
     buffer: Vec<u8>,
+    /// The file's durable size. Most of it is sparse.
+    size: u64,
+    /// How far the file has blocks.
+    allocated: u64,
+    segment_bytes: u64,
 }
 
 impl Appender {
-    /// Starts on an empty file.
-    pub fn start(file: Arc<dyn File>, salt: Salt) -> io::Result<Self> {
+    /// Starts on an empty file. Call [`clear_ahead`](Self::clear_ahead) before appending to a tail.
+    pub fn start(file: Arc<dyn File>, salt: Salt, segment_bytes: u64) -> io::Result<Self> {
         file.write_at(&format::preamble(), 0)?;
-        Ok(Self::resume(file, salt, SparseIndex::default(), salt.start()))
+        Ok(Self::resume(file, salt, SparseIndex::default(), salt.start(), segment_bytes))
     }
 
-    pub fn resume(file: Arc<dyn File>, salt: Salt, index: SparseIndex, end: Place) -> Self {
-        Self { file, salt, index, end, buffer: Vec::new() }
+    pub fn resume(
+        file: Arc<dyn File>,
+        salt: Salt,
+        index: SparseIndex,
+        end: Place,
+        segment_bytes: u64,
+    ) -> Self {
+        Self { file, salt, index, end, buffer: Vec::new(), size: 0, allocated: 0, segment_bytes }
     }
 
     pub fn span(&self) -> Span {
         Span { after: self.salt.after, through: self.end.point }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.end.offset >= self.segment_bytes && !self.span().is_empty()
+    }
+
+    /// Leaves nothing but durable zeros after the end.
+    pub fn clear_ahead(&mut self) -> io::Result<()> {
+        self.file.set_size(self.end.offset)?;
+        (self.size, self.allocated) = (self.end.offset, self.end.offset);
+        self.grow()?;
+        self.file.sync()
     }
 
     pub fn append(
@@ -50,30 +85,60 @@ impl Appender {
             span: Span { after, through: Point { index: after.index + 1, key } },
             length: u32::try_from(payload.len()).expect("a record is under 4 GiB"),
             generation,
-            synced: u32::try_from(synced).expect("a segment is under 4 GiB"),
+            synced,
             payload_checksum: crc32fast::hash(payload),
         };
         header_bytes.copy_from_slice(&header.encode(self.salt, offset));
-        self.end =
-            Place { offset: offset + (HEADER_BYTES + payload.len()) as u64, point: header.span.through };
+        self.buffer.resize(self.buffer.len().next_multiple_of(WORD), 0);
+        self.salt.whiten(&mut self.buffer[start..]);
+        self.end = Place { offset: offset + header.record_bytes() as u64, point: header.span.through };
         self.index.note(self.end);
         if self.buffer.len() >= BUFFER_BYTES { self.flush() } else { Ok(()) }
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        if !self.buffer.is_empty() {
-            self.file.write_at(&self.buffer, self.end.offset - self.buffer.len() as u64)?;
-            self.buffer.clear();
-            self.buffer.shrink_to(2 * BUFFER_BYTES);
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        if self.end.offset + HEADER_BYTES as u64 > self.size {
+            self.grow()?;
+            self.file.sync()?;
+        }
+        self.file.write_at(&self.buffer, self.end.offset - self.buffer.len() as u64)?;
+        self.buffer.clear();
+        self.buffer.shrink_to(2 * BUFFER_BYTES);
+        Ok(())
+    }
+
+    /// Makes the records after the offset `synced` durable, and with them room for those to come.
+    pub fn sync(&mut self, synced: u64) -> io::Result<()> {
+        self.flush()?;
+        let end = self.end.offset;
+        if end > self.size / 4 * 3 {
+            self.grow()?;
+        }
+        // A sync that has to allocate blocks takes two to four times as long as one that does not.
+        if end > self.allocated && end - synced <= MAX_SMALL_SYNC_BYTES {
+            self.allocated =
+                (end + MAX_ZEROS_BYTES.min(end / 4)).next_multiple_of(BLOCK_BYTES).min(self.size);
+            self.file.write_at(&vec![0; (self.allocated - end) as usize], end)?;
+        }
+        self.file.sync()
+    }
+
+    /// Doubles the file, up to a little over a segment. The caller syncs it.
+    fn grow(&mut self) -> io::Result<()> {
+        let needed = self.end.offset + HEADER_BYTES as u64;
+        let size = (2 * needed).min(needed.max(self.segment_bytes + self.segment_bytes / 8));
+        if size > self.size {
+            self.file.set_size(size)?;
+            self.size = size;
         }
         Ok(())
     }
 
-    /// Adds the footer and makes the file durable. Returns its size.
-    pub fn seal(&mut self) -> io::Result<u64> {
-        self.flush()?;
-        let size = self.index.write_footer(&*self.file, self.salt, self.end.offset)?;
-        self.file.sync()?;
-        Ok(size)
+    /// Ends the file with its footer, and returns its size. Nothing may be buffered.
+    pub fn seal(&self) -> io::Result<u64> {
+        self.index.write_footer(&*self.file, self.salt, self.end.offset)
     }
 }

@@ -20,9 +20,6 @@ pub use catalog::{SegmentInfo, Segments};
 pub use patch::Patch;
 pub use reader::{Found, Reader, Record};
 
-/// Record headers hold offsets in 32 bits, and a segment overshoots its size by one record.
-const MAX_SEGMENT_BYTES: u64 = 1 << 30;
-
 /// How a log is kept.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -52,10 +49,7 @@ impl Log {
     /// Opens the log in `folder`, or starts an empty one. A torn tail is cut off and the rest made
     /// durable. Synced records that were lost still count toward the [`end`](Self::end), as holes.
     pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Self> {
-        recover::open(
-            folder,
-            Options { segment_bytes: options.segment_bytes.min(MAX_SEGMENT_BYTES), ..options },
-        )
+        recover::open(folder, options)
     }
 
     /// The handle for reading, trimming and patching.
@@ -68,8 +62,8 @@ impl Log {
         self.tail.end.point
     }
 
-    /// False if the watermark was missing or damaged, as in a new folder, so that synced records
-    /// may have been lost beyond the end. It stays false, across restarts, until a cut or a skip.
+    /// False if synced records may have been lost beyond the end: the watermark or the end of the tail
+    /// was damaged or missing, as in a new folder. It stays false, across restarts, until a cut or a skip.
     pub fn is_end_certain(&self) -> bool {
         self.watermark.certain
     }
@@ -81,7 +75,7 @@ impl Log {
 
     /// Adds a record whose payload is what `encode` pushes onto the buffer, which is not empty.
     pub fn append_with(&mut self, key: u64, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
-        if self.tail.end.offset >= self.segments.options.segment_bytes && !self.tail.span().is_empty() {
+        if self.tail.is_full() {
             self.roll()?;
         }
         self.tail.append(key, self.watermark.generation, self.watermark.synced.offset, encode)
@@ -99,8 +93,8 @@ impl Log {
         if self.watermark.synced == self.tail.end {
             return Ok(());
         }
-        self.flush()?;
-        self.tail.file.sync()?;
+        self.tail.sync(self.watermark.synced.offset)?;
+        self.publish();
         self.watermark.synced = self.tail.end;
         self.watermark.write(&*self.watermark_file, self.segments.options.owner)
     }
@@ -135,24 +129,21 @@ impl Log {
 
     /// Ends the tail at `place`. The new generation is what kills the records beyond it.
     fn rewind(&mut self, place: Place) -> io::Result<()> {
-        self.commit(Watermark { synced: place, ..self.watermark })?;
+        self.commit(Watermark { synced: place, ready: false, ..self.watermark })?;
         self.tail.end = place;
         self.tail.index.truncate(place.point);
         self.publish();
         if let Some(tail) = self.segments.catalog().get(self.tail_id) {
             tail.damage.retain(|span| span.after < place.point);
         }
-        // They must stay dead even if the watermark is lost.
-        self.tail.file.set_size(place.offset)?;
-        self.tail.file.sync()
+        self.make_ready()
     }
 
     fn roll(&mut self) -> io::Result<()> {
-        let bytes = self.tail.seal()?;
-        self.publish();
+        self.sync()?;
         let (id, span) = (self.tail_id, self.tail.span());
         self.commit_tail(span.through, span.through)?;
-        tidy::rename_sealed(&self.segments, id, span, bytes)?;
+        tidy::rename_sealed(&self.segments, id, span, self.tail.seal()?)?;
         self.start_tail()
     }
 
@@ -163,7 +154,8 @@ impl Log {
     }
 
     fn commit_tail(&mut self, sealed: Point, tail: Point) -> io::Result<()> {
-        self.commit(Watermark { sealed, tail, synced: self.segments.salt(tail).start(), ..self.watermark })
+        let synced = self.segments.salt(tail).start();
+        self.commit(Watermark { sealed, tail, synced, ready: false, ..self.watermark })
     }
 
     fn commit(&mut self, watermark: Watermark) -> io::Result<()> {
@@ -175,11 +167,17 @@ impl Log {
     fn start_tail(&mut self) -> io::Result<()> {
         let (after, folder) = (self.watermark.tail, &self.segments.folder);
         let span = Span { after, through: after };
-        self.tail = Appender::start(folder.create(&Kind::Tail.name(span))?, self.segments.salt(after))?;
+        let file = folder.create(&Kind::Tail.name(span))?;
+        self.tail = Appender::start(file, self.segments.salt(after), self.segments.options.segment_bytes)?;
         folder.sync()?;
         self.tail_id = self.segments.catalog().add(Kind::Tail, span, 0).id;
         self.publish();
-        Ok(())
+        self.make_ready()
+    }
+
+    fn make_ready(&mut self) -> io::Result<()> {
+        self.tail.clear_ahead()?;
+        self.commit(Watermark { ready: true, ..self.watermark })
     }
 
     /// Shows readers the tail as it is now. Nothing may be buffered.

@@ -16,7 +16,10 @@ pub struct Patch {
 impl Patch {
     pub(super) fn start(segments: Segments, after: Point) -> io::Result<Self> {
         let file = segments.folder.create(&Kind::Draft.name(Span { after, through: after }))?;
-        Ok(Self { appender: Appender::start(file, segments.salt(after))?, segments })
+        Ok(Self {
+            appender: Appender::start(file, segments.salt(after), segments.options.segment_bytes)?,
+            segments,
+        })
     }
 
     /// The records so far.
@@ -26,7 +29,7 @@ impl Patch {
 
     /// Whether it has reached the size of a segment, and should be finished.
     pub fn is_full(&self) -> bool {
-        self.appender.end.offset >= self.segments.options.segment_bytes
+        self.appender.is_full()
     }
 
     /// Adds the next record, as [`Log::append_with`](crate::Log::append_with) does.
@@ -46,7 +49,9 @@ impl Patch {
         if span.is_empty() {
             return Ok(());
         }
+        self.appender.flush()?;
         let bytes = self.appender.seal()?;
+        self.appender.file.sync()?;
         folder.rename(&Kind::Draft.name(span), &Kind::Patch.name(span))?;
         folder.sync()?;
         let mut catalog = self.segments.catalog();

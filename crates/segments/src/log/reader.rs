@@ -96,7 +96,8 @@ impl Reader {
             file.uncache(start.offset, max as u64);
         }
         let salt = self.segments.salt(segment.span.after);
-        let mut scanner = Scanner::new(&*file, salt, start, max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD))?;
+        let mut scanner = Scanner::new(&*file, salt, start, max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD))?
+            .up_to(segment.bytes);
         let (mut records, mut bytes) = (Vec::new(), 0);
         while scanner.place().point.index < through.min(segment.span.through.index) && bytes < max.max(1) {
             let lost = match scanner.step()? {

@@ -1,7 +1,8 @@
 //! Opens a log after any kind of stop, and tells a torn tail from damage.
 //!
-//! Bad bytes are damage if the watermark or any later record says that they had been synced, and
-//! otherwise the end of the log. No step destroys that evidence, so a crash here is harmless.
+//! A bad record is the end of the log only if one of its sectors was never written, and neither the
+//! watermark nor a later record says that it had been synced. Anything else is damage. No step
+//! destroys that evidence before the watermark has it, so a crash here is harmless.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use super::watermark::{self, Watermark};
 use super::{Log, Options, Segments, tidy};
 use crate::format::{self, Kind, Place, Salt, SparseIndex};
 use crate::scan::{Scanner, Step};
-use crate::{File, Folder, Span};
+use crate::{File, Folder, Point, Span};
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -34,13 +35,13 @@ pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
     rewrite(&*file, watermark.synced.offset, survey.end.offset)?;
     let watermark = Watermark {
         generation: watermark.generation.max(survey.generation),
-        certain: watermark.certain && survey.generation <= watermark.generation,
+        certain: watermark.certain && survey.is_end_clean && survey.generation <= watermark.generation,
         ..watermark
     };
     for &span in &survey.damage {
         segments.catalog().mark_damaged(tail_id, span);
     }
-    let tail = Appender::resume(file, salt, survey.index, survey.end);
+    let tail = Appender::resume(file, salt, survey.index, survey.end, options.segment_bytes);
     let mut log = Log { segments, tail, tail_id, watermark, watermark_file };
     if survey.damage.is_empty() {
         log.rewind(survey.end)?;
@@ -70,7 +71,7 @@ fn recover_watermark(segments: &Segments) -> io::Result<(Arc<dyn File>, Watermar
             let generation = newest_generation(segments, files.iter())?;
             let tail = files.iter().map(|segment| segment.span.through).max().unwrap_or_default();
             let synced = segments.salt(tail).start();
-            let guess = Watermark { generation, sealed: tail, tail, synced, certain: false };
+            let guess = Watermark { generation, sealed: tail, tail, synced, ready: false, certain: false };
             (folder.create(watermark::NAME)?, guess)
         }
     };
@@ -120,45 +121,57 @@ fn rewrite(file: &dyn File, from: u64, to: u64) -> io::Result<()> {
 /// What the tail holds.
 struct Survey {
     end: Place,
+    /// Whether what follows the end was never synced.
+    is_end_clean: bool,
     index: SparseIndex,
     damage: Vec<Span>,
     /// The highest among its records.
     generation: u32,
 }
 
+/// A place where a record should start, and none does.
+struct Break {
+    at: Place,
+    is_torn: bool,
+    /// Where records go on; at the last break, nowhere.
+    resumes: Option<Point>,
+}
+
 impl Survey {
     fn of(file: &dyn File, salt: Salt, watermark: &Watermark) -> io::Result<Self> {
         let mut scanner = Scanner::new(file, salt, salt.start(), CHUNK_BYTES)?;
-        let (mut end, mut index, mut gaps) = (salt.start(), SparseIndex::default(), Vec::new());
+        let (mut index, mut breaks) = (SparseIndex::default(), Vec::new());
         let (mut generation, mut synced) = (0, watermark.synced.offset);
-        loop {
-            let start = scanner.place();
-            let header = match scanner.step()? {
-                Step::Record(header, _) => header,
-                Step::Gap(_) => continue,
-                Step::End => break,
-            };
-            let is_cut = start.offset >= watermark.synced.offset && header.generation < watermark.generation;
-            if is_cut || header.generation < generation {
-                break;
+        let mut note_break = |scanner: &mut Scanner<'_>, at: Place, resumes| {
+            let is_torn = !watermark.ready || scanner.is_torn(at.offset)?;
+            breaks.push(Break { at, is_torn, resumes });
+            io::Result::Ok(())
+        };
+        let stop = loop {
+            let at = scanner.place();
+            let oldest = if at.offset >= watermark.synced.offset { watermark.generation } else { 0 };
+            match scanner.step()? {
+                Step::Record(header, _) if header.generation >= generation.max(oldest) => {
+                    (generation, synced) = (header.generation, synced.max(header.synced));
+                    index.note(scanner.place());
+                }
+                Step::Gap(span) => note_break(&mut scanner, at, Some(span.through))?,
+                // A record of an older generation has been cut.
+                Step::Record(..) | Step::End => break at,
             }
-            if start != end {
-                gaps.push((end, start.point));
-            }
-            (end, generation, synced) =
-                (scanner.place(), header.generation, synced.max(header.synced.into()));
-            index.note(end);
+        };
+        if stop.offset < watermark.synced.offset {
+            note_break(&mut scanner, stop, Some(watermark.synced.point))?;
+            note_break(&mut scanner, watermark.synced, None)?;
+        } else {
+            note_break(&mut scanner, stop, None)?;
         }
-        if let Some(torn) = gaps.iter().position(|(start, _)| start.offset >= synced) {
-            end = gaps[torn].0;
-            gaps.truncate(torn);
-            index.truncate(end.point);
-        }
-        if end.point.index < watermark.synced.point.index {
-            gaps.push((end, watermark.synced.point));
-            end = watermark.synced;
-        }
-        let damage = gaps.into_iter().map(|(start, through)| Span { after: start.point, through }).collect();
-        Ok(Self { end, index, damage, generation })
+
+        let clean = breaks.iter().position(|found| found.is_torn && found.at.offset >= synced);
+        let last = clean.unwrap_or(breaks.len() - 1);
+        let lost = |found: &Break| Some(Span { after: found.at.point, through: found.resumes? });
+        let (end, damage) = (breaks[last].at, breaks[..last].iter().filter_map(lost).collect());
+        index.truncate(end.point);
+        Ok(Self { end, is_end_clean: clean.is_some(), index, damage, generation })
     }
 }

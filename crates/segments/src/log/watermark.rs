@@ -2,7 +2,7 @@
 //!
 //! It is rewritten after every sync of the tail and before anyone is told of that sync, but is not
 //! itself synced then. So it costs no disk write on the commit path and never claims too much; it
-//! is exact unless the power failed. That is what tells a truncated or missing tail from a torn one.
+//! is exact unless the power failed. Up to it, records that cannot be read are known to be lost.
 //!
 //! Synced, it is also the single step that commits a cut, a skip or the move to a new tail.
 
@@ -15,7 +15,7 @@ use crate::{File, Point, Wrapper};
 
 pub const NAME: &str = "watermark";
 const WRAPPER: Wrapper = Wrapper { magic: b"SynodEnd", version: format::VERSION };
-const BODY_BYTES: usize = 69;
+const BODY_BYTES: usize = 70;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Watermark {
@@ -27,7 +27,9 @@ pub struct Watermark {
     pub tail: Point,
     /// How far the tail is durable.
     pub synced: Place,
-    /// False from the loss of a watermark until the next cut or skip.
+    /// The tail exists, and what is not a record in it is zeros. No record is added until it is so.
+    pub ready: bool,
+    /// False from when synced records may have been lost without trace, until the next cut or skip.
     pub certain: bool,
 }
 
@@ -40,6 +42,7 @@ impl Watermark {
             sealed: take_point(&mut body),
             tail: take_point(&mut body),
             synced: Place { offset: body.get_u64_le(), point: take_point(&mut body) },
+            ready: body.get_u8() == 1,
             certain: body.get_u8() == 1,
         }))
     }
@@ -52,6 +55,7 @@ impl Watermark {
         put_point(&mut body, self.tail);
         body.put_u64_le(self.synced.offset);
         put_point(&mut body, self.synced.point);
+        body.put_u8(self.ready.into());
         body.put_u8(self.certain.into());
         file.write_at(&WRAPPER.wrap(&body), 0)
     }

@@ -128,7 +128,7 @@ fn after_any_damage_a_folder_has_lost_either_nothing_or_its_vote() {
     let mut renewed = 0;
     for seed in 0..6000 {
         let (mut run, disk) = Run::lives(seed, 3);
-        let before = run.check(&open(&disk), seed);
+        disk.crash();
         for _ in 0..run.random.random_range(1..3) {
             let files = disk.files();
             let (name, size) = &files[run.random.random_range(0..files.len())];
@@ -144,13 +144,18 @@ fn after_any_damage_a_folder_has_lost_either_nothing_or_its_vote() {
         disk.crash();
 
         let Opened { storage, recovered, .. } = open(&disk);
-        missing(&storage.history(), &before.chain);
-        if recovered.durable.node.incarnation == Incarnation::FOUNDING {
-            assert_eq!(recovered, before.recovered(), "seed {seed}");
-        } else {
-            assert!(before.recovered().entries.starts_with(&recovered.entries), "seed {seed}");
-            renewed += 1;
+        let has_vote = recovered.durable.node.incarnation == Incarnation::FOUNDING;
+        let explains = |state: &&Model| match state.recovered() {
+            whole if has_vote => whole == recovered,
+            whole => {
+                whole.durable.base == recovered.durable.base && whole.entries.starts_with(&recovered.entries)
+            }
+        };
+        match run.states.iter().rfind(explains) {
+            Some(state) => drop(missing(&storage.history(), &state.chain)),
+            None => assert!(!has_vote && recovered.durable.base == Base::default(), "seed {seed}"),
         }
+        renewed += usize::from(!has_vote);
     }
     assert!((1000..5000).contains(&renewed), "both ends are reached: {renewed}");
 }

@@ -65,8 +65,8 @@ fn real_copying_tools_are_caught_and_moving_the_folder_is_not_copying() {
 fn losing_the_last_accepted_entry_costs_the_vote_and_keeps_the_others() {
     let chain = Chain::through(40);
     let disk = chain.on_disk(30);
-    let (name, size) = tail_of(&disk);
-    disk.truncate(&name, size - 1);
+    let used = open(&disk).storage.history().files().pop().unwrap().bytes;
+    disk.flip_bit(&tail_of(&disk).0, 8 * (used - 20));
     let opened = open(&disk);
     assert_eq!(opened.renewal, Some(Renewal::EntryLost(Slot(40))));
     assert_eq!(opened.recovered.entries, chain.between(30, 39));
@@ -76,7 +76,7 @@ fn losing_the_last_accepted_entry_costs_the_vote_and_keeps_the_others() {
 fn one_lost_state_file_or_damaged_history_does_not_cost_the_vote() {
     let chain = Chain::through(40);
     let disk = chain.on_disk(40);
-    for name in ["state-a", "state-b", &tail_of(&disk).0] {
+    for name in ["state-a", "state-b", &disk.files()[0].0] {
         disk.delete(name);
         let opened = open(&disk);
         assert_eq!((opened.renewal, opened.recovered.durable), (None, *chain.durable_at(40)));
@@ -145,5 +145,7 @@ fn a_full_disk_says_so_and_keeps_its_vote_once_mended() {
     disk.kill();
     disk.set_capacity(None);
     let opened = open(&disk);
-    assert_eq!((opened.renewal, &opened.recovered.entries[..]), (None, &chain.0[..synced]));
+    // The entry that failed may have been written all the same.
+    assert!([&chain.0[..synced], &chain.0[..=synced]].contains(&&opened.recovered.entries[..]));
+    assert_eq!(opened.renewal, None);
 }
