@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::State;
-use crate::{Error, Role, Seat, trial};
+use crate::{Error, Role, Seat};
 
 /// The pause before a log node that could not be reached is called again.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(25);
@@ -140,15 +140,6 @@ impl Replica {
 
     async fn confirm(&self) -> Position {
         match &self.log {
-            Log::Node(client) if *trial::LEASE_READS && self.role() == Role::Primary => {
-                let began = std::time::Instant::now();
-                if trial::CONFIRMED_AT.lock().is_some_and(|at| began < at + trial::TRUST) {
-                    return self.state.store().position();
-                }
-                let position = confirm(client).await;
-                *trial::CONFIRMED_AT.lock() = (self.role() == Role::Primary).then_some(began);
-                position
-            }
             Log::Node(client) => confirm(client).await,
             #[cfg(feature = "solo")]
             Log::Solo(_) => self.state.store().position(),

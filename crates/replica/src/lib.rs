@@ -30,7 +30,6 @@ mod scrub;
 #[cfg(feature = "solo")]
 mod solo;
 mod state;
-mod trial;
 mod verify;
 
 pub use error::Error;

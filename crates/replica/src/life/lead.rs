@@ -16,7 +16,6 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use super::pacing::Pacer;
 use super::vitals::{Ailment, Pulse, Vitals};
 use super::{Life, Memory, Setback, rejoin};
-use crate::trial;
 
 /// Batches on their way at once. A commit waits about this fraction of a round for its turn; more
 /// would buy little time, and cost system calls on every member.
@@ -97,7 +96,6 @@ struct Pump<'a> {
     attachment: Attachment,
     lease: Lease,
     in_flight: VecDeque<Sent>,
-    singles: VecDeque<Batch>,
     in_flight_bytes: usize,
     chosen: Position,
     pacer: Pacer,
@@ -114,7 +112,6 @@ impl<'a> Pump<'a> {
             attachment,
             lease,
             in_flight: VecDeque::new(),
-            singles: VecDeque::new(),
             in_flight_bytes: 0,
             chosen: start,
             pacer: Pacer::new(period, start),
@@ -131,7 +128,7 @@ impl<'a> Pump<'a> {
         tokio::pin!(stop, failed);
         let mut chosen_at_tick = Position(0);
         loop {
-            let has_room = self.in_flight.len() < trial::DEPTH.unwrap_or(PIPELINE_DEPTH) && self.may_send();
+            let has_room = self.in_flight.len() < PIPELINE_DEPTH && self.may_send();
             let ending = tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -163,24 +160,9 @@ impl<'a> Pump<'a> {
         let (through, count, bytes) = (batch.through().position, batch.count(), batch.body().len());
         self.in_flight.push_back(Sent { through, count, bytes, at: Instant::now() });
         self.in_flight_bytes += bytes;
-        if *trial::SINGLE {
-            self.singles.push_back(batch.clone());
-            self.send_single();
-        } else {
-            self.lease.append(batch.clone());
-        }
+        self.lease.append(batch.clone());
         self.life.binlog.append(batch, self.chosen);
         self.life.counts.batch_size.observe(count);
-    }
-
-    /// Sends one transaction, if the one before it is chosen.
-    fn send_single(&mut self) {
-        let chosen = self.chosen;
-        if let Some(batch) = self.singles.pop_front_if(|batch| batch.after().position == chosen) {
-            let (first, rest) = batch.split(chosen.next());
-            first.into_iter().for_each(|first| self.lease.append(first));
-            rest.into_iter().for_each(|rest| self.singles.push_front(rest));
-        }
     }
 
     fn tick(&mut self) -> Option<Ending> {
@@ -236,7 +218,6 @@ impl<'a> Pump<'a> {
         if through > self.chosen {
             self.tenure.chosen(through)?;
             self.chosen = through;
-            self.send_single();
         }
         let now = Instant::now();
         while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.through <= through) {
