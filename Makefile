@@ -60,11 +60,12 @@ bench: build ## Measure Synod and its peers, and rewrite docs/benchmarks.md (BEN
 	cargo build --release --package etcd-puts
 	bench/run $(BENCH)
 
-SEEDS ?= 1-4
-JOBS  ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+SEEDS    ?= 1-4
+EPISODES ?= 10
+JOBS     ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: faults
-faults: build ## Check every promise on real processes under faults (SEEDS=1-4 FAULTS=--privileged)
+faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=10 FAULTS=--privileged)
 	@scripts/packages faults
 	cargo build --release --package synod-faults
-	target/release/synod-faults soak --seeds $(SEEDS) --jobs $(JOBS) $(FAULTS)
+	target/release/synod-faults soak --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)

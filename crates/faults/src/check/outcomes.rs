@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::Verdicts;
 use super::log::{Log, mark_of};
-use crate::history::{Answer, History, Lookup, Outcome, Transaction};
+use crate::history::{History, Lookup, Outcome, Transaction};
 use crate::promise::Promise;
 
 pub fn check(history: &History, log: &Log, verdicts: &mut Verdicts) {
@@ -33,7 +33,7 @@ fn check_id(transaction: &Transaction, id: &str, log: &Log, verdicts: &mut Verdi
         verdicts.require(Promise::Outcomes, entry.id == id, || {
             format!("{transaction:?} committed under another ID, {}", entry.id)
         });
-    } else if transaction.answer == Answer::Unknown {
+    } else {
         let usurper = log.with_id(id).map(mark_of);
         verdicts.require(Promise::Outcomes, usurper.is_none(), || {
             format!("the ID of {transaction:?} went to the transaction marked {usurper:?}")

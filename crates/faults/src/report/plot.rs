@@ -25,7 +25,7 @@ pub fn draw(history: &History, title: &str) -> String {
     latencies.iter_mut().for_each(|bucket| bucket.sort_unstable());
 
     let axis = TimeAxis { end, bucket };
-    let bands: String = history.injections.iter().map(|injection| axis.band(injection)).collect();
+    let bands = axis.bands(&history.injections);
     let height = BOTTOM + 35.0;
     format!(
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {WIDTH} {height}' font-family='sans-serif' \
@@ -47,16 +47,23 @@ impl TimeAxis {
         LEFT + (RIGHT - LEFT) * (time as f64 / self.end as f64).min(1.0)
     }
 
-    fn band(&self, Injection { span, kind, detail }: &Injection) -> String {
-        let (x, height) = (self.x(span.began), BOTTOM - RATE_TOP);
-        let width = (self.x(span.ended) - x).max(1.0);
-        format!(
-            "<rect x='{x:.1}' y='{RATE_TOP}' width='{width:.1}' height='{height}' fill='#e8590c' opacity='0.15'>\
-             <title>{detail}</title></rect>\n\
-             <text transform='translate({:.1} {}) rotate(-75)' font-size='10' fill='#a33'>{kind}</text>\n",
-            x + 4.0,
-            RATE_TOP - 18.0,
-        )
+    /// Names that would overlap are pushed to the right.
+    fn bands(&self, injections: &[Injection]) -> String {
+        let mut injections = Vec::from_iter(injections);
+        injections.sort_by_key(|injection| injection.span.began);
+        let (mut name_x, name_y, height) = (0.0_f64, RATE_TOP - 18.0, BOTTOM - RATE_TOP);
+        let band = |Injection { span, kind, detail }: &Injection| {
+            let x = self.x(span.began);
+            let width = (self.x(span.ended) - x).max(1.0);
+            name_x = (x + 4.0).max(name_x + 10.0);
+            let (kind, detail) = (escape(kind), escape(detail));
+            format!(
+                "<rect x='{x:.1}' y='{RATE_TOP}' width='{width:.1}' height='{height}' fill='#e8590c' opacity='0.15'>\
+                 <title>{kind} {detail}</title></rect>\n\
+                 <text transform='translate({name_x:.1} {name_y}) rotate(-75)' font-size='10' fill='#a33'>{kind}</text>\n"
+            )
+        };
+        injections.into_iter().map(band).collect()
     }
 
     fn rate_panel(&self, latencies: &[Vec<Micros>]) -> String {
@@ -127,4 +134,8 @@ fn grid_line(top: f64, level: f64, label: &str) -> String {
 
 fn caption(top: f64, text: &str) -> String {
     format!("<text x='{LEFT}' y='{}' font-weight='bold'>{text}</text>\n", top - 5.0)
+}
+
+fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;")
 }

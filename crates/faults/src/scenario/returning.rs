@@ -51,28 +51,32 @@ fn crash_and_return(
     killed_again: bool,
 ) -> Result<()> {
     let recorder = &context.recorder;
-    let laggard = Process::of(&[old % context.target.member_list().len() as Member + 1]);
-    recorder.injecting("Kill", format!("{laggard:?}"), || {
-        let _down = cluster.kill(&laggard);
+    let doomed: Vec<Key> = pipelines.iter().map(|pipeline| pipeline.first().writes[0].0).collect();
+    let laggard = old % context.target.member_list().len() as Member + 1;
+    let laggard_at = recorder.highest_acknowledged();
+    // Its log node is back just in time to make a majority. Its store starts only when the old primary returns.
+    let laggard_store_down = cluster.kill(&[Process::Store(laggard)]);
+    recorder.injecting("Kill", format!("member {laggard}"), || {
+        let _down = cluster.kill(&[Process::Log(laggard)]);
         sleep(LAG);
     });
-    let doomed: Vec<Key> = pipelines.iter().map(|pipeline| pipeline.first().writes[0].0).collect();
 
-    let store = [Process::Store(old)];
-    let said_before = cluster.supervisor.output(store[0]).len();
-    let _excused = killed_again.then(|| cluster.excuse(&store));
+    let store = Process::Store(old);
+    let said_before = cluster.supervisor.output(store).len();
+    let _excused = killed_again.then(|| cluster.excuse(&[store]));
     let store_down = recorder.injecting("CrashWithUnagreed", format!("member {old}"), || {
         let _down = crash_with_unagreed(cluster, old, pipelines)?;
         context.demand_write();
-        anyhow::Ok(cluster.kill(&store))
+        anyhow::Ok(cluster.kill(&[store]))
     })?;
-    recorder.say(&format!("member {old} returns to {:?}", context.target.status()));
+    let lag = recorder.highest_acknowledged() - laggard_at;
+    recorder.say(&format!("member {old} returns, while member {laggard} starts {lag} transactions behind"));
+    drop(laggard_store_down);
 
     let serves = || read_if_serving(context, old, &doomed);
     if killed_again {
-        let kills = recorder.injecting("CrashInDiskOperation", format!("{store:?}"), || {
-            kill_at_each_operation(cluster, store[0], store_down, serves)
-        })?;
+        let kill = || kill_at_each_operation(cluster, store, store_down, serves);
+        let kills = recorder.injecting("CrashInDiskOperation", format!("{store:?}"), kill)?;
         recorder.say(&format!("its store was killed in {kills} successive disk operations before it served"));
     } else {
         drop(store_down);
@@ -80,11 +84,10 @@ fn crash_and_return(
         recorder.require(Promise::Recovers, served, || format!("member {old} never served again"));
     }
 
-    let discarded = discarded_counts(&cluster.supervisor.output(store[0])[said_before..]);
+    let discarded = discarded_counts(&cluster.supervisor.output(store)[said_before..]);
     recorder.say(&format!("its store reports discarding {discarded:?}"));
-    // A store that is killed between discarding and saying so has nothing left to report.
     let enough = discarded.iter().any(|&count| count >= LEAST_UNAGREED);
-    recorder.require(Promise::Refused, enough || killed_again, || format!("it discarded only {discarded:?}"));
+    recorder.require(Promise::Refused, enough, || format!("it reports discarding only {discarded:?}"));
     Ok(())
 }
 
@@ -149,7 +152,7 @@ fn read_if_serving(context: &Context, member: Member, doomed: &[Key]) -> bool {
 /// The number after the word in each line that tells of discarding.
 fn discarded_counts(output: &str) -> Vec<u64> {
     let count = |line: &str| {
-        let (_, rest) = line.split_once("discarded")?;
+        let (_, rest) = line.split_once("discard")?;
         rest.split(|c: char| !c.is_ascii_digit()).find_map(|word| word.parse().ok())
     };
     output.lines().filter_map(count).collect()

@@ -30,6 +30,8 @@ pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a healed cluster gets to bring every member back, rebuilds included.
 pub const HEALTH_PATIENCE: Duration = Duration::from_secs(90);
 
+/// A scenario asks about 70,000 IDs, which would keep one session busy for half a minute.
+const LOOKUPS_PER_SESSION: usize = 4000;
 /// Member numbers are single digits. Clients wait for each, since members may be added.
 const MEMBER_NUMBERS: std::ops::RangeInclusive<Member> = 1..=9;
 
@@ -84,8 +86,13 @@ impl Context {
 
     /// Requires every member to give a final answer for each of these IDs.
     pub fn settle(&self, ids: &[String]) {
-        self.on_each_member(|member| {
-            self.recorder.observe(Promise::Outcomes, resolver::settle(self, member, ids))
+        std::thread::scope(|scope| {
+            for ids in ids.chunks(LOOKUPS_PER_SESSION) {
+                let settle = move |member| {
+                    self.recorder.observe(Promise::Outcomes, resolver::settle(self, member, ids))
+                };
+                scope.spawn(move || self.on_each_member(settle));
+            }
         });
     }
 

@@ -14,7 +14,7 @@ use crate::target::Target;
 pub const NOT_PRIMARY: u16 = 1290;
 /// The outcome is unknown.
 pub const UNKNOWN_OUTCOME: u16 = 1180;
-/// The server's last words on a session that it closes, as after a lookup of its transaction. They settle nothing.
+/// A lookup has aborted the session's transaction, and the session is closed.
 const SESSION_CLOSED: u16 = 1927;
 /// The key exists.
 pub const DUPLICATE_KEY: u16 = 1062;
@@ -43,14 +43,14 @@ impl Failure {
 
     /// The error number, if it is documented to mean that nothing was committed.
     pub fn refusal(&self) -> Option<u16> {
-        self.code()
-            .filter(|code| [NOT_PRIMARY, DUPLICATE_KEY, BUSY].contains(code) || ROLLED_BACK.contains(code))
+        self.code().filter(|code| {
+            [NOT_PRIMARY, DUPLICATE_KEY, BUSY, SESSION_CLOSED].contains(code) || ROLLED_BACK.contains(code)
+        })
     }
 
     /// Whether the interface says that a correct client may meet this.
     pub fn is_documented(&self) -> bool {
-        self.code().is_none_or(|code| code == UNKNOWN_OUTCOME || code == SESSION_CLOSED)
-            || self.refusal().is_some()
+        self.code().is_none_or(|code| code == UNKNOWN_OUTCOME) || self.refusal().is_some()
     }
 
     /// Whether the session is worth keeping.
