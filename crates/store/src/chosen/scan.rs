@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::{Layer, Snapshot};
-use crate::engine::{Put, off_thread};
+use crate::engine::{Put, Reach, off_thread};
 use crate::{Direction, Key, KeyRange, Result, Row};
 
-/// The first chunk is read on the caller's thread, and is all that most scans need. Later ones
-/// grow, and go to another thread so that a long scan cannot hold up commits.
+/// The first chunk is all that most scans need. Later ones grow, and are always read on another
+/// thread, so that a long scan cannot hold up commits.
 const FIRST_CHUNK_ROWS: usize = 32;
 const MAX_CHUNK_ROWS: usize = 4096;
 const MAX_CHUNK_BYTES: usize = 512 << 10;
@@ -63,8 +63,9 @@ impl Scan {
     pub async fn next(&mut self) -> Result<Option<(Key, Row)>> {
         while let Some(range) = self.wanted() {
             let (plan, rows) = (self.plan.clone(), self.chunk_rows);
+            let is_quick = rows == FIRST_CHUNK_ROWS && plan.snapshot.sources().engine.is_quick();
             let read = move || plan.read(range, rows);
-            self.accept(if rows == FIRST_CHUNK_ROWS { read()? } else { off_thread(read).await? });
+            self.accept(if is_quick { read()? } else { off_thread(read).await? });
         }
         Ok(self.ready.next())
     }
@@ -96,7 +97,8 @@ impl Plan {
 
         // Oldest source first: of the entries for one key, the last one gathered wins.
         let mut run = merge.run();
-        sources.engine.scan(&range, direction, &mut |key, row| {
+        let reach = if max_rows == FIRST_CHUNK_ROWS { Reach::Short } else { Reach::Long };
+        sources.engine.scan(&range, direction, reach, &mut |key, row| {
             run.push((Key::from_bytes(key), Some(Row::from_bytes(row))))
         })?;
         merge.add(run);

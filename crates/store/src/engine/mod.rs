@@ -3,6 +3,7 @@
 //! An engine keeps no log of its own. Each [`Update`] is atomic and carries the tip that it leads
 //! to, so after a crash the engine holds some whole prefix of the log and knows which.
 
+mod latency;
 mod rocks;
 mod tuning;
 
@@ -20,14 +21,27 @@ use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};
 
 /// A state of the rows that can be read.
 pub(crate) trait Rows: Send + Sync + 'static {
-    /// Reads a row if that needs no disk.
+    /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
+    fn is_quick(&self) -> bool;
+
+    /// Reads a row if that needs no file.
     fn get_cached(&self, key: &Key) -> Result<Option<Version>>;
 
     /// Reads a row.
     fn get(&self, key: &Key) -> Result<Version>;
 
     /// Shows `visit` each key and row until it breaks. Memory is pinned for as long as that takes.
-    fn scan(&self, range: &KeyRange, direction: Direction, visit: &mut Visit<'_>) -> Result<()>;
+    fn scan(&self, range: &KeyRange, direction: Direction, reach: Reach, visit: &mut Visit<'_>)
+    -> Result<()>;
+}
+
+/// How much a scan is expected to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// A few rows, which are worth caching like any that are read by key.
+    Short,
+    /// So many that caching them would push out what commits need.
+    Long,
 }
 
 pub(crate) type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
@@ -36,6 +50,9 @@ pub(crate) type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 pub(crate) async fn fetch(rows: &Arc<dyn Rows>, key: &Key) -> Result<Version> {
     if let Some(version) = rows.get_cached(key)? {
         return Ok(version);
+    }
+    if rows.is_quick() {
+        return rows.get(key);
     }
     let (rows, key) = (rows.clone(), key.clone());
     off_thread(move || rows.get(&key)).await

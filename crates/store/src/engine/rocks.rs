@@ -14,7 +14,8 @@ use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
 use synod_types::{Position, Tip};
 
-use super::{Engine, Health, Rows, Update, Visit, tuning};
+use super::latency::ReadLatency;
+use super::{Engine, Health, Reach, Rows, Update, Visit, tuning};
 use crate::data::{Version, varint};
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
@@ -41,6 +42,7 @@ struct Shared {
     /// Written only to close. Owning the snapshots lets it close while readers still name them.
     open: RwLock<Option<Open>>,
     health: Health,
+    latency: ReadLatency,
 }
 
 struct Open {
@@ -58,7 +60,7 @@ impl Rocks {
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
         let open = RwLock::new(Some(Open { snapshots: Mutex::default(), cached_only, db }));
-        let shared = Arc::new(Shared { open, health });
+        let shared = Arc::new(Shared { open, health, latency: ReadLatency::default() });
         Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
     }
 }
@@ -206,6 +208,10 @@ struct Reader {
 }
 
 impl Rows for Reader {
+    fn is_quick(&self) -> bool {
+        self.shared.latency.is_quick()
+    }
+
     fn get_cached(&self, key: &Key) -> Result<Option<Version>> {
         self.shared.with(|open| {
             if self.snapshot.is_none() {
@@ -218,22 +224,29 @@ impl Rows for Reader {
     }
 
     fn get(&self, key: &Key) -> Result<Version> {
-        self.shared
-            .with(|open| open.get(key, &open.read_options(self.snapshot))?.ok_or_else(|| unreadable("a row")))
+        self.shared.with(|open| {
+            let options = open.read_options(self.snapshot);
+            self.shared.latency.time(|| open.get(key, &options))?.ok_or_else(|| unreadable("a row"))
+        })
     }
 
-    fn scan(&self, range: &KeyRange, direction: Direction, visit: &mut Visit<'_>) -> Result<()> {
+    fn scan(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        reach: Reach,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
         self.shared.with(|open| {
             let mut options = open.read_options(self.snapshot);
             options.set_iterate_lower_bound(range.start.as_bytes());
             options.set_iterate_upper_bound(range.end.as_bytes());
-            // A long scan must not push out the blocks that commits need.
-            options.fill_cache(false);
+            options.fill_cache(reach == Reach::Short);
             let mut cursor = open.db.raw_iterator_opt(options);
-            match direction {
+            self.shared.latency.time(|| match direction {
                 Direction::Forward => cursor.seek_to_first(),
                 Direction::Backward => cursor.seek_to_last(),
-            }
+            });
             while let Some((key, stored)) = cursor.item() {
                 if visit(key, split_stored(stored)?.1).is_break() {
                     break;
