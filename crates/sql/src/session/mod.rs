@@ -98,8 +98,22 @@ impl Session {
             sink.ok(&Done { status: self.status(), ..Done::default() });
         }
         while !parser.is_finished() {
-            let statement = if multi_statements { parser.statement() } else { parser.only_statement() }?;
-            self.run(&statement, Call { parameters: &[], sink, more_results: !parser.is_finished() }).await?;
+            let statements = if multi_statements { parser.next_few() } else { vec![parser.only_statement()] };
+            self.run_each(&statements, !parser.is_finished(), sink).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_each(
+        &mut self,
+        statements: &[Result<Statement<'_>>],
+        more_follow: bool,
+        sink: &mut impl Sink,
+    ) -> Result<()> {
+        for (number, statement) in (1..).zip(statements) {
+            let more_results = more_follow || number < statements.len();
+            self.run(statement.as_ref().map_err(Error::clone)?, Call { parameters: &[], sink, more_results })
+                .await?;
             if sink.is_full() {
                 sink.flush().await.map_err(|_| Error::disconnected())?;
             }

@@ -7,6 +7,9 @@ use super::keyword::Keyword::{self, *};
 use super::lexer::{self, Kind, Lexer, Token};
 use crate::error::{Error, Result, quote};
 
+/// How much of a query is parsed ahead of running it: any payment, but not a whole dump.
+const AHEAD_BYTES: usize = 4096;
+
 /// As in MySQL. It also bounds what a name adds to a key or a change record.
 const MAX_NAME_CHARS: usize = 64;
 
@@ -56,6 +59,19 @@ impl<'a> Parser<'a> {
         }
         while self.eat_mark(b';') {}
         Ok(statement)
+    }
+
+    /// The next few statements, up to the first that is malformed. Parsing them all before the first
+    /// runs keeps that work out of the time for which a transaction holds its locks.
+    pub fn next_few(&mut self) -> Vec<Result<Statement<'a>>> {
+        let (start, mut statements) = (self.consumed, Vec::with_capacity(8));
+        loop {
+            statements.push(self.statement());
+            let failed = statements.last().is_some_and(Result::is_err);
+            if failed || self.is_finished() || self.consumed - start >= AHEAD_BYTES {
+                return statements;
+            }
+        }
     }
 
     /// The next statement, which must be the last.
