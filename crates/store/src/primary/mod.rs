@@ -10,9 +10,11 @@
 mod ids;
 mod row_table;
 mod sequencer;
+mod shard;
 mod tenure;
 mod waits;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -24,8 +26,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use ids::Reservation;
-pub(crate) use row_table::{Leaving, RowTable};
+pub(crate) use row_table::RowTable;
 use sequencer::Sequencer;
+pub(crate) use shard::Leaving;
 pub use tenure::Tenure;
 pub(crate) use waits::Owner;
 
@@ -118,7 +121,7 @@ impl Primary {
     }
 
     pub(crate) fn new_owner(&self) -> Owner {
-        Owner(self.0.owners.fetch_add(1, Relaxed))
+        Owner(NonZeroU64::MIN.saturating_add(self.0.owners.fetch_add(1, Relaxed)))
     }
 
     pub(crate) fn rows(&self) -> &RowTable {

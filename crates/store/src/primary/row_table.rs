@@ -1,33 +1,37 @@
 //! Row locks, unchosen versions and hot rows, in one table, so that one lookup serves all three.
 //!
-//! A row stays here while it is locked and until its newest version is in the engine. So the
-//! engine is up to date for any row that is not here. Beyond that the table is a cache: a row that
-//! was only inserted leaves as soon as it may, and the others compete for the memory.
+//! The engine is up to date for any row that is not here.
+//!
+//! A transaction that arrives whole holds its locks for some microseconds, which is less than it
+//! costs to sleep and be woken. So a waiter first spins, on rows where that has lately paid.
 
-use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::time::Duration;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-use hashbrown::{DefaultHashBuilder, HashTable};
-use parking_lot::{Mutex, MutexGuard};
+use hashbrown::DefaultHashBuilder;
+use parking_lot::Mutex;
 use synod_types::Position;
 use tokio::sync::oneshot;
 
+use super::shard::{Leaving, Shard};
 use super::waits::{Owner, Waits};
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
 /// Enough that threads rarely meet, and that growing one shard is a short pause.
-const SHARDS: usize = 256;
+const STRIPES: usize = 256;
 
-/// A slot's cost beyond its key and row: spare room in the table, and the row's allocation.
-const SLOT_OVERHEAD_BYTES: usize = 2 * size_of::<Slot>() + 32;
+/// Time for a holder that is running to finish a few statements.
+const SPIN: Duration = Duration::from_micros(30);
 
-/// How many slots each release looks at in each queue. More than one, so that the queues shrink.
-const SWEEP_STEPS: usize = 4;
+/// After this many waits in a row that spinning did not end, only one in this many tries it. Such
+/// a row is held across round trips to a client.
+const VAIN_WAITS: u8 = 16;
 
 pub(crate) struct RowTable {
-    shards: Box<[Padded]>,
+    stripes: Box<[Stripe]>,
     /// Locked after a shard, never before.
     waits: Mutex<Waits>,
     hasher: DefaultHashBuilder,
@@ -36,37 +40,10 @@ pub(crate) struct RowTable {
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Padded(Mutex<Shard>);
-
-/// Every slot's hash is in one of the two queues.
-#[derive(Default)]
-struct Shard {
-    slots: HashTable<Slot>,
-    newcomers: VecDeque<u64>,
-    regulars: VecDeque<u64>,
-    bytes: usize,
-}
-
-struct Slot {
-    hash: u64,
-    key: Key,
-    /// `None` until the first holder has read it from the engine.
-    version: Option<Version>,
-    holder: Option<Owner>,
-    /// Whether anyone may be waiting, so that most releases can leave `waits` alone.
-    contended: bool,
-    /// Whether it has shown that it is worth keeping since a sweep last passed it.
-    wanted: bool,
-}
-
-impl Slot {
-    fn bytes(&self) -> usize {
-        SLOT_OVERHEAD_BYTES + self.key.as_bytes().len() + self.version.as_ref().map_or(0, Version::bytes)
-    }
-
-    fn is_unwritten(&self, written: Position) -> bool {
-        self.version.as_ref().is_some_and(|version| version.position > written)
-    }
+struct Stripe {
+    shard: Mutex<Shard>,
+    /// Counts releases, so that spinning need not take the shard from the holder.
+    releases: AtomicU32,
 }
 
 /// A lock that is held, or wanted. Dropping it gives up either, so no cancelled wait leaks a lock.
@@ -92,93 +69,111 @@ impl Drop for Claim<'_> {
     }
 }
 
-/// A lock is granted at once, or later through a channel.
 enum Attempt {
     Granted(Option<Version>),
-    Queued(oneshot::Receiver<Option<Version>>),
-}
-
-/// What the last holder of a lock leaves in its row.
-pub(crate) struct Leaving {
-    pub version: Version,
-    /// Whether the row existed before the holder came.
-    pub existed: bool,
+    Asleep(oneshot::Receiver<()>),
 }
 
 impl RowTable {
     pub fn new(budget_bytes: usize) -> Self {
         Self {
-            shards: (0..SHARDS).map(|_| Padded::default()).collect(),
+            stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             waits: Mutex::default(),
             hasher: DefaultHashBuilder::default(),
-            shard_budget: budget_bytes / SHARDS,
+            shard_budget: budget_bytes / STRIPES,
         }
     }
 
-    /// Locks a row that `owner` does not hold, waiting in line for at most `patience`.
+    /// Locks a row that `owner` does not hold, waiting for at most `patience`.
     pub async fn lock<'a>(&'a self, key: &'a Key, owner: Owner, patience: Duration) -> Result<Claim<'a>> {
-        let attempt = self.attempt(key, owner)?;
         let mut claim = Claim { table: self, key, owner, version: None };
-        claim.version = match attempt {
+        claim.version = match self.attempt(key, owner, false)? {
             Attempt::Granted(version) => version,
-            Attempt::Queued(granted) => {
-                let granted =
-                    tokio::time::timeout(patience, granted).await.map_err(|_| Error::LockTimeout)?;
-                granted.map_err(|_| Error::NotPrimary)?
+            Attempt::Asleep(woken) => {
+                // Boxed, to keep a timer that is rarely needed out of every session's future.
+                let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, owner, woken)));
+                granted.await.map_err(|_| Error::LockTimeout)??
             }
         };
         Ok(claim)
     }
 
-    fn attempt(&self, key: &Key, owner: Owner) -> Result<Attempt> {
-        let (hash, mut shard) = self.shard(key);
-        let Some(slot) = shard.slots.find_mut(hash, |slot| slot.key == *key) else {
-            let holder = Some(owner);
-            shard.admit(Slot {
-                hash,
-                key: key.clone(),
-                version: None,
-                holder,
-                contended: false,
-                wanted: false,
-            });
-            return Ok(Attempt::Granted(None));
-        };
-        slot.wanted = true;
-        let Some(holder) = slot.holder else {
-            slot.holder = Some(owner);
-            return Ok(Attempt::Granted(slot.version.clone()));
-        };
-        slot.contended = true;
-        self.waits.lock().join(key, holder, owner).map(Attempt::Queued)
+    async fn sleep(
+        &self,
+        key: &Key,
+        owner: Owner,
+        mut woken: oneshot::Receiver<()>,
+    ) -> Result<Option<Version>> {
+        loop {
+            woken.await.map_err(|_| Error::NotPrimary)?;
+            match self.attempt(key, owner, true)? {
+                Attempt::Granted(version) => return Ok(version),
+                Attempt::Asleep(again) => woken = again,
+            }
+        }
     }
 
-    /// Passes `owner`'s lock to the next in line, or takes `owner` out of the line. The engine
-    /// holds every position up to `written`.
-    pub fn release(&self, key: &Key, owner: Owner, outcome: Option<Leaving>, written: Position) {
-        let (hash, mut guard) = self.shard(key);
-        let shard = &mut *guard;
-        // A deposed primary's table is emptied under its transactions' feet.
-        let Some(slot) = shard.slots.find_mut(hash, |slot| slot.key == *key) else { return };
-        if slot.holder != Some(owner) {
-            return self.waits.lock().leave(key, owner);
-        }
-        if let Some(Leaving { version, existed }) = outcome {
-            shard.bytes += version.bytes();
-            shard.bytes -= slot.version.replace(version).as_ref().map_or(0, Version::bytes);
-            slot.wanted |= existed;
-        }
-        let next = if slot.contended { self.waits.lock().hand_over(key) } else { None };
-        slot.holder = next.as_ref().map(|(owner, _)| *owner);
-        slot.contended = next.is_some();
-        match next {
-            Some((_, grant)) => {
-                let version = slot.version.clone();
-                drop(guard);
-                // If the waiter has just given up, its claim is about to release the lock again.
-                _ = grant.send(version);
+    fn attempt(&self, key: &Key, owner: Owner, has_slept: bool) -> Result<Attempt> {
+        let (hash, stripe) = self.stripe(key);
+        let mut spin_until = None;
+        loop {
+            let mut shard = stripe.shard.lock();
+            let Some(slot) = shard.find(hash, key) else {
+                shard.admit(hash, key.clone(), owner);
+                return Ok(Attempt::Granted(None));
+            };
+            slot.wanted = true;
+            let Some(holder) = slot.holder.filter(|holder| *holder != owner) else {
+                slot.holder = Some(owner);
+                slot.contended = slot.contended && self.waits.lock().taken(key, owner);
+                if spin_until.is_some() {
+                    slot.vain_waits = 0;
+                }
+                return Ok(Attempt::Granted(slot.version.clone()));
+            };
+            let now = Instant::now();
+            if spin_until.is_none() && count_wait(&mut slot.vain_waits) {
+                spin_until = Some(now + SPIN);
             }
-            None => shard.sweep(written, self.shard_budget),
+            let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {
+                slot.contended = true;
+                return self.waits.lock().join(key, holder, owner, has_slept).map(Attempt::Asleep);
+            };
+            let seen = stripe.releases.load(Relaxed);
+            drop(shard);
+            while stripe.releases.load(Relaxed) == seen && Instant::now() < deadline {
+                std::hint::spin_loop();
+            }
+        }
+    }
+
+    /// Frees `owner`'s lock, or takes `owner` out of the line for it. The engine holds every
+    /// position up to `written`.
+    pub fn release(&self, key: &Key, owner: Owner, leaving: Option<Leaving>, written: Position) {
+        let (hash, stripe) = self.stripe(key);
+        let mut shard = stripe.shard.lock();
+        let held = leaving.is_some();
+        // A deposed primary's table is emptied under its transactions' feet.
+        let Some(slot) = shard.vacate(hash, key, owner, leaving) else { return };
+        let mut next = None;
+        if slot.contended {
+            let mut waits = self.waits.lock();
+            if !held {
+                waits.leave(key, owner);
+            }
+            // Also when `owner` was woken and gave up: the next sleeper must not be forgotten.
+            if slot.holder.is_none() {
+                next = waits.next(key);
+                slot.holder = next.as_ref().and_then(|sleeper| sleeper.heir());
+                slot.contended = next.is_some();
+            }
+        }
+        shard.sweep(written, self.shard_budget);
+        drop(shard);
+        stripe.releases.fetch_add(1, Relaxed);
+        if let Some(sleeper) = next {
+            // If it has just given up, its claim is about to come here in its turn.
+            _ = sleeper.alarm.send(());
         }
     }
 
@@ -187,58 +182,22 @@ impl RowTable {
     }
 
     pub fn clear(&self) {
-        for shard in &self.shards {
-            let _freed_outside_the_lock = std::mem::take(&mut *shard.0.lock());
+        for stripe in &self.stripes {
+            let _freed_outside_the_lock = std::mem::take(&mut *stripe.shard.lock());
         }
     }
 
-    fn shard(&self, key: &Key) -> (u64, MutexGuard<'_, Shard>) {
+    fn stripe(&self, key: &Key) -> (u64, &Stripe) {
         let hash = self.hasher.hash_one(key.as_bytes());
         // Within a shard, the table uses the lowest and the highest bits.
-        (hash, self.shards[(hash >> 32) as usize % SHARDS].0.lock())
+        (hash, &self.stripes[(hash >> 32) as usize % STRIPES])
     }
 }
 
-impl Shard {
-    fn admit(&mut self, slot: Slot) {
-        self.bytes += slot.bytes();
-        self.newcomers.push_back(slot.hash);
-        self.slots.insert_unique(slot.hash, slot, |slot| slot.hash);
-    }
-
-    fn sweep(&mut self, written: Position, budget: usize) {
-        for _ in 0..SWEEP_STEPS {
-            let Some(&hash) = self.newcomers.front() else { break };
-            let slot = self.slots.find(hash, |slot| slot.hash == hash).expect("queued hashes have slots");
-            if !slot.wanted && slot.is_unwritten(written) {
-                // Those behind it are newer still.
-                break;
-            }
-            self.newcomers.pop_front();
-            self.evict_or_keep(hash, written);
-        }
-        // Only looking counts as a step, so that a large row can push out many small ones.
-        let mut kept = 0;
-        while self.bytes > budget && kept < SWEEP_STEPS {
-            let Some(hash) = self.regulars.pop_front() else { break };
-            kept += usize::from(self.evict_or_keep(hash, written));
-        }
-    }
-
-    /// Returns whether the slot was kept, at the back of the regulars.
-    fn evict_or_keep(&mut self, hash: u64, written: Position) -> bool {
-        let Ok(mut entry) = self.slots.find_entry(hash, |slot| slot.hash == hash) else {
-            unreachable!("queued hashes have slots");
-        };
-        let slot = entry.get_mut();
-        let keep = std::mem::take(&mut slot.wanted) || slot.holder.is_some() || slot.is_unwritten(written);
-        if keep {
-            self.regulars.push_back(hash);
-        } else {
-            self.bytes -= entry.remove().0.bytes();
-        }
-        keep
-    }
+/// Counts one more wait for a row, and says whether it should begin by spinning.
+fn count_wait(vain_waits: &mut u8) -> bool {
+    *vain_waits = if *vain_waits >= 2 * VAIN_WAITS { VAIN_WAITS + 1 } else { *vain_waits + 1 };
+    *vain_waits <= VAIN_WAITS || *vain_waits == 2 * VAIN_WAITS
 }
 
 #[cfg(test)]
@@ -246,14 +205,16 @@ mod tests {
     use super::*;
     use crate::Row;
 
+    const OWNER: Owner = Owner(std::num::NonZeroU64::MIN);
+
     /// Writes row `id` at `position`, and returns what the table held for it.
     async fn write(table: &RowTable, id: u64, position: u64, written: u64) -> Option<Version> {
         let key = Key::from_bytes(&id.to_be_bytes());
-        let mut claim = table.lock(&key, Owner(1), Duration::ZERO).await.unwrap();
+        let mut claim = table.lock(&key, OWNER, Duration::ZERO).await.unwrap();
         let found = claim.version.take();
         claim.keep();
         let version = Version { position: Position(position), row: Some(Row::from_bytes(&[0; 100])) };
-        table.release(&key, Owner(1), Some(Leaving { version, existed: true }), Position(written));
+        table.release(&key, OWNER, Some(Leaving { version, existed: true }), Position(written));
         found
     }
 
@@ -276,7 +237,7 @@ mod tests {
             write(&table, id, id, id).await;
             assert!(id % 100 != 0 || write(&table, 0, id, id).await.is_some());
         }
-        let bytes: usize = table.shards.iter().map(|shard| shard.0.lock().bytes).sum();
+        let bytes: usize = table.stripes.iter().map(|stripe| stripe.shard.lock().bytes).sum();
         assert!(bytes < 5 << 20, "{bytes} bytes");
     }
 }

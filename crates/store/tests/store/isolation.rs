@@ -1,6 +1,6 @@
 //! One test for each anomaly, named as in Adya's thesis where it has a name there.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use synod_store::*;
@@ -175,6 +175,35 @@ async fn a_wait_that_runs_out_or_is_cancelled_leaves_no_lock_behind() {
         drop(holder);
     }
     assert!(!would_wait(bank.lock(&mut bank.begin(), 1)));
+}
+
+#[tokio::test]
+async fn a_sleeper_is_overtaken_at_most_once_and_still_counts_for_deadlocks() {
+    let bank = Bank::open().await;
+    let (mut holder, mut sleeper, mut overtaker) = (bank.begin(), bank.begin(), bank.begin());
+    bank.lock(&mut holder, 1).await.unwrap();
+    bank.lock(&mut sleeper, 2).await.unwrap();
+    let mut wait = pin!(bank.lock(&mut sleeper, 1));
+    assert!(is_waiting(wait.as_mut()));
+    drop(holder);
+    bank.lock(&mut overtaker, 1).await.unwrap();
+    assert!(is_waiting(wait.as_mut()));
+
+    assert_eq!(bank.lock(&mut overtaker, 2).await, Err(Error::Deadlock));
+    assert!(would_wait(bank.lock(&mut bank.begin(), 1)), "this time the lock is kept for the sleeper");
+    assert_eq!(wait.await, Ok(Some(10)));
+}
+
+#[tokio::test]
+async fn a_sleeper_that_is_woken_and_gives_up_wakes_the_next() {
+    let bank = Bank::open().await;
+    let (mut holder, mut quitter, mut patient) = (bank.begin(), bank.begin(), bank.begin());
+    bank.lock(&mut holder, 1).await.unwrap();
+    let (mut given_up, mut wait) = (Box::pin(bank.lock(&mut quitter, 1)), pin!(bank.lock(&mut patient, 1)));
+    assert!(is_waiting(Pin::new(&mut given_up)) && is_waiting(wait.as_mut()));
+    drop(holder);
+    drop(given_up);
+    assert!(!is_waiting(wait));
 }
 
 #[tokio::test]

@@ -1,0 +1,145 @@
+//! One shard of the row table, and what it chooses to keep.
+//!
+//! A row stays while it is locked and until its newest version is in the engine. Beyond that the
+//! shard is a cache: a row that was only inserted leaves as soon as it may, and the others compete
+//! for the memory, each getting a second chance if it was used since the last sweep.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+use synod_types::Position;
+
+use super::waits::Owner;
+use crate::Key;
+use crate::data::Version;
+
+/// A slot's cost beyond its key and row: spare room in the table, and the row's allocation.
+const SLOT_OVERHEAD_BYTES: usize = size_of::<Slot>() * 3 / 2 + 32;
+
+/// How many slots each sweep passes in each queue. More than one, so that the queues shrink.
+const SWEEP_STEPS: usize = 4;
+
+/// Every slot that has ever been released is in one of the two queues, by its hash.
+#[derive(Default)]
+pub(super) struct Shard {
+    slots: HashTable<Slot>,
+    /// Each with the position that it waits for, so that looking at the first touches no slot.
+    newcomers: VecDeque<(u64, Position)>,
+    regulars: VecDeque<u64>,
+    pub bytes: usize,
+}
+
+pub(super) struct Slot {
+    hash: u64,
+    key: Key,
+    /// `None` until a holder has read it from the engine.
+    pub version: Option<Version>,
+    pub holder: Option<Owner>,
+    /// Whether anyone may be asleep on it, so that most locks never touch the waits.
+    pub contended: bool,
+    /// How many waits have passed since spinning last got someone this lock.
+    pub vain_waits: u8,
+    /// Whether it has shown that it is worth keeping since a sweep last passed it.
+    pub wanted: bool,
+    queued: bool,
+}
+
+/// What the last holder of a lock leaves in its row.
+pub(crate) struct Leaving {
+    pub version: Version,
+    /// Whether the row existed before the holder came.
+    pub existed: bool,
+}
+
+impl Slot {
+    fn bytes(&self) -> usize {
+        SLOT_OVERHEAD_BYTES + self.key.as_bytes().len() + self.version.as_ref().map_or(0, Version::bytes)
+    }
+
+    fn position(&self) -> Position {
+        self.version.as_ref().map_or(Position(0), |version| version.position)
+    }
+}
+
+impl Shard {
+    pub fn find(&mut self, hash: u64, key: &Key) -> Option<&mut Slot> {
+        self.slots.find_mut(hash, |slot| slot.key == *key)
+    }
+
+    /// Adds a slot for a key that has none, locked by `holder`.
+    pub fn admit(&mut self, hash: u64, key: Key, holder: Owner) {
+        let holder = Some(holder);
+        let slot = Slot {
+            hash,
+            key,
+            version: None,
+            holder,
+            contended: false,
+            vain_waits: 0,
+            wanted: false,
+            queued: false,
+        };
+        self.bytes += slot.bytes();
+        self.slots.insert_unique(hash, slot, |slot| slot.hash);
+    }
+
+    /// Frees `key`'s slot if `owner` holds it. Returns the slot, whoever holds it.
+    pub fn vacate(
+        &mut self,
+        hash: u64,
+        key: &Key,
+        owner: Owner,
+        leaving: Option<Leaving>,
+    ) -> Option<&mut Slot> {
+        let slot = self.slots.find_mut(hash, |slot| slot.key == *key)?;
+        if slot.holder.take_if(|holder| *holder == owner).is_none() {
+            return Some(slot);
+        }
+        if let Some(Leaving { version, existed }) = leaving {
+            self.bytes += version.bytes();
+            self.bytes -= slot.version.replace(version).as_ref().map_or(0, Version::bytes);
+            slot.wanted |= existed;
+        }
+        match (std::mem::replace(&mut slot.queued, true), slot.wanted) {
+            (true, _) => {}
+            (false, true) => {
+                slot.wanted = false;
+                self.regulars.push_back(hash);
+            }
+            (false, false) => self.newcomers.push_back((hash, slot.position())),
+        }
+        Some(slot)
+    }
+
+    /// Evicts a little. The engine holds every position up to `written`.
+    pub fn sweep(&mut self, written: Position, budget: usize) {
+        for _ in 0..SWEEP_STEPS {
+            let Some((hash, _)) = self.newcomers.pop_front_if(|(_, position)| *position <= written) else {
+                break;
+            };
+            self.evict_or_keep(hash, written);
+        }
+        // Only keeping counts as a step, so that a large row can push out many small ones.
+        let mut kept = 0;
+        while self.bytes > budget && kept < SWEEP_STEPS {
+            let Some(hash) = self.regulars.pop_front() else { break };
+            kept += usize::from(self.evict_or_keep(hash, written));
+        }
+    }
+
+    /// Returns whether the slot was kept, at the back of the regulars.
+    fn evict_or_keep(&mut self, hash: u64, written: Position) -> bool {
+        let Ok(mut entry) = self.slots.find_entry(hash, |slot| slot.hash == hash && slot.queued) else {
+            unreachable!("queued hashes have slots");
+        };
+        let slot = entry.get_mut();
+        let in_use = slot.holder.is_some() || slot.contended;
+        let keep = std::mem::take(&mut slot.wanted) || in_use || slot.position() > written;
+        if keep {
+            self.regulars.push_back(hash);
+        } else {
+            self.bytes -= entry.remove().0.bytes();
+        }
+        keep
+    }
+}
