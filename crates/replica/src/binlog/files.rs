@@ -70,12 +70,16 @@ impl Files {
             return self.empty().map(|()| last.since(closed));
         };
         let first = decode(&records[0])?;
+        let unagreed = last.since(closed.max(first.after().position));
+        // Said first, since after the cut no later start could tell how many there were.
+        tracing::info!("discarding {unagreed} unagreed transactions of epoch {}", first.epoch());
+        synod_telemetry::logging::flush();
         self.log.cut(records[0].span.after)?;
         if let (Some(agreed), _) = first.split(closed) {
             self.append(&agreed, closed)?;
             self.log.sync()?;
         }
-        Ok(last.since(closed.max(first.after().position)))
+        Ok(unagreed)
     }
 
     pub fn append(&mut self, batch: &Batch, chosen: Position) -> io::Result<()> {
