@@ -46,6 +46,7 @@ pub(crate) fn endpoints(metrics: Metrics, state: &Arc<State>) -> Endpoints {
         metrics.computed(&format!("synod_store_{name}"), help, move || read(&state) as f64);
     };
     show("applied_position", "The last position applied", |state| state.store().position().0);
+    show("written_position", "The last position in the engine", |state| state.store().stats().written.0);
     show("flushed_position", "The last position in the engine's files", |state| state.store().flushed().0);
     show("lag_transactions", "Chosen and not yet applied", |state| state.lag.lock().meter.left());
     show("primary", "1 on the primary", |state| (state.role() == Role::Primary).into());
