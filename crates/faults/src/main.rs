@@ -15,7 +15,6 @@ use synod_faults::soak::soak;
 use synod_faults::target::Target;
 use synod_faults::trial::Trial;
 use synod_faults::witness::witness;
-use synod_faults::workload::Mix;
 
 /// Checks Synod's promises on real processes, under faults and load
 #[derive(Parser)]
@@ -166,14 +165,13 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
 
 fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
     let plan = Plan::draw(seed, shape.episodes, shape.privileged);
-    let Plan { members, packets, images, ref settings, .. } = plan;
+    let Plan { members, packets, images, mix, ref settings, .. } = plan;
     if packets || images {
         enter_namespaces()?;
     }
     let dir = out.join(format!("seed-{seed}"));
     let rig = Rig { synod: synod.into(), members, packets, images, settings: settings.clone() };
-    let trial =
-        Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix: Mix::Full, seed };
+    let trial = Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix, seed };
     let passed = trial.conduct(|cluster, context| {
         let _lying = cluster.turn(&cluster.all_but(&[]), Knob::SyncSkipped, shape.lying_disks.into())?;
         schedule::execute(&plan, cluster, context)

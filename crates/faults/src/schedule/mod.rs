@@ -17,6 +17,7 @@ pub use self::inject::execute;
 use crate::cluster::disk::Damage;
 use crate::cluster::network::Condition;
 use crate::history::Member;
+use crate::workload::Mix;
 
 /// Whom a fault hits.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -142,6 +143,8 @@ pub struct Plan {
     pub packets: bool,
     /// Whether disks are images that can lose power.
     pub images: bool,
+    /// The clients.
+    pub mix: Mix,
     /// Settings for `synod up`.
     pub settings: Vec<String>,
     episodes: Vec<Episode>,
@@ -156,15 +159,28 @@ const SMALL_RETENTION: [&str; 5] = [
     "store.flush_interval=500ms",
 ];
 
+/// For [`Mix::Heavy`]: a few seconds of its log.
+const MIDDLING_RETENTION: [&str; 4] = [
+    "log.segment_size=4MiB",
+    "log.retention_minimum=32MiB",
+    "log.retention_budget=96MiB",
+    "store.flush_interval=2s",
+];
+
 impl Plan {
     /// Odd seeds have three members and even ones five. More episodes only add to a seed's list.
     pub fn draw(seed: u64, episodes: usize, privileged: bool) -> Plan {
         let mut rng = StdRng::seed_from_u64(seed);
         let (packets, images) = (rng.random_bool(0.5) && privileged, rng.random_bool(0.6) && privileged);
         let mut settings = vec!["store.memory=32MiB", "store.threads=2"];
-        if rng.random_bool(0.6) {
-            settings.extend(SMALL_RETENTION);
-        }
+        let (retention, mix): (&[&str], _) = if rng.random_bool(0.6) {
+            (&SMALL_RETENTION, Mix::Full)
+        } else if seed % 4 < 2 {
+            (&MIDDLING_RETENTION, Mix::Heavy)
+        } else {
+            (&[], Mix::Full)
+        };
+        settings.extend(retention);
         if rng.random_bool(0.12) {
             settings.push("log.rejoin=strict");
         }
@@ -172,6 +188,7 @@ impl Plan {
             members: if seed % 2 == 1 { 3 } else { 5 },
             packets,
             images,
+            mix,
             settings: settings.into_iter().map(String::from).collect(),
             episodes: (0..episodes).map(|_| draw_episode(&mut rng, images)).collect(),
         }

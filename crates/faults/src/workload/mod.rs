@@ -1,5 +1,6 @@
 //! The clients whose record the checker judges. They know nothing of the faults, so anybody may inject those.
 
+mod bystander;
 mod reader;
 mod resolver;
 pub mod schema;
@@ -36,10 +37,12 @@ const LOOKUPS_PER_SESSION: usize = 4000;
 const MEMBER_NUMBERS: std::ops::RangeInclusive<Member> = 1..=9;
 
 /// Which clients run.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mix {
     /// Every kind.
     Full,
+    /// Every kind, and one that makes the log grow fast.
+    Heavy,
     /// Writers that measure gaps, and nobody to copy the logs. For long runs at the peak rate.
     Probes,
 }
@@ -168,7 +171,7 @@ pub fn record<T>(context: &Context, mix: Mix, seed: u64, disturb: impl FnOnce() 
     std::thread::scope(|scope| {
         let _stop = StopOnDrop(context);
         let clients = spawn_clients(scope, context, mix, seed);
-        let copiers = MEMBER_NUMBERS.filter(|_| mix == Mix::Full).map(|member| {
+        let copiers = MEMBER_NUMBERS.filter(|_| mix != Mix::Probes).map(|member| {
             let done = move |next| next > context.last_position.load(Relaxed);
             scope
                 .spawn(move || context.await_member(member).then(|| tail::copy(context, member, first, done)))
@@ -223,7 +226,7 @@ fn spawn_clients<'s>(
     for _ in 0..2 {
         spawn(None, writer(Route::Router, 12_000, 10, true));
     }
-    if mix == Mix::Full {
+    if mix != Mix::Probes {
         for (route, patience) in
             [(Route::Router, 12_000), (Route::Primary, 12_000), (Route::Primary, 400)].repeat(4)
         {
@@ -234,6 +237,7 @@ fn spawn_clients<'s>(
             spawn(None, writer(Route::Primary, 12_000, 4, true));
         }
         spawn(None, reader(None, 20));
+        spawn(None, Box::new(move |rng| bystander::change_schema(context, rng)));
         for member in MEMBER_NUMBERS {
             spawn(Some(member), writer(Route::Stubborn(member), 12_000, 200, false));
             spawn(Some(member), Box::new(move |rng| resolver::run(context, member, rng)));
@@ -241,6 +245,9 @@ fn spawn_clients<'s>(
                 spawn(Some(member), reader(Some(member), pause));
             }
         }
+    }
+    if mix == Mix::Heavy {
+        spawn(None, Box::new(move |rng| bystander::add_ballast(context, rng)));
     }
     clients
 }
@@ -262,7 +269,7 @@ fn collect_final_evidence(context: &Context, mix: Mix, first: Position) {
             recorder.observe(Promise::Recovers, Err(format!("member {member}'s rows: {failure}")));
         }
     });
-    if mix == Mix::Full {
+    if mix != Mix::Probes {
         let end = recorder.history().dumps.iter().map(|dump| dump.position).max().unwrap_or(0);
         let deadline = Instant::now() + HEALTH_PATIENCE;
         context.on_each_member(|member| {
