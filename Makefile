@@ -39,6 +39,10 @@ test: ## Run every test
 sim: ## Simulate the Paxos core under faults (SIM_SEEDS=100000)
 	cargo run --release --package synod-sim -- run --seeds $(SIM_SEEDS)
 
+.PHONY: model
+model: ## Explore every state of the Paxos core within small bounds
+	@scripts/model
+
 .PHONY: planted
 planted: ## Show that the simulator catches each of six planted bugs
 	@scripts/planted

@@ -23,15 +23,18 @@ fn a_seed_replays_exactly() {
     }
 }
 
+/// `make model` explores larger bounds.
 #[test]
 fn small_models_are_safe() {
     let three = Bounds { members: 3, ..Bounds::default() };
     let led = Bounds { led: true, ..three };
     for bounds in [
         Bounds { elections: 2, ..three },
-        Bounds { elections: 1, appends: 1, crashes: 1, ..led },
+        Bounds { elections: 1, crashes: 1, ..led },
+        Bounds { appends: 2, crashes: 1, ..led },
         Bounds { elections: 1, appends: 1, ..led },
-        Bounds { appends: 1, changes: 1, crashes: 1, ..led },
+        Bounds { changes: 1, crashes: 1, ..led },
+        Bounds { changes: 2, ..led },
         Bounds { appends: 1, wipes: 1, ..led },
         Bounds { appends: 1, reads: 1, ..led },
     ] {
