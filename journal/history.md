@@ -32,7 +32,7 @@ transactions, and 5,000 payments/s went on throughout.
 | longest gap in payments when the primary was killed, with 19 GB still to go | 65 ms |
 | p99 of payments before, and in each 10 s of catching up | 27 ms; 15 to 41 ms, and once 125 ms |
 
-The run showed a wrong guess. `synod status` counted progress in transactions, and said 0% until the last few seconds:
+The run showed a wrong guess. `synod status` counted progress in transactions, and said 0% until the last ten seconds:
 payments arrived faster than the large transactions before them were applied. It now counts bytes (a8307e2), from a
 32-point profile of each log node's files.
 

@@ -24,7 +24,7 @@ pub enum Renewal {
     Copied,
     /// Neither copy of the state can be read.
     StateLost,
-    /// The record of how far the log reached cannot be read.
+    /// The end of the log, or the record of where it lay, cannot be read.
     EndUnknown,
     /// An accepted entry that is not known to be chosen cannot be read.
     EntryLost(Slot),
@@ -36,7 +36,7 @@ impl fmt::Display for Renewal {
             Self::Empty => write!(f, "the folder is empty"),
             Self::Copied => write!(f, "the folder is a copy, and may be old"),
             Self::StateLost => write!(f, "both state files are damaged or missing"),
-            Self::EndUnknown => write!(f, "the log's watermark is damaged or missing"),
+            Self::EndUnknown => write!(f, "the end of the log is damaged or missing"),
             Self::EntryLost(slot) => write!(f, "the entry in slot {slot} is damaged or missing"),
         }
     }
