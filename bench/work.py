@@ -104,8 +104,9 @@ def measure_transfers(system, rows, options):
     writer, committed = system.writer(), 0
 
     def sysbench(member, *words):
-        script = [ROOT / "bench/peers/transfer.lua", f"--accounts={options.accounts}"]
-        return run("sysbench", *script, *system.sysbench_options(member), *words)
+        compiled = options.jit or "run" not in words
+        script = ROOT / ("bench/peers/transfer.lua" if compiled else "bench/interpreted.lua")
+        return run("sysbench", script, f"--accounts={options.accounts}", *system.sysbench_options(member), *words)
 
     def transfer(skew, style, threads, seconds):
         nonlocal committed
