@@ -17,7 +17,7 @@ pub struct Target {
     pub user: String,
     /// That user's password.
     pub password: String,
-    /// Where the tables are made. Without one, a database `synod_load` is created.
+    /// Where the tables are made; `synod_load` by default. It is created if it is missing.
     pub database: Option<String>,
 }
 

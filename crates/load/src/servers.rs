@@ -49,24 +49,19 @@ impl Servers {
     pub async fn find(args: &Args, target: &Target) -> anyhow::Result<Self> {
         let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
         let tls = args.tls_ca.as_ref().map(trust).transpose().context("cannot use the file in --tls-ca")?;
-        let options = |address| Options {
-            database: target.database.clone(),
-            tls: tls.clone(),
-            ..Options::new(address, &target.user, &target.password)
-        };
+        let options =
+            |address| Options { tls: tls.clone(), ..Options::new(address, &target.user, &target.password) };
         let mut servers = Self { all: target.addresses.iter().map(options).collect(), timeout: args.timeout };
         let (first, connection) = servers.primary(FIRST_PATIENCE).await.with_context(|| {
-            format!(
-                "cannot write at {}; is the cluster up, and the login right?",
-                target.addresses.join(" or ")
-            )
+            let addresses = target.addresses.join(" or ");
+            format!("cannot write at {addresses}; is the cluster up, and the login right?")
         })?;
         servers.all.swap(0, first);
-        if target.database.is_none() {
-            let mut errand = Errand { servers: &servers, connection: Some(connection) };
-            errand.query(&format!("CREATE DATABASE IF NOT EXISTS {OWN_DATABASE}")).await?;
-            servers.all.iter_mut().for_each(|options| options.database = Some(OWN_DATABASE.into()));
-        }
+
+        let database = target.database.as_deref().unwrap_or(OWN_DATABASE);
+        let create = format!("CREATE DATABASE IF NOT EXISTS `{}`", database.replace('`', "``"));
+        Errand { servers: &servers, connection: Some(connection) }.query(&create).await?;
+        servers.all.iter_mut().for_each(|options| options.database = Some(database.into()));
         Ok(servers)
     }
 
