@@ -1,0 +1,37 @@
+# The baseline
+
+`baseline` is commit `a32bc37`: the first version that does the main job, before any speed work.
+Later versions are measured against it.
+
+Three members and the client on one otherwise idle 32-core virtual machine (AMD EPYC; its host has
+other tenants), default settings, 1,000,000 accounts. `bench/run --seconds 6` as of `29e6d71`, three
+times; each figure is the median, with the range. The peers ran once each on the same machine,
+between Synod's runs. Every member of every system passed the check.
+
+| Row | Threads | Commits/s | p99, ms | CPU, µs/commit | Best peer, at any p99 | Ratio | Target |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Zipf, one round trip | 128 | 40,800 (37,200-41,000) | 6.2-7.3 | 161 | 4,870 PostgreSQL | 8.4x | 10x |
+| Hot, one round trip | 64 | 14,500 (13,900-15,300) | 12.3-12.5 | 287 | 1,030 Galera | 14x, p99 missed | 25x |
+| Uniform, one round trip | 128 | 38,100 (37,900-38,900) | 7.3-7.6 | 177 | 20,200 PostgreSQL | 1.9x | 4x |
+| Zipf, five round trips | 32 | 10,700 (10,600-11,200) | 5.2-5.7 | 535 | 3,890 PostgreSQL | 2.8x | 1.5x |
+| Uniform, five round trips | 64-128 | 16,400 (16,000-25,900) | 7.0-9.4 | 413 | 18,300 PostgreSQL | 0.9x | 1.5x |
+| The log alone | 2,048 | 694,000 (636,000-755,000) | 10.6-13.3 | | 27,900 etcd | 25x, p99 missed | 25x |
+
+- CPU per commit (uniform): 177 µs against PostgreSQL's 753, or 0.24x. The target is 0.25x.
+- One client's median: 1.14 ms (1.10-1.18) against PostgreSQL's 1.21, or 0.94x. The target is 0.67x.
+- The log alone reaches 1.23-1.24 million/s with 32,768 in flight, at a p99 of 45-55 ms.
+
+Open loop (`synod load`, double-entry, Zipf, 1,000 connections, 2 s after 1 s of warm-up, on the
+cluster that had just done the rows above):
+
+| Offered | p99 in the three runs, ms |
+|--:|---|
+| 10,000/s | 5.2, 25, 4.9 |
+| 30,000/s | 189, 53, 49 |
+| 50,000/s | 171, 408, 496 |
+
+So the baseline keeps up with 30,000/s, but misses 10 ms there by a wide margin.
+
+**A flaw in these figures.** Every sysbench trial at 512 threads or more, and most at 256, collapsed,
+and the fault was the client's: see [benchmark-method.md](benchmark-method.md). The rows above are
+what plain sysbench shows, but they understate what the baseline can do with more threads.
