@@ -6,6 +6,7 @@ from shell import ROOT, Failure, run, wait_until
 
 HOST, LOGIN = "127.0.0.1", "bench"
 MEMBERS = (1, 2, 3)
+ROUTER = 0  # Its port is where a member 0's would be.
 
 
 class System:
@@ -63,10 +64,11 @@ class Synod(System):
             self.synod("down")
 
     def pids(self):
-        return [int(file.read_text()) for file in self.folder.glob("m*/*.pid")]
+        router = [self.folder / "router.pid"] if self.options.router else []
+        return [int(file.read_text()) for file in [*self.folder.glob("m*/*.pid"), *router]]
 
     def writer(self):
-        return self.status()["primary"]
+        return ROUTER if self.options.router else self.status()["primary"]
 
     def is_settled(self):
         members = self.status()["members"]
