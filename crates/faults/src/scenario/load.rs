@@ -13,6 +13,8 @@ use crate::workload::Context;
 
 /// Making this many takes a moment, which a scenario that runs sixty times can afford.
 const ACCOUNTS: &str = "100000";
+/// The default of 256 falls short of the rate on eight cores, where a commit then takes 10 ms.
+const CONNECTIONS: &str = "1000";
 /// The load is interrupted when the scenario is over, long before this.
 const LONGEST: &str = "24h";
 /// How many seconds the cluster gets to reach the rate.
@@ -35,8 +37,10 @@ pub struct Report {
 pub fn beside_load<T>(context: &Context, rate: u64, play: impl FnOnce() -> Result<T>) -> Result<(Report, T)> {
     let Context { target, recorder, .. } = context;
     let offered = rate.to_string();
-    let work = ["--skew", "zipf", "--accounts", ACCOUNTS, "--rate", &offered, "--duration", LONGEST];
-    let args = [&["load", "--json", "--router", "--database", &target.database], &work[..]].concat();
+    let work =
+        ["--connections", CONNECTIONS, "--accounts", ACCOUNTS, "--rate", &offered, "--duration", LONGEST];
+    let args =
+        [&["load", "--json", "--quiet", "--router", "--database", &target.database], &work[..]].concat();
     let over = AtomicBool::new(false);
     let (played, output) = std::thread::scope(|scope| {
         let load = scope

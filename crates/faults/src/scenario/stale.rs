@@ -1,6 +1,6 @@
 //! A primary freezes for two seconds at the peak rate, and wakes with 60,000 transactions in flight.
 //!
-//! The load's own sessions each wait for one answer, so they account for a few hundred at most. The 60,000 come from
+//! The load's own sessions each wait for one answer, so they account for a thousand at most. The 60,000 come from
 //! clients that do not wait: they go on sending to the frozen primary at 30,000 a second, into its sockets. Every one
 //! is sent after the freeze began, so none can have been agreed, and each must get error 1290.
 
