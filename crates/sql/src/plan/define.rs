@@ -1,6 +1,6 @@
 //! Checks a `CREATE` statement and turns it into the store's terms.
 
-use synod_store::{Column, ColumnType, Decimal, Schema};
+use synod_store::{Column, ColumnType, Decimal, Schema, Value as Stored};
 
 use super::rows::MAX_COLUMNS;
 use super::same_column;
@@ -44,7 +44,7 @@ pub fn schema(database: &str, create: &CreateTable<'_>) -> Result<Schema> {
     };
     for &index in &key {
         columns[index].nullable = false;
-        columns[index].default.take_if(|default| *default == synod_store::Value::Null);
+        columns[index].default.take_if(|default| *default == Stored::Null);
     }
     Ok(Schema { database: database.to_owned(), name: create.name.table.to_string(), columns, key })
 }
@@ -56,8 +56,15 @@ fn column(definition: &ColumnDefinition<'_>) -> Result<Column> {
     }
     let kind = column_type(name, definition.kind)?;
     let column = Column { name: name.to_string(), kind, nullable: !definition.not_null, default: None };
-    let default = definition.default.as_ref().map(|default| cast(default, &column, 1)).transpose();
-    Ok(Column { default: default.map_err(|_| Error::invalid_default(name))?, ..column })
+    let Some(given) = &definition.default else { return Ok(column) };
+    // A row's value may lose its surplus blanks, but a default may not.
+    let is_whole = |stored: &Stored| match (kind, stored) {
+        (ColumnType::VarChar(_), Stored::Bytes(kept)) => kept.len() == given.text().len(),
+        _ => true,
+    };
+    let default =
+        cast(given, &column, 1).ok().filter(is_whole).ok_or_else(|| Error::invalid_default(name))?;
+    Ok(Column { default: Some(default), ..column })
 }
 
 fn column_type(name: &str, kind: TypeName) -> Result<ColumnType> {

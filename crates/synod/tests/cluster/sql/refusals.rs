@@ -93,6 +93,7 @@ const WRONG: &[(&str, u16)] = &[
     ("DELETE FROM t WHERE s = 0", 1292),
     ("DELETE FROM nowhere", 1146),
     ("CREATE TABLE u (id INT)", 1173),
+    ("CREATE TABLE u (id VARCHAR(2) PRIMARY KEY DEFAULT 'ab ')", 1067),
     ("CREATE TABLE u (id DECIMAL(39) PRIMARY KEY)", 1426),
 ];
 

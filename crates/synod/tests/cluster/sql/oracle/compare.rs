@@ -28,6 +28,8 @@ impl Answer {
                 reply.rows.iter_mut().flatten().for_each(drop_sign_of_zero);
                 Self::Rows(reply.rows)
             }
+            // MariaDB's second number for an overflow, which it gives for some uses of DIV.
+            Err(error) if error.code() == Some(1916) => Self::Error(1690),
             Err(error) => {
                 Self::Error(error.code().unwrap_or_else(|| panic!("the connection failed: {error}")))
             }
