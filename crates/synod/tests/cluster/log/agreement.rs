@@ -80,7 +80,7 @@ async fn an_append_must_name_the_exact_previous_transaction() {
     assert_logs_are(&cluster, &chain.ids(chain.end())).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn overload_slows_the_primary_and_loses_nothing() {
     let cluster = patient_logs(3).await;
     let engine = Engine::attach(&cluster, 1).await;

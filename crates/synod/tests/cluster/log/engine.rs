@@ -99,7 +99,8 @@ async fn follow(client: Client, applied: Arc<Mutex<Vec<TxnId>>>) {
         let position = Position(applied.lock().len() as u64);
         if let Ok(mut subscription) = client.subscribe(position).await {
             while let Ok(batch) = subscription.next().await {
-                applied.lock().extend(check(&batch));
+                let ids: Vec<_> = check(&batch).collect();
+                applied.lock().extend(ids);
             }
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -199,7 +200,7 @@ impl Chain {
 }
 
 fn payload(id: TxnId) -> Vec<u8> {
-    format!("{:>256}", id.to_string()).into_bytes()
+    [id.epoch.0.to_le_bytes(), id.number.to_le_bytes()].as_flattened().repeat(16)
 }
 
 /// A batch's IDs, after checking that each came with its own payload.
