@@ -3,7 +3,7 @@
 //! So the size of a batch follows the speed of the disk, and no timer. The queue needs no bound of
 //! its own: the core takes in no more once `backlog_bytes` or `in_flight_bytes` are unsynced.
 
-use std::sync::{LazyLock, mpsc};
+use std::sync::mpsc;
 use std::time::Instant;
 use std::{io, thread};
 
@@ -11,15 +11,10 @@ use synod_paxos::WriteId;
 use synod_storage::{Error, Storage};
 use synod_telemetry::Histogram;
 use synod_types::{Slot, Write};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 /// The last write of each sync, or the error that ended the thread. At most one for each write.
 pub type Synced = UnboundedReceiver<Result<WriteId, Error>>;
-
-/// A temporary switch, for measuring: `send-first`, or `inline` to also sync on the loop thread.
-pub static TRIAL: LazyLock<String> = LazyLock::new(|| std::env::var("SYNOD_TRIAL_DISK").unwrap_or_default());
-
-type Inline = (Storage, Histogram, UnboundedSender<Result<WriteId, Error>>);
 
 /// What one poll of the core asks of the disk.
 struct Job {
@@ -31,7 +26,6 @@ struct Job {
 /// The way to the disk thread, which ends when this is dropped.
 pub struct Disk {
     jobs: mpsc::Sender<Job>,
-    inline: Option<Inline>,
     chosen: Slot,
 }
 
@@ -39,9 +33,6 @@ impl Disk {
     pub fn start(mut storage: Storage, fsync: Histogram) -> io::Result<(Self, Synced)> {
         let (jobs, queue) = mpsc::channel::<Job>();
         let (tell, synced) = unbounded_channel();
-        if *TRIAL == "inline" {
-            return Ok((Self { jobs, inline: Some((storage, fsync, tell)), chosen: Slot(0) }, synced));
-        }
         thread::Builder::new().name("log-disk".into()).spawn(move || {
             while let Ok(first) = queue.recv() {
                 // Collected first, so that a steady stream of jobs cannot put the sync off.
@@ -53,19 +44,13 @@ impl Disk {
                 }
             }
         })?;
-        Ok((Self { jobs, inline: None, chosen: Slot(0) }, synced))
+        Ok((Self { jobs, chosen: Slot(0) }, synced))
     }
 
     /// Queues writes, and after them the news that the log is chosen up to `chosen`.
     pub fn submit(&mut self, writes: Vec<(WriteId, Write)>, chosen: Slot) {
         if !writes.is_empty() || chosen > self.chosen {
             self.chosen = chosen;
-            if let Some((storage, fsync, tell)) = &mut self.inline {
-                carry_out(storage, vec![Job { writes, chosen }], fsync)
-                    .transpose()
-                    .map(|done| tell.send(done));
-                return;
-            }
             // If the thread has ended, its error is on the way.
             let _ = self.jobs.send(Job { writes, chosen });
         }

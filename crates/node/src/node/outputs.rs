@@ -6,7 +6,6 @@ use synod_paxos::{Event, Halt, Output, Time};
 use tracing::{info, warn};
 
 use super::{Node, Shared, view_of};
-use crate::disk::TRIAL;
 use crate::history::Facts;
 
 /// How stale links, metrics and history's facts may get while nothing out of the way happens.
@@ -25,8 +24,7 @@ impl Node {
                 |output| if let Output::Write { id, write } = output { Some((id, write)) } else { None },
             )
             .collect();
-        let mut writes = Some(writes).filter(|writes| !writes.is_empty());
-        if let Some(writes) = writes.take_if(|_| TRIAL.is_empty()) {
+        if !writes.is_empty() {
             self.disk.submit(writes, self.core.base().slot);
         }
         for output in outputs.drain(..) {
@@ -37,9 +35,6 @@ impl Node {
             seat.bring_up_to_date(&self.core, now);
         }
         self.links.flush();
-        if let Some(writes) = writes {
-            self.disk.submit(writes, self.core.base().slot);
-        }
 
         let position = self.core.base().tip.position;
         self.chosen.send_if_modified(|known| std::mem::replace(known, position) != position);
