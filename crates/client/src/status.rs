@@ -78,6 +78,8 @@ pub struct Status {
     pub chosen: Position,
     /// The last report of its store, if one is attached.
     pub store: Option<Report>,
+    /// If it leads: the other members that could take over now, and how far their stores have applied.
+    pub standbys: Vec<(MemberId, Position)>,
     /// Its files.
     pub history: HistoryStatus,
 }

@@ -83,6 +83,7 @@ impl Node {
             promised: self.core.promised(),
             chosen: self.core.base().tip.position,
             store: self.seat.as_ref().and_then(Seat::report),
+            standbys: self.core.standbys(now).collect(),
             history: context.history.state().borrow().status,
         }
     }

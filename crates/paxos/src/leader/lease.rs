@@ -76,6 +76,11 @@ impl Core {
         self.ready_peers(now).map(|peer| peer.store.report.applied).max()
     }
 
+    /// The other voters that lack nothing and could take over now, and how far their stores have applied.
+    pub fn standbys(&self, now: Time) -> impl Iterator<Item = (MemberId, Position)> {
+        self.ready_peers(now).filter(|peer| peer.whole).map(|peer| (peer.member, peer.store.report.applied))
+    }
+
     fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
         let peers = if let State::Leader(leader) = &self.state { &leader.peers[..] } else { &[] };
         peers.iter().filter(move |peer| {

@@ -3,6 +3,7 @@
 //! Nothing here waits without a limit, since the members in question may well be frozen.
 
 mod advice;
+mod glance;
 mod report;
 mod survey;
 

@@ -10,7 +10,7 @@ use super::{ANSWER_WITHIN, Remote, Sighting, Survey, advice};
 /// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
 const SECOND_LOOK: Duration = Duration::from_millis(600);
 /// At peak a healthy replica trails by up to 3,000 transactions, and the answers are not simultaneous.
-const BEHIND: u64 = 10_000;
+pub(super) const BEHIND: u64 = 10_000;
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]

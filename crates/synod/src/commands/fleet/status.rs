@@ -13,7 +13,7 @@ use crate::layout::Folder;
 use crate::remote::{Health, MemberReport, Remote, Report, Role, Survey};
 
 /// One limit for all clusters, which leaves time to start and to print within two seconds.
-const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
+const ANSWER_WITHIN: Duration = Duration::from_millis(1600);
 
 #[derive(Serialize)]
 struct Line {
@@ -70,7 +70,7 @@ fn trouble(member: &MemberReport) -> String {
 /// One cluster's unreadable file must not hide the state of all the others.
 async fn look(folder: Folder, deadline: Instant) -> Line {
     let report = match Remote::load(&folder.admin_file()) {
-        Ok(remote) => Report::of(&remote.survey(deadline.saturating_duration_since(Instant::now())).await),
+        Ok(remote) => remote.glance(deadline.saturating_duration_since(Instant::now())).await,
         Err(error) => {
             Report { advice: vec![format!("{error:#}")], ..Report::of(&Survey(Default::default())) }
         }

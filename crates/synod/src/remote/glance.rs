@@ -1,0 +1,64 @@
+//! A cheap look at a cluster that is probably well.
+//!
+//! A survey makes two TLS handshakes for each member, and 200 surveys at once are more than a small
+//! machine can do in time. A leader already knows whether all is well, so it is asked first.
+
+use std::time::Duration;
+
+use synod_client::Status;
+use synod_types::Member;
+use tokio::time::{Instant, timeout};
+
+use super::report::BEHIND;
+use super::{Health, MemberReport, Remote, Report, Role};
+
+impl Remote {
+    /// The leader's word that the cluster is healthy, or else a survey. Takes at most `patience`.
+    ///
+    /// A leader may need half a lease period to notice that a member has fallen silent.
+    pub async fn glance(&self, patience: Duration) -> Report {
+        let began = Instant::now();
+        let leader = timeout(patience / 2, self.ask_leader()).await.ok().flatten();
+        match leader.and_then(|leader| self.vouched_by(&leader)) {
+            Some(report) => report,
+            None => Report::of(&self.survey(patience.saturating_sub(began.elapsed())).await),
+        }
+    }
+
+    async fn ask_leader(&self) -> Option<Status> {
+        let ask = async |id| self.client(id, self.peers.get(&id)?).status().await.ok();
+        let first = ask(*self.peers.keys().next()?).await?;
+        if first.leader? == first.node.member { Some(first) } else { ask(first.leader?).await }
+    }
+
+    fn vouched_by(&self, leader: &Status) -> Option<Report> {
+        let primary = leader.view.primary.filter(|&primary| primary == leader.node.member)?;
+        let own = (primary, leader.store?.applied);
+        let vouch = |Member { id, addresses, .. }: &Member| {
+            let &(_, applied) = leader.standbys.iter().chain([&own]).find(|(member, _)| member == id)?;
+            let (is_primary, lag) = (*id == primary, leader.chosen.since(applied));
+            (lag <= BEHIND).then(|| MemberReport {
+                id: *id,
+                role: if is_primary { Role::Primary } else { Role::Replica },
+                voter: true,
+                sql: self.peers.get(id).unwrap_or(addresses).sql.clone(),
+                chosen: is_primary.then_some(leader.chosen),
+                applied: Some(applied),
+                lag: Some(lag),
+                in_touch: true,
+                log_bytes: is_primary.then_some(leader.history.bytes),
+                log_error: None,
+                store_error: None,
+                progress: None,
+            })
+        };
+        Some(Report {
+            epoch: leader.view.epoch,
+            primary: Some(primary),
+            lease_ms: Some(leader.view.lease.as_millis() as u64),
+            health: Health::Healthy,
+            members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
+            advice: Vec::new(),
+        })
+    }
+}
