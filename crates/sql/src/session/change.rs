@@ -48,8 +48,9 @@ impl Session {
     ) -> Result<Counts> {
         (open.locked, open.unconfirmed) = (true, true);
         open.txn.start_statement();
+        self.refresh_catalog();
         let result = async {
-            let plan = plan::change(&self.context(&self.seat.store().catalog(), Some(parameters)), change)?;
+            let plan = plan::change(&self.context(&self.catalog, Some(parameters)), change)?;
             let slots = self.call_functions(&plan.slots, None).await?;
             run::write(&mut open.txn, &plan, &slots).await
         };

@@ -13,6 +13,8 @@ mod single_writer;
 mod transaction;
 mod variables;
 
+use std::sync::Arc;
+
 use synod_replica::{Replica, Seat};
 use synod_store::{Catalog, Reservation};
 use synod_types::Position;
@@ -44,6 +46,8 @@ pub struct Login {
 pub struct Session {
     replica: Replica,
     seat: Seat,
+    /// The store's, as last seen: all sessions would otherwise share a lock for every statement.
+    catalog: Arc<Catalog>,
     login: Login,
     database: Option<String>,
     variables: Variables,
@@ -70,6 +74,7 @@ impl Session {
     pub fn open(replica: Replica, seat: Seat, login: Login) -> Self {
         Self {
             variables: Variables::new(seat.primary().is_some()),
+            catalog: seat.store().catalog(),
             replica,
             seat,
             login,
@@ -102,7 +107,7 @@ impl Session {
             let statements = if multi_statements { parser.next_few() } else { vec![parser.only_statement()] };
             let is_whole =
                 matches!(&statements[..], [Ok(Statement::Begin { .. }), .., Ok(Statement::Commit)]);
-            let run = self.run_each(&statements, !parser.is_finished(), sink);
+            let run = self.run_each(statements, !parser.is_finished(), sink);
             if is_whole && *single_writer::IS_ON {
                 Box::pin(single_writer::run(run)).await?
             } else {
@@ -114,14 +119,14 @@ impl Session {
 
     async fn run_each(
         &mut self,
-        statements: &[Result<Statement<'_>>],
+        statements: Vec<Result<Statement<'_>>>,
         more_follow: bool,
         sink: &mut impl Sink,
     ) -> Result<()> {
-        for (number, statement) in (1..).zip(statements) {
-            let more_results = more_follow || number < statements.len();
-            self.run(statement.as_ref().map_err(Error::clone)?, Call { parameters: &[], sink, more_results })
-                .await?;
+        let mut statements = statements.into_iter();
+        while let Some(statement) = statements.next() {
+            let more_results = more_follow || statements.len() > 0;
+            self.run(&statement?, Call { parameters: &[], sink, more_results }).await?;
             if sink.is_full() {
                 sink.flush().await.map_err(|_| Error::disconnected())?;
             }
@@ -256,6 +261,12 @@ impl Session {
 
     fn is_deposed(&self) -> bool {
         self.seat.primary().is_some_and(|primary| primary.is_deposed() || self.seat.is_over())
+    }
+
+    fn refresh_catalog(&mut self) {
+        if self.catalog.position() != self.seat.store().catalog_position() {
+            self.catalog = self.seat.store().catalog();
+        }
     }
 
     fn context<'c, 'q>(

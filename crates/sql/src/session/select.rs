@@ -21,8 +21,8 @@ impl Session {
         } else if select.source.is_some() {
             self.catch_up_for_snapshot().await?;
         }
-        let mut plan =
-            plan::select(&self.context(&self.seat.store().catalog(), Some(call.parameters)), select)?;
+        self.refresh_catalog();
+        let mut plan = plan::select(&self.context(&self.catalog, Some(call.parameters)), select)?;
         if select.selection.limit.is_none() {
             plan.rows.limit = self.variables.select_limit;
         }
