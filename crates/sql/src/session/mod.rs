@@ -9,7 +9,6 @@ mod functions;
 mod prepared;
 mod select;
 mod show;
-mod single_writer;
 mod transaction;
 mod variables;
 
@@ -105,14 +104,7 @@ impl Session {
         }
         while !parser.is_finished() {
             let statements = if multi_statements { parser.next_few() } else { vec![parser.only_statement()] };
-            let is_whole =
-                matches!(&statements[..], [Ok(Statement::Begin { .. }), .., Ok(Statement::Commit)]);
-            let run = self.run_each(statements, !parser.is_finished(), sink);
-            if is_whole && *single_writer::IS_ON {
-                Box::pin(single_writer::run(run)).await?
-            } else {
-                run.await?
-            }
+            self.run_each(statements, !parser.is_finished(), sink).await?;
         }
         Ok(())
     }

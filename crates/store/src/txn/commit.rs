@@ -85,12 +85,6 @@ impl Transaction {
         reservation: &mut Option<Reservation>,
     ) -> Result<Commit> {
         let Role::Writer(held) = &mut self.role else { unreachable!("only a writer gets a turn") };
-        // A switch for measuring only. It is not safe against a cancelled commit.
-        static HOLD: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("SYNOD_TRIAL_HOLD_LOCKS").is_some());
-        if let (true, Ok((_, position))) = (*HOLD, &sequenced) {
-            _ = held.primary().wait_chosen(*position, self.patience).await;
-        }
         held.release(sequenced.as_ref().ok().map(|(_, position)| *position));
         match sequenced {
             Ok((id, position)) => {
