@@ -11,7 +11,7 @@ mod write;
 pub use find::read_rows;
 pub use lock::{lock_rows, values_of};
 pub use output::Output;
-pub use write::{Counts, write};
+pub use write::{Counts, known_keys, write};
 
 use synod_store::Error as StoreError;
 

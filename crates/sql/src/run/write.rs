@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use synod_store::{Column, Lock, Table, Transaction, Value as Stored};
+use synod_store::{Column, Key, Lock, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::{lock_rows, values_of};
 use crate::Value;
 use crate::error::{Error, Result, quote};
-use crate::plan::{Change, Expr, Rows, Scope, Write};
+use crate::plan::{Change, Expr, Rows, Scope, Seek, Span, Write};
 use crate::value::{Strictness, cast};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,6 +54,29 @@ pub async fn write(txn: &mut Transaction, change: &Change<'_>, slots: &[Value<'s
                 txn.write(lock, None)?;
             }
             Ok(Counts::all(locks.len()))
+        }
+    }
+}
+
+/// Keys that `change` will lock, as far as that is known without reading a row or calling a function.
+pub fn known_keys(change: &Change<'_>, most: usize) -> Result<Vec<Key>> {
+    let (table, scope) = (&change.table, Scope::new(&[], Strictness::Strict));
+    match &change.write {
+        _ if !change.slots.is_empty() => Ok(Vec::new()),
+        Write::Insert { columns, values, rows } => {
+            let key = |row: usize| {
+                let part = |&column: &usize| {
+                    let given = columns.iter().position(|&given| given == column);
+                    let value = given.and_then(|at| values[row * columns.len() + at].as_ref());
+                    assigned(value, &table.columns[column], scope, row + 1)
+                };
+                Ok(table.key(&table.key.iter().map(part).collect::<Result<Vec<_>>>()?)?)
+            };
+            (0..*rows).take(most).map(key).collect()
+        }
+        Write::Update { rows, .. } | Write::Delete { rows } => {
+            let point = |span| if let Span::Point(key) = span { Some(key) } else { None };
+            Ok(Seek::new(table, rows, scope)?.spans.into_iter().filter_map(point).take(most).collect())
         }
     }
 }

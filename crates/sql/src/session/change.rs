@@ -5,12 +5,15 @@ use std::io::Write as _;
 use synod_store::{Error as StoreError, SchemaChange};
 use synod_types::Position;
 
-use super::transaction::Open;
+use super::transaction::{Open, State};
 use super::{Call, Session};
 use crate::error::{Error, Result};
 use crate::run::{self, Counts};
-use crate::syntax::ast::{self, Action, Define, TableName};
+use crate::syntax::ast::{self, Action, Define, Statement, TableName};
 use crate::{Done, Sink, Value, plan};
+
+/// How many statements, and keys of each, are read ahead: more than any payment has.
+const MAX_AHEAD: usize = 16;
 
 impl Session {
     pub(super) async fn change(&mut self, change: &ast::Change<'_>, call: Call<'_, impl Sink>) -> Result<()> {
@@ -37,6 +40,23 @@ impl Session {
             database: None,
         });
         Ok(())
+    }
+
+    /// Reads the rows that the coming changes of the open transaction name, before it takes any
+    /// lock. This plans them twice, so it is only worth it for a client whose rows others want.
+    /// Whatever fails here fails again in its turn, and is reported then.
+    pub(super) async fn read_ahead(&mut self, coming: &[Result<Statement<'_>>]) {
+        for statement in coming.iter().take(MAX_AHEAD) {
+            let Ok(Statement::Change(change)) = statement else { return };
+            let plan = plan::change(&self.context(&self.catalog, Some(&[])), change);
+            let Ok(keys) = plan.and_then(|plan| run::known_keys(&plan, MAX_AHEAD)) else { return };
+            let State::Open(open) = &mut self.state else { return };
+            for key in keys {
+                if open.txn.read_ahead(key).await.is_err() {
+                    return;
+                }
+            }
+        }
     }
 
     /// Runs the statement whole or not at all, and returns once its answer may be sent.

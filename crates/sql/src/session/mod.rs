@@ -54,6 +54,8 @@ pub struct Session {
     /// The ID of the current or next transaction, once the client has asked for it.
     reservation: Option<Reservation>,
     last_commit: Position,
+    /// Whether its last transaction had to wait for a lock.
+    met_contention: bool,
     /// What `SHOW WARNINGS` shows.
     last_error: Option<Error>,
     /// Why the session can do nothing more, if that is not the end of its member's role.
@@ -81,6 +83,7 @@ impl Session {
             state: State::Idle,
             reservation: None,
             last_commit: Position(0),
+            met_contention: false,
             last_error: None,
             killed: None,
         }
@@ -118,7 +121,11 @@ impl Session {
         let mut statements = statements.into_iter();
         while let Some(statement) = statements.next() {
             let more_results = more_follow || statements.len() > 0;
-            self.run(&statement?, Call { parameters: &[], sink, more_results }).await?;
+            let statement = statement?;
+            self.run(&statement, Call { parameters: &[], sink, more_results }).await?;
+            if self.met_contention && matches!(statement, Statement::Begin { .. }) {
+                Box::pin(self.read_ahead(statements.as_slice())).await;
+            }
             if sink.is_full() {
                 sink.flush().await.map_err(|_| Error::disconnected())?;
             }

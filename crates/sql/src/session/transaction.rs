@@ -134,6 +134,7 @@ impl Session {
     pub(super) async fn commit_open(&mut self, mut open: Open) -> Result<Position> {
         let snapshot = open.txn.snapshot_position().filter(|_| !open.locked);
         open.txn.set_patience(self.variables.wait);
+        self.met_contention = open.txn.has_waited();
         let commit = open.txn.commit(&mut self.reservation).await;
         self.spend_id();
         let commit = commit?;

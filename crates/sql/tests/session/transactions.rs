@@ -102,3 +102,28 @@ async fn a_reset_rolls_back_and_forgets_all_but_the_database() {
     let state = "SELECT @@autocommit, @@synod_read, @@synod_wait_ms, DATABASE(), COUNT(*) FROM accounts";
     assert_eq!(client.ok(state).await, "1 latest 5000 bank 3");
 }
+
+#[tokio::test]
+async fn reading_ahead_after_a_lock_wait_changes_no_answer() {
+    let server = Server::start().await;
+    let (mut holder, mut waiter) = (server.client().await, server.client().await);
+    for (changes, answer) in [
+        (
+            "INSERT INTO accounts (balance, id) VALUES (1, 4), (1, 5); DELETE FROM accounts WHERE id = 4",
+            "changed 1",
+        ),
+        ("INSERT INTO accounts VALUES (6, 1); INSERT INTO accounts VALUES (6, 1)", "error 1062"),
+        ("INSERT INTO accounts (balance) VALUES (1)", "error 1364"),
+        (
+            "UPDATE accounts SET id = 7 WHERE id = 3; UPDATE accounts SET balance = 0 WHERE id = 7",
+            "changed 1",
+        ),
+        ("UPDATE accounts SET balance = 0 WHERE id = CONNECTION_ID(); DELETE FROM missing", "error 1146"),
+    ] {
+        holder.ok("BEGIN; SELECT * FROM accounts WHERE id = 1 FOR UPDATE").await;
+        let wait = waiter.held("ROLLBACK; UPDATE accounts SET balance = balance + 1 WHERE id = 1").await;
+        holder.ok("COMMIT").await;
+        wait.await;
+        assert_eq!(waiter.ask(&format!("BEGIN; {changes}")).await, answer, "{changes}");
+    }
+}

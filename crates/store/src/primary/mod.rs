@@ -132,7 +132,7 @@ impl Primary {
         &self.0.open_bytes
     }
 
-    /// Reads a row that the caller has locked and that the row table does not hold. The row table
+    /// Reads a row that the row table does not hold. The row table
     /// keeps this epoch's versions until they are written, so only earlier ones can be in layers.
     pub(crate) async fn load(&self, key: &Key) -> Result<Version> {
         let store = self.store();

@@ -53,6 +53,8 @@ pub(crate) struct Claim<'a> {
     owner: Owner,
     /// The row, if it was in memory when the lock was granted.
     pub version: Option<Version>,
+    /// Whether someone else held it at first.
+    pub waited: bool,
 }
 
 impl Claim<'_> {
@@ -70,7 +72,7 @@ impl Drop for Claim<'_> {
 }
 
 enum Attempt {
-    Granted(Option<Version>),
+    Granted { version: Option<Version>, spun: bool },
     Asleep(oneshot::Receiver<()>),
 }
 
@@ -86,9 +88,12 @@ impl RowTable {
 
     /// Locks a row that `owner` does not hold, waiting for at most `patience`.
     pub async fn lock<'a>(&'a self, key: &'a Key, owner: Owner, patience: Duration) -> Result<Claim<'a>> {
-        let mut claim = Claim { table: self, key, owner, version: None };
+        let mut claim = Claim { table: self, key, owner, version: None, waited: true };
         claim.version = match self.attempt(key, owner, false)? {
-            Attempt::Granted(version) => version,
+            Attempt::Granted { version, spun } => {
+                claim.waited = spun;
+                version
+            }
             Attempt::Asleep(woken) => {
                 // Boxed, to keep a timer that is rarely needed out of every session's future.
                 let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, owner, woken)));
@@ -107,7 +112,7 @@ impl RowTable {
         loop {
             woken.await.map_err(|_| Error::NotPrimary)?;
             match self.attempt(key, owner, true)? {
-                Attempt::Granted(version) => return Ok(version),
+                Attempt::Granted { version, .. } => return Ok(version),
                 Attempt::Asleep(again) => woken = again,
             }
         }
@@ -120,7 +125,7 @@ impl RowTable {
             let mut shard = stripe.shard.lock();
             let Some(slot) = shard.find(hash, key) else {
                 shard.admit(hash, key.clone(), owner);
-                return Ok(Attempt::Granted(None));
+                return Ok(Attempt::Granted { version: None, spun: false });
             };
             slot.wanted = true;
             let Some(holder) = slot.holder.filter(|holder| *holder != owner) else {
@@ -129,7 +134,7 @@ impl RowTable {
                 if spin_until.is_some() {
                     slot.vain_waits = 0;
                 }
-                return Ok(Attempt::Granted(slot.version.clone()));
+                return Ok(Attempt::Granted { version: slot.version.clone(), spun: spin_until.is_some() });
             };
             let now = Instant::now();
             if spin_until.is_none() && count_wait(&mut slot.vain_waits) {
@@ -175,6 +180,11 @@ impl RowTable {
             // If it has just given up, its claim is about to come here in its turn.
             _ = sleeper.alarm.send(());
         }
+    }
+
+    pub fn holds(&self, key: &Key) -> bool {
+        let (hash, stripe) = self.stripe(key);
+        stripe.shard.lock().find(hash, key).is_some()
     }
 
     pub fn end_waits(&self) {

@@ -31,6 +31,9 @@ const MAX_KEY_BYTES: usize = 16 << 10;
 /// Up to this many locks are searched one by one, which is cheaper than hashing.
 const UNINDEXED_ROWS: usize = 16;
 
+/// Rows read ahead are searched one by one too, and must fit in the step of memory that is free.
+const MAX_READ_AHEAD: usize = 16;
+
 /// Memory is drawn from the primary's budget in steps of this size. The first is free, so that a
 /// small transaction is never refused because of large ones, and shares no counter with them.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
@@ -56,7 +59,9 @@ pub(super) struct Held {
     tables: SmallVec<[Arc<Table>; 4]>,
     /// What the current statement's writes replaced.
     undo: SmallVec<[(usize, Write); 2]>,
+    read_ahead: Vec<ReadAhead>,
     size: Size,
+    pub has_waited: bool,
 }
 
 /// `None` for no write; `Some(None)` for a delete.
@@ -68,6 +73,15 @@ struct Locked {
     /// What the row was when it was locked.
     version: Version,
     write: Write,
+}
+
+/// A row that was read from the engine without its lock.
+struct ReadAhead {
+    key: Key,
+    version: Version,
+    /// How far the engine was written before the read. A newer version leaves the row table only
+    /// once it is written, so until this moves, a row that is not there is still as it was read.
+    written: Position,
 }
 
 #[derive(Default)]
@@ -104,12 +118,25 @@ impl Held {
             index: HashMap::new(),
             tables: SmallVec::new(),
             undo: SmallVec::new(),
+            read_ahead: Vec::new(),
             size: Size::default(),
+            has_waited: false,
         }
     }
 
     pub fn primary(&self) -> &Primary {
         &self.primary
+    }
+
+    pub async fn read_ahead(&mut self, key: Key) -> Result<()> {
+        if self.read_ahead.len() < MAX_READ_AHEAD && !self.primary.rows().holds(&key) {
+            let written = self.primary.store().written();
+            let version = self.primary.load(&key).await?;
+            if version.bytes() <= CHARGE_STEP_BYTES / MAX_READ_AHEAD {
+                self.read_ahead.push(ReadAhead { key, version, written });
+            }
+        }
+        Ok(())
     }
 
     pub async fn lock(&mut self, table: &Arc<Table>, key: Key, timeout: Duration) -> Result<Lock> {
@@ -121,7 +148,14 @@ impl Held {
         }
         self.charge()?;
         let mut claim = self.primary.rows().lock(&key, self.owner, timeout).await?;
-        let version = match claim.version.take() {
+        self.has_waited |= claim.waited;
+        let ahead = self
+            .read_ahead
+            .iter()
+            .position(|ahead| ahead.key == key)
+            .map(|at| self.read_ahead.swap_remove(at));
+        let ahead = ahead.filter(|ahead| ahead.written == self.primary.store().written());
+        let version = match claim.version.take().or(ahead.map(|ahead| ahead.version)) {
             Some(version) => version,
             None => self.primary.load(&key).await?,
         };

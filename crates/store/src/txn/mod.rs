@@ -149,6 +149,17 @@ impl Transaction {
         Scan::new(newest.snapshot.clone(), newest.unchosen.clone(), own, range, direction)
     }
 
+    /// Reads a row that it is going to lock, so that it need not do so while holding a lock that
+    /// others want. This changes no answer.
+    pub async fn read_ahead(&mut self, key: Key) -> Result<()> {
+        self.writer()?.read_ahead(key).await
+    }
+
+    /// Whether it has had to wait for any lock.
+    pub fn has_waited(&self) -> bool {
+        self.held().is_some_and(|held| held.has_waited)
+    }
+
     /// Locks a key, whether or not it has a row, until the transaction is sequenced or rolled back.
     pub async fn lock(&mut self, table: &Arc<Table>, key: Key) -> Result<Lock> {
         let timeout = self.lock_timeout;

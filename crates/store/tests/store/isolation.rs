@@ -90,6 +90,21 @@ async fn p4_is_caught_after_the_changed_rows_have_left_memory() {
 }
 
 #[tokio::test]
+async fn a_row_read_ahead_is_read_again_if_a_newer_version_has_come_and_gone() {
+    let mut bank = Bank::open().await;
+    let (mut early, mut late) = (bank.begin(), bank.begin());
+    late.read_ahead(bank.key(3)).await.unwrap();
+    early.read_ahead(bank.key(4)).await.unwrap();
+    bank.put(&[(3, 30), (4, 40)]).await;
+    assert_eq!(bank.lock(&mut early, 4).await, Ok(Some(40)));
+
+    // Inserted rows leave memory once they are written and their shard is next used.
+    bank.store().flush().unwrap();
+    bank.put(&(10..10_000).map(|id| (id, 0)).collect::<Vec<_>>()).await;
+    assert_eq!(bank.lock(&mut late, 3).await, Ok(Some(30)));
+}
+
+#[tokio::test]
 async fn g2_write_skew_is_allowed_unless_the_rows_read_are_locked() {
     let mut bank = Bank::open().await;
     let (mut a, mut b) = (bank.begin(), bank.begin());

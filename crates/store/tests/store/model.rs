@@ -88,6 +88,10 @@ impl Client {
         let low = self.random.random_range(0..keys);
         let direction = if self.random.random() { Direction::Forward } else { Direction::Backward };
         let (accounts, before) = (self.accounts.clone(), story.writes.clone());
+        if self.random.random_bool(0.3) {
+            txn.read_ahead(accounts.key(low)).await?;
+            tokio::task::yield_now().await;
+        }
         txn.start_statement();
         match self.random.random_range(0..20) {
             0..2 => {
