@@ -1,7 +1,7 @@
 # What an idle member costs, and how 200 clusters fit on one machine
 
 **The target:** an idle member takes at most 1% of a core and 64 MB, and `fleet status` answers within 2 s.
-All figures are from `scripts/fleet-cost` on one 32-core VM that others kept busy (load average 50 to 160), with TLS,
+Unless it says otherwise, a figure is from `scripts/fleet-cost` on one 32-core VM that others kept busy (load average 50 to 160), with TLS,
 and clusters of 3, 4 and 5 in turn.
 
 ## CPU is wake-ups
@@ -16,7 +16,8 @@ mean hid the miss: the dearest member is always the primary of five, which hears
 | history's tasks sleep instead of polling (dcd9e32) | 48 | 0.86% | 1.62% |
 | that, with ten beats and renewals a period instead of twenty (tried, not kept) | 48 | 0.66% | 1.04% |
 | ten only while idle, and five store reports instead of ten (a19782d) | 48 | 0.55% | 0.95% |
-| the same, run at a high priority | 799 | 0.44% | 0.80% |
+| the same | 799 | 0.44% | 0.80% |
+| the same, on 8 cores of its own, twice | 799 | 0.46%, 0.50% | 0.85%, 0.95% |
 
 The 48-member runs were made side by side with the second row's build, which gave 1.62% and 1.69%. Compare across
 sizes with care: a wake-up is cheaper on a core that is awake already, which is probably why the second row shows
@@ -32,10 +33,16 @@ about: the first write after a quiet spell would then have to find out that the 
 With 200 healthy clusters it called 125 to 151 of them unavailable: most of 1,600 handshakes missed its deadline.
 The guess was the busy machine. A profile showed 75% of the time in P-384 arithmetic, the certificate library's
 default curve, at 4 ms of CPU for each end of a handshake. With P-256 (590e8c4) the command's CPU per connection fell
-from 4.3 to 1.7 ms, and 200 clusters take 0.55 to 0.60 s (at a high priority, unlike the failing run). Clients that
-reconnect over TLS after a failover pay the same handshake.
+from 4.3 to 1.7 ms, and 200 clusters took 0.55 to 0.60 s. Clients that reconnect over TLS after a failover pay the
+same handshake.
 
-A resident daemon with open connections would be faster still, but it would be one more thing to run and to trust.
+That was not the end, though it looked like it on 32 cores. On 8 cores, half of them taken by the idle fleet, four
+runs in five again showed 91 to 133 clusters as unavailable. The handshakes had to go, not get cheaper. A leader
+already knows which members could take over, so now it is asked first, and only a cluster that it cannot vouch for
+is surveyed (52137a2): at most two handshakes for a cluster instead of about eight, 0.9 s of CPU instead of 2.8 s,
+and the right answer eight times in eight, in 0.5 to 0.7 s when no member is frozen.
+
+A resident daemon with open connections was only reasoned about. It would be one more thing to run and to trust.
 
 ## Two more that only scale showed
 
