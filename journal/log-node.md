@@ -6,8 +6,8 @@ to the core, was not built: it adds two wake-ups to each message. The price of o
 got wrong once ([bugs-log-node.md](bugs-log-node.md)).
 
 Unless said otherwise, figures are from one 8-core virtual machine that held all three members and the client, with TLS, in
-three alternating runs. It ran nothing else, but its own speed drifted by a fifth within half an hour (PostgreSQL's too), so
-compare only within a table.
+three alternating runs. It ran nothing else, but its own speed fell by a fifth and then by more within half an hour
+(PostgreSQL's too; 993b2fe and df6fcf4 run alternately at the end were level), so compare only runs of the same commit.
 
 ## The log alone
 
