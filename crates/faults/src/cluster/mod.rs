@@ -43,6 +43,8 @@ pub struct Rig {
     pub packets: bool,
     /// Give each member a file system that can lose power. Needs [`enter_namespaces`].
     pub images: bool,
+    /// The lease period, such as `1s`.
+    pub lease: &'static str,
     /// Each is passed to `synod up --set`.
     pub settings: Vec<String>,
 }
@@ -127,7 +129,7 @@ impl Cluster {
                 .chain(self.rig.settings.iter().map(String::as_str))
                 .flat_map(|setting| ["--set", setting]),
         );
-        up.push("--no-start");
+        up.extend(["--lease", self.rig.lease, "--no-start"]);
         self.target.run(&up, Duration::from_secs(120)).context("synod up")?;
         // Files that were moved into an image would count as a copy, so the cluster is founded anew there.
         for member in (1..=self.rig.members).filter(|_| self.rig.images) {

@@ -1,7 +1,8 @@
 // Preloaded into each process under test, so that faults need no hooks in the system itself.
 //
 // It gives the process's connections a source address that names it, or sends them through the harness's relay.
-// And it lets the harness slow the process's disk, fail it, or kill the process at a chosen disk operation.
+// And it lets the harness slow the process's disk, fail it, kill the process at a chosen disk operation, or hide
+// from it that time has passed.
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -14,11 +15,13 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
-    atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, operations_left;
+    atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
+        operations_left;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -46,6 +49,17 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
         if (knobs->relay_port) to.sin_port = htons(knobs->relay_port);
     }
     return REAL(connect)(socket, (struct sockaddr *)&to, sizeof to);
+}
+
+// The lag is set while the process is frozen, perhaps right here, and the clock must not appear to go back.
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int lag, result;
+    do {
+        lag = knobs->clock_lag_s;
+        result = REAL(clock_gettime)(clock, time);
+    } while (lag != knobs->clock_lag_s);
+    if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)) time->tv_sec -= lag;
+    return result;
 }
 
 static void crash_point(void) {

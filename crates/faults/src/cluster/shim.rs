@@ -29,6 +29,8 @@ pub enum Knob {
     WriteError,
     /// Makes fsyncs succeed without doing anything.
     SyncSkipped,
+    /// How far the monotonic clock is behind.
+    ClockLagSeconds,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
 }

@@ -122,6 +122,7 @@ impl<'a> Injector<'a> {
             Kind::Kill => self.hold(cluster.kill(&processes)),
             Kind::Restart => self.hold(cluster.stop(&processes, libc::SIGTERM)),
             Kind::Freeze => self.hold(cluster.freeze(&processes)),
+            Kind::Suspend => self.suspend()?,
             Kind::CrashLoop => self.crash_loop(&processes),
             Kind::CrashInDiskOperation => self.crash_in_disk_operations(&processes)?,
             Kind::KillRouter => drop(cluster.kill(&[Process::Router])),
@@ -163,6 +164,18 @@ impl<'a> Injector<'a> {
         if self.spares_majority && self.fault.seed.is_multiple_of(2) {
             self.context.demand_write();
         }
+    }
+
+    fn suspend(&self) -> Result<()> {
+        const SECONDS: u8 = 2;
+        let processes = Process::of(&self.victims);
+        let frozen = self.cluster.freeze(&processes);
+        let _cut = self.cluster.impose(self.rules(Links::All, Condition::Cut))?;
+        sleep(Duration::from_secs(SECONDS.into()) + Duration::from_millis(100));
+        let lagging = self.cluster.turn(&processes, Knob::ClockLagSeconds, SECONDS.into())?;
+        drop(frozen);
+        self.hold(lagging);
+        Ok(())
     }
 
     fn crash_loop(&mut self, processes: &[Process]) {

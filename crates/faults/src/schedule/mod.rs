@@ -61,6 +61,8 @@ enum Kind {
     /// SIGTERM, and a start some time later.
     Restart,
     Freeze,
+    /// Frozen together with its clock, like a virtual machine, and woken cut off. It has every reason to trust its lease.
+    Suspend,
     CrashLoop,
     /// Killed, and then killed again and again in the middle of disk operations.
     CrashInDiskOperation,
@@ -143,6 +145,8 @@ pub struct Plan {
     pub packets: bool,
     /// Whether disks are images that can lose power.
     pub images: bool,
+    /// The lease period. A short one makes for many elections that nobody ordered.
+    pub lease: &'static str,
     /// The clients.
     pub mix: Mix,
     /// Settings for `synod up`.
@@ -188,6 +192,7 @@ impl Plan {
             members: if seed % 2 == 1 { 3 } else { 5 },
             packets,
             images,
+            lease: if seed.is_multiple_of(7) { "200ms" } else { "1s" },
             mix,
             settings: settings.into_iter().map(String::from).collect(),
             episodes: (0..episodes).map(|_| draw_episode(&mut rng, images)).collect(),
@@ -204,7 +209,14 @@ fn draw_episode(rng: &mut StdRng, images: bool) -> Episode {
         faults.push(draw_fault(rng, companion));
     }
     faults.extend(aftershocks(faults[faults.len() - 1]));
-    Episode { from_health: kind.needs_health() || rng.random_bool(0.5), faults }
+    let from_health = kind.needs_health() || rng.random_bool(0.5);
+    // Only when alone, since nothing else may wake the victim before its clock is set.
+    if let [fault @ Fault { kind: Kind::Freeze, who: Who::Primary | Who::Minority, .. }] = &mut faults[..]
+        && from_health
+    {
+        fault.kind = Kind::Suspend;
+    }
+    Episode { from_health, faults }
 }
 
 /// Now and then a blow to the primary is repeated on each successor, just as it takes over. That leaves members with
