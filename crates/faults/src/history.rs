@@ -248,6 +248,8 @@ pub struct Injection {
 pub struct History {
     /// The log's end before the workload's tables were made. The checks cover what follows.
     pub start: Position,
+    /// Whether this is a benchmark's record, in which the logs were not copied and the clients only inserted.
+    pub without_logs: bool,
     /// Attempts to write.
     pub transactions: Vec<Transaction>,
     /// Reads that were answered.

@@ -228,3 +228,15 @@ fn a_lost_update() {
 fn a_read_below_its_minimum_position() {
     assert_eq!(broken_by(|h| h.reads[1].minimum = 2), [Promise::Minimum]);
 }
+
+#[test]
+fn a_benchmark_without_logs_still_shows_a_lost_or_unrefused_insert() {
+    let broken = |answer, applied: bool| {
+        let dumps = vec![dump(1, 1), dump(2, if applied { 1 } else { 0 })];
+        let transactions = vec![transaction(1, [Effect::Insert(100); 2], answer)];
+        check(&History { without_logs: true, transactions, dumps, ..History::default() }).broken()
+    };
+    assert_eq!(broken(Answer::Committed(Some(1)), true), []);
+    assert_eq!(broken(Answer::Committed(Some(1)), false), [Promise::Durable]);
+    assert_eq!(broken(Answer::Refused(1290), false), [Promise::Refused]);
+}

@@ -5,6 +5,7 @@
 //! A transaction whose answer never came may be in the log or not, but must be so for everybody.
 
 mod commits;
+mod inserts;
 mod log;
 mod outcomes;
 mod reads;
@@ -39,11 +40,15 @@ pub struct Verdicts(pub BTreeMap<Promise, Verdict>);
 /// Checks a history against every promise.
 pub fn check(history: &History) -> Verdicts {
     let mut verdicts = Verdicts::default();
-    let log = log::Log::replay(history, &mut verdicts);
-    let timeline = timeline::Timeline::new(history, &log);
-    commits::check(history, &log, &timeline, &mut verdicts);
-    reads::check(history, &log, &timeline, &mut verdicts);
-    outcomes::check(history, &log, &mut verdicts);
+    if history.without_logs {
+        inserts::check(history, &mut verdicts);
+    } else {
+        let log = log::Log::replay(history, &mut verdicts);
+        let timeline = timeline::Timeline::new(history, &log);
+        commits::check(history, &log, &timeline, &mut verdicts);
+        reads::check(history, &log, &timeline, &mut verdicts);
+        outcomes::check(history, &log, &mut verdicts);
+    }
     for observation in &history.observations {
         verdicts.require(observation.promise, observation.failure.is_none(), || {
             format!("at {} µs: {}", observation.at, observation.failure.as_deref().unwrap_or_default())

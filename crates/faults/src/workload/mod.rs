@@ -162,6 +162,7 @@ impl Context {
 /// Runs the clients while `disturb` does its work, then requires the cluster to recover and collects the final
 /// evidence. `disturb` must leave no fault in place.
 pub fn record<T>(context: &Context, mix: Mix, seed: u64, disturb: impl FnOnce() -> Result<T>) -> Result<T> {
+    context.recorder.history().without_logs = mix == Mix::Probes;
     schema::create(context)?;
     let first = context.recorder.history().start + 1;
     context
