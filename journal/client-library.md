@@ -11,7 +11,7 @@ re-split and reorder batches.
 
 **An attachment never reconnects.** An epoch belongs to one run of one store. If the library reconnected, the log node would
 have to tell the same run from a new one, and could no longer release the lease the moment the socket closes, which is what
-makes a crash cost milliseconds and not three quarters of a second. The price: a reset on loopback costs a failover.
+makes a crash cost milliseconds and not most of a second. The price: a reset on loopback costs a failover.
 
 **A grant uses up the offer to stand.** With "stands" as a level in each report, a frozen primary's last report would go on
 saying so, and it could be elected again before it had discarded anything.

@@ -38,11 +38,24 @@ out altogether.
 |---|---|
 | 1/20 | the store renews, the leader beats |
 | 1/2 | a leader with no majority resigns, and says so |
-| 3/4 | loyalty ends; the heir stands, and the others 1/25 apart |
-| the last 1/4 | election, apply backlog, clients |
+| 13/20 | loyalty ends; the heir stands, and the others 1/25 apart |
+| the last 7/20 | election, apply backlog, clients |
 
 Nobody waits for a death that can be seen. A closed store connection releases the lease, and a peer that refuses a new
 connection ends loyalty to it.
+
+## What real sockets taught us
+
+Loyalty first lasted 3/4 of the period from each renewal, and the simulator showed every failover inside the period.
+At 30,000 commits/s on real processes, two things broke that:
+
+- **A deaf primary cost 1.09 to 1.29 s, in 4 trials of 4.** With its inbound packets dropped, its beats got out for
+  another 0.27 s. Then TCP, lacking acknowledgements, stopped sending, so the release at 0.5 s never left. The simulator
+  has no such thing as a cut one way that soon becomes a cut both ways. Now a beat offers no loyalty beyond 13/20 of a
+  period from when the leader last *heard* a majority, and the release is only a courtesy.
+- **2 of 32 other trials took 1.04 and 1.09 s**, though the new primary was in at 0.73 to 0.78 s. The rest was 1,000
+  sessions logging in again on a busy machine. So loyalty went down from 15/20 to 13/20. It cannot go much lower: a stall
+  of 300 ms, a renewal and a beat that were just due (100 ms) and one TCP retransmission (200 ms) must fit inside it.
 
 ## A wrong first idea
 

@@ -47,9 +47,9 @@ impl Config {
         self.lease / 20
     }
 
-    /// How long a renewal lasts. The last quarter of the period is for the handover.
+    /// How long a renewal lasts. The rest of the period, about a third, is for the handover.
     pub(crate) fn loyalty(&self) -> Duration {
-        self.lease * 3 / 4
+        self.lease * 13 / 20
     }
 
     /// How long a leader goes on without a majority, and a store's report stays believed.

@@ -68,6 +68,17 @@ fn a_leader_that_can_send_but_not_hear_lets_go() -> Verdict {
     fails_over_within(&mut world, LEASE)
 }
 
+/// A deaf machine gets no TCP acknowledgements either, so its connections soon stop sending.
+#[test]
+fn a_deaf_leader_is_replaced_in_time_though_its_release_never_arrives() -> Verdict {
+    let (mut world, [a, b, c]) = start(false)?;
+    world.inject(b, Fault::CutTo(a, FOR_GOOD))?;
+    world.inject(c, Fault::CutTo(a, FOR_GOOD))?;
+    world.run_for(LEASE * 2 / 5)?;
+    world.inject(a, Fault::Isolate(FOR_GOOD))?;
+    fails_over_within(&mut world, LEASE * 3 / 5)
+}
+
 #[test]
 fn a_primary_that_wakes_after_its_lease_is_refused() -> Verdict {
     let (mut world, [a, _, _]) = start(false)?;

@@ -24,13 +24,15 @@ pub(super) enum Lease {
 }
 
 impl Lease {
-    pub fn state(self, now: Time, config: &Config) -> LeaseState {
-        match self {
-            Self::Vacant => LeaseState::Vacant,
-            Self::Promised => LeaseState::Held(config.loyalty()),
-            Self::Held { until } => LeaseState::Held(until.saturating_sub(now)),
-            Self::Released => LeaseState::Released,
-        }
+    /// What to tell the followers, who owe no loyalty beyond `limit`.
+    pub fn state(self, now: Time, limit: Time, config: &Config) -> LeaseState {
+        let until = match self {
+            Self::Vacant => return LeaseState::Vacant,
+            Self::Released => return LeaseState::Released,
+            Self::Promised => now + config.loyalty(),
+            Self::Held { until } => until,
+        };
+        LeaseState::Held(until.min(limit).saturating_sub(now))
     }
 }
 

@@ -106,19 +106,23 @@ impl Core {
     /// Why this node should let another lead. It must notice by itself: if it can send but not
     /// hear, its beats would keep everyone loyal to a primary that commits nothing.
     fn trouble(&self, leader: &Leader, now: Time) -> Option<Reason> {
-        let is_live = |voter: NodeId| {
-            let answers = |peer: &Progress| peer.is_live(now) && peer.node().is_none_or(|node| node == voter);
-            voter == self.me.node
-                || leader.peers.iter().any(|peer| peer.member == voter.member && answers(peer))
-        };
         let backlog = self.disk.unsynced_bytes();
         let disk_is_stuck = backlog >= self.config.backlog_bytes
             && now > self.disk.moved_at() + self.config.silence() + Config::transfer(backlog);
-        if !quorum::holds(self.log.membership(), is_live) {
+        if now >= self.backed_until(leader) {
             Some(Reason::NoMajority)
         } else {
             disk_is_stuck.then_some(Reason::DiskStalled)
         }
+    }
+
+    /// When this leader will be without a majority, unless it hears more.
+    fn backed_until(&self, leader: &Leader) -> Time {
+        let live_until = |voter: NodeId| match leader.peers.iter().find(|peer| peer.member == voter.member) {
+            Some(peer) => peer.node().is_none_or(|node| node == voter).then(|| peer.live_until()),
+            None => (voter == self.me.node).then_some(Time::MAX),
+        };
+        quorum::reached(self.log.membership(), live_until).unwrap_or_default()
     }
 
     pub(crate) fn handle_outranked(&mut self, now: Time, promised: Epoch) {
@@ -159,14 +163,18 @@ impl Core {
 
     /// Starts a new round, and takes the beat to heart as a follower would.
     fn beat(&mut self, now: Time, send: fn(&mut Core, MemberId, Message)) {
-        let heir = self.heir(now);
+        let State::Leader(leader) = &self.state else { return };
+        // Loyalty runs from the last word of a majority at the latest. A leader that has gone deaf
+        // will release the lease, but cannot count on that message getting out.
+        let backed = self.backed_until(leader).saturating_add(self.config.loyalty() - self.config.silence());
+        let (lease, heir) = (leader.lease.state(now, backed, &self.config), self.heir(now));
         let State::Leader(leader) = &mut self.state else { return };
         leader.round += 1;
         let beat = Beat {
             epoch: self.promised,
             round: leader.round,
             chosen: self.log.chosen(),
-            lease: leader.lease.state(now, &self.config),
+            lease,
             heir,
             retention: self.retention,
         };

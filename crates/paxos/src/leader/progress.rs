@@ -51,10 +51,15 @@ impl Progress {
         self.answering.map(|from| from.node)
     }
 
-    /// Whether it answers, and what is sent to it arrives. A large piece is given longer.
+    /// Whether it answers, and what is sent to it arrives.
     pub fn is_live(&self, now: Time) -> bool {
+        now < self.live_until()
+    }
+
+    /// A large piece is given longer.
+    pub fn live_until(&self) -> Time {
         let awaited = self.in_flight.iter().find(|(end, _)| *end > self.matched);
-        now < self.live_until + Config::transfer(awaited.map_or(0, |&(_, bytes)| bytes))
+        self.live_until + Config::transfer(awaited.map_or(0, |&(_, bytes)| bytes))
     }
 
     pub fn status(&self, now: Time) -> PeerStatus {
