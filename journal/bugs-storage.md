@@ -27,3 +27,9 @@ and a binlog's keys jump over all that other primaries wrote. Test: `keys_may_ju
 
 **A file size limit killed the process without a word**, by `SIGXFSZ`. The signal is now ignored, so the write fails as on a
 full disk. Test: `a_full_disk_stops_its_log_node_which_rejoins_with_its_vote_once_mended`.
+
+**History served an entry that had been cut** (simulator, seed 532011, one in a million). Copying an old backup *over* a folder
+leaves the segments of two logs side by side, and history checked epochs only up to the saved base. It now knows the epoch of
+every chosen slot. Reading further, a later restart could also have taken the other log's entries for accepted ones, so when
+segments overlap beyond the base, the node gives up its vote and writes those entries afresh. Test:
+`entries_of_an_old_backup_copied_among_the_files_are_never_served_or_recovered_later`.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Found, Patch, Reader, Seek, SegmentInfo, Segments, Space, Span};
-use synod_types::{Base, ClusterId, Entry, Slot};
+use synod_types::{Base, ClusterId, Entry, Epoch, Slot};
 
 use crate::Outcomes;
 use crate::point::{self, FOUNDING, span_of};
@@ -23,28 +23,55 @@ struct Shared {
     folder: Arc<dyn Folder>,
     cluster: ClusterId,
     segments: Segments,
-    /// The saved one. Entries after it are needed for a restart, and so are never trimmed.
-    base: Mutex<Arc<Base>>,
+    /// The saved base's slot. Entries after it are needed for a restart, and so are never trimmed.
+    saved: AtomicU64,
     chosen: AtomicU64,
+    /// Grows before `chosen` does, so read it after.
+    epochs: Mutex<Arc<Epochs>>,
+}
+
+/// Where each epoch of the chosen log starts.
+#[derive(Clone, Default)]
+struct Epochs(Vec<(Slot, Epoch)>);
+
+impl Epochs {
+    /// Whether `entry` is the chosen one in its slot, which must be chosen.
+    fn fits(&self, entry: &Entry) -> bool {
+        let started = self.0.partition_point(|&(slot, _)| slot <= entry.slot);
+        entry.epoch == self.0[..started].last().map_or(Epoch(0), |&(_, epoch)| epoch)
+    }
 }
 
 impl History {
     pub(crate) fn new(folder: Arc<dyn Folder>, cluster: ClusterId, segments: Segments, base: &Base) -> Self {
-        let (chosen, base) = (base.slot.0.into(), Mutex::new(Arc::new(base.clone())));
-        Self(Arc::new(Shared { folder, cluster, segments, base, chosen }))
+        let (saved, chosen, epochs) = Default::default();
+        let history = Self(Arc::new(Shared { folder, cluster, segments, saved, chosen, epochs }));
+        history.restart_from(base);
+        history
     }
 
-    pub(crate) fn extend_to(&self, chosen: Slot) {
+    /// Makes it end at `base`, which is saved.
+    pub(crate) fn restart_from(&self, base: &Base) {
+        let starts = base.epochs.iter().map(|start| (start.slot, start.epoch));
+        *self.0.epochs.lock() = Arc::new(Epochs(starts.collect()));
+        self.extend_to(base.slot, []);
+        self.set_saved(base.slot);
+    }
+
+    /// Adds the slots up to `chosen`, among which `epochs` start.
+    pub(crate) fn extend_to(&self, chosen: Slot, epochs: impl IntoIterator<Item = (Slot, Epoch)>) {
+        for start in epochs {
+            Arc::make_mut(&mut self.0.epochs.lock()).0.push(start);
+        }
         self.0.chosen.fetch_max(chosen.0, Ordering::Release);
     }
 
-    pub(crate) fn set_base(&self, base: &Base) {
-        *self.0.base.lock() = Arc::new(base.clone());
-        self.extend_to(base.slot);
+    pub(crate) fn set_saved(&self, base: Slot) {
+        self.0.saved.store(base.0, Ordering::Release);
     }
 
-    fn base(&self) -> Arc<Base> {
-        self.0.base.lock().clone()
+    fn epochs(&self) -> Arc<Epochs> {
+        self.0.epochs.lock().clone()
     }
 
     /// Opens the outcomes that are kept in the same folder. Call it once.
@@ -103,13 +130,8 @@ impl History {
 
     /// Removes whole files of entries up to `through`, or up to the saved base if that is lower.
     pub fn trim(&self, through: Slot) -> io::Result<()> {
-        self.0.segments.trim(through.min(self.base().slot).0)
+        self.0.segments.trim(through.0.min(self.0.saved.load(Ordering::Acquire)))
     }
-}
-
-/// Whether the epoch table has nothing against `entry` being the chosen one in its slot.
-fn fits(entry: &Entry, base: &Base) -> bool {
-    entry.slot > base.slot || entry.epoch == base.epoch_at(entry.slot)
 }
 
 /// What a read of history found.
@@ -137,14 +159,14 @@ impl HistoryReader {
 
     /// The same, but nothing beyond the slot `last`.
     pub fn read_through(&mut self, from: Seek, last: Slot, max_bytes: usize) -> io::Result<Read> {
-        let (last, base) = (last.min(self.history.chosen()), self.history.base());
+        let (last, epochs) = (last.min(self.history.chosen()), self.history.epochs());
         loop {
             let records = match self.reader.read(from, last.0, max_bytes)? {
                 Found::Records(records) => records,
                 Found::Hole => return Ok(Read::Hole),
                 Found::End => return Ok(Read::End),
             };
-            let decode = |record| point::decode(record).filter(|entry| fits(entry, &base));
+            let decode = |record| point::decode(record).filter(|entry| epochs.fits(entry));
             let entries: Vec<_> = records.iter().map_while(decode).collect();
             if let Some(bad) = records.get(entries.len()) {
                 self.reader.reject(bad.span);
@@ -191,7 +213,7 @@ impl Filler {
     /// Adds an entry. One that is not part of history fails with `InvalidInput`.
     pub fn push(&mut self, entry: &Entry) -> io::Result<()> {
         let span = span_of(entry);
-        if span.after < FOUNDING || entry.slot > self.history.chosen() || !fits(entry, &self.history.base()) {
+        if span.after < FOUNDING || entry.slot > self.history.chosen() || !self.history.epochs().fits(entry) {
             let problem = format!("slot {} of epoch {} is not in this history", entry.slot, entry.epoch);
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
         }

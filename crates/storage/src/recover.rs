@@ -3,10 +3,10 @@
 //! A new incarnation is saved before anything is cut, so a crash in here cannot hide a loss.
 
 use std::sync::Arc;
-use std::{fmt, io, iter};
+use std::{fmt, io};
 
 use synod_segments::{Folder, Found as Records, Log, Point, Seek};
-use synod_types::{Base, Durable, Entry, Incarnation, Recovered, Slot};
+use synod_types::{Base, Durable, Entry, Incarnation, Recovered, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
 use crate::state::Found;
@@ -77,22 +77,30 @@ impl Storage {
         }
 
         let entries = read_entries(&log, &durable.base)?;
-        let points: Vec<_> =
-            iter::once(base).chain(entries.iter().map(|entry| span_of(entry).through)).collect();
-        let end = points[entries.len()];
+        let end = entries.last().map_or(base, |entry| span_of(entry).through);
+        let is_mixed = log.is_mixed_after(base);
         let renewal = doubt
+            .or(is_mixed.then_some(Renewal::Copied))
             .or((!log.is_end_certain()).then_some(Renewal::EndUnknown))
             .or((log.end() != end).then_some(Renewal::EntryLost(Slot(end.index + 1))));
         if renewal.is_some() {
             durable.node.incarnation = fresh;
         }
         state.save(&durable, None)?;
-        if log.end() != end || !log.is_end_certain() {
-            log.skip(end.min(log.end()), end)?;
+        let keep = if is_mixed { base } else { end };
+        if log.end() != keep || !log.is_end_certain() {
+            log.skip(keep.min(log.end()), keep)?;
         }
 
         let history = History::new(folder, options.cluster, log.segments().clone(), &durable.base);
-        let storage = Storage::new(log, state, history, points, lock);
+        let mut storage = Storage::new(log, state, history, base, lock);
+        if is_mixed {
+            // Written afresh, or the next restart might pick the other log's entries for these slots.
+            storage.write(&Write::Append(entries.clone()))?;
+            storage.sync()?;
+        } else {
+            entries.iter().for_each(|entry| storage.note(entry));
+        }
         Ok(Opened { storage, recovered: Recovered { durable, entries }, renewal })
     }
 }

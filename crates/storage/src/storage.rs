@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use synod_segments::{Folder, Lock, Log, Point};
-use synod_types::{Base, ClusterId, Durable, Entry, Incarnation, MemberId, Slot, Write};
+use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId, Record, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
 use crate::state::{Found, StateFiles};
@@ -38,6 +38,8 @@ pub struct Storage {
     history: History,
     /// The saved base's point, then each later entry's: all the places where the log may be cut.
     points: VecDeque<Point>,
+    /// The slots of the epoch records that are not yet history.
+    epochs: Vec<(Slot, Epoch)>,
     failed: bool,
     _lock: Lock,
 }
@@ -54,8 +56,8 @@ impl Storage {
         Ok(state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?)
     }
 
-    pub(crate) fn new(log: Log, state: StateFiles, history: History, points: Vec<Point>, lock: Lock) -> Self {
-        Self { log, state, history, points: points.into(), failed: false, _lock: lock }
+    pub(crate) fn new(log: Log, state: StateFiles, history: History, base: Point, lock: Lock) -> Self {
+        Self { log, state, history, points: [base].into(), epochs: Vec::new(), failed: false, _lock: lock }
     }
 
     /// The chosen entries, for other threads.
@@ -83,7 +85,8 @@ impl Storage {
     /// Call it in order with the writes: a cut that is still queued leaves other entries there.
     pub fn mark_chosen(&mut self, slot: Slot) {
         if !self.failed {
-            self.history.extend_to(slot.min(Slot(self.log.end().index)));
+            let chosen = slot.min(Slot(self.log.end().index));
+            self.history.extend_to(chosen, self.epochs.extract_if(.., |&mut (start, _)| start <= chosen));
         }
     }
 
@@ -99,9 +102,17 @@ impl Storage {
             let span = span_of(entry);
             assert_eq!(span.after, self.log.end(), "an entry must follow the end of the log");
             self.log.append_with(span.through.key, |buffer| point::encode(entry, buffer))?;
-            self.points.push_back(span.through);
+            self.note(entry);
         }
         self.log.flush()
+    }
+
+    /// Takes account of an entry that is in the log.
+    pub(crate) fn note(&mut self, entry: &Entry) {
+        self.points.push_back(span_of(entry).through);
+        if let Record::Epoch { .. } = entry.record {
+            self.epochs.push((entry.slot, entry.epoch));
+        }
     }
 
     fn cut(&mut self, after: Slot) -> io::Result<()> {
@@ -109,6 +120,7 @@ impl Storage {
         let kept = self.offset_of(after);
         if kept + 1 < self.points.len() {
             self.points.truncate(kept + 1);
+            self.epochs.retain(|&(start, _)| start <= after);
             self.log.cut(self.points[kept])?;
         }
         Ok(())
@@ -121,7 +133,8 @@ impl Storage {
         self.log.check_tail()?;
         self.state.save(durable, None)?;
         self.points.drain(..covered);
-        self.history.set_base(&durable.base);
+        self.mark_chosen(durable.base.slot);
+        self.history.set_saved(durable.base.slot);
         Ok(())
     }
 
@@ -132,8 +145,8 @@ impl Storage {
         self.state.save(durable, Some(keep))?;
         self.log.skip(keep, resume)?;
         self.state.save(durable, None)?;
-        self.points = [resume].into();
-        self.history.set_base(&durable.base);
+        (self.points, self.epochs) = ([resume].into(), Vec::new());
+        self.history.restart_from(&durable.base);
         Ok(())
     }
 

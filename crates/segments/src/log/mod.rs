@@ -68,6 +68,17 @@ impl Log {
         self.watermark.certain
     }
 
+    /// Whether two segments, patches aside, claim the same record beyond `point`. One log never
+    /// writes such files: those of another have been copied among them.
+    pub fn is_mixed_after(&self, point: Point) -> bool {
+        let catalog = self.segments.catalog();
+        let own = catalog.segments.iter().filter(|segment| segment.kind != Kind::Patch);
+        let mut spans: Vec<_> = own.map(|segment| segment.span).collect();
+        spans.retain(|span| span.through.index > point.index && !span.is_empty());
+        spans.sort();
+        spans.windows(2).any(|pair| pair[1].after.index < pair[0].through.index)
+    }
+
     /// Adds a record with the next index. `key` must not be below the last one.
     pub fn append(&mut self, key: u64, payload: &[u8]) -> io::Result<()> {
         self.append_with(key, |buffer| buffer.extend_from_slice(payload))

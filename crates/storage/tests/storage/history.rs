@@ -38,6 +38,16 @@ fn a_skip_leaves_a_hole_that_only_the_chosen_entries_can_fill() {
 }
 
 #[test]
+fn the_epochs_of_entries_chosen_since_the_saved_base_are_checked_too() {
+    let chain = Chain::through(9);
+    let mut storage = open(&chain.on_disk(1)).storage;
+    storage.mark_chosen(Slot(9));
+    let mut filler = storage.history().filler();
+    assert!(filler.push(&epoch_record(&chain.base_at(4), Epoch(22))).is_err());
+    assert!(filler.push(&chain.0[3]).is_ok());
+}
+
+#[test]
 fn the_scrubber_finds_damage_that_nobody_reads() {
     let disk = Chain::through(60).on_disk(60);
     let history = open(&disk).storage.history();

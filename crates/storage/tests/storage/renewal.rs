@@ -42,6 +42,38 @@ fn a_copy_loses_its_vote_and_nothing_else() {
     }
 }
 
+/// A log with the same first `shared` slots as [`Chain::through`], and another epoch's after them.
+fn branch(shared: u64, last: u64, payload_bytes: usize) -> Chain {
+    let mut chain = Chain::through(shared);
+    chain.0.push(epoch_record(&chain.base_at(shared), Epoch(22)));
+    while chain.end() < last {
+        chain.0.push(batch(&chain.base_at(chain.end()), [chain.end()], &vec![0; payload_bytes]));
+    }
+    chain
+}
+
+#[test]
+fn entries_of_an_old_backup_copied_among_the_files_are_never_served_or_recovered_later() {
+    for (shared, payload_bytes) in (3..30).flat_map(|shared| [(shared, 30), (shared, 400)]) {
+        let chains = [Chain::through(60), branch(shared, 60, payload_bytes)];
+        for (ours, backup) in [(0, 1), (1, 0)] {
+            let disk = chains[ours].on_disk(2);
+            disk.overwrite_with(&chains[backup].on_disk(2));
+            let first = open(&disk).recovered;
+            let mut opened = open(&disk);
+            assert_eq!((opened.renewal, &opened.recovered), (None, &first));
+
+            // Whichever it has recovered, the leader makes it hold ours, and that is chosen.
+            let chain = &chains[ours];
+            let same = 2 + first.entries.iter().zip(&chain.0[1..]).take_while(|(a, b)| a == b).count() as u64;
+            opened.storage.write(&Write::Cut { after: Slot(same) }).unwrap();
+            opened.storage.write(&Write::Append(chain.between(same, 60))).unwrap();
+            opened.storage.mark_chosen(Slot(60));
+            assert_eq!(missing(&opened.storage.history(), chain), []);
+        }
+    }
+}
+
 #[test]
 fn real_copying_tools_are_caught_and_moving_the_folder_is_not_copying() {
     let root = tempfile::tempdir().unwrap();
