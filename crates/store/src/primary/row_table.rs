@@ -2,14 +2,16 @@
 //!
 //! The engine is up to date for any row that is not here.
 //!
-//! A freed lock is handed to the first waiter. The runtime runs a task that has just been woken
-//! next, on the same thread, so the writers of a hot row follow each other through one warm cache.
+//! A transaction that arrives whole holds its locks for some microseconds, which is less than it
+//! costs to sleep and be woken. So a waiter first spins, on rows where that has lately paid.
 
 use std::hash::BuildHasher;
-use std::time::Duration;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use hashbrown::DefaultHashBuilder;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use synod_types::Position;
 use tokio::sync::oneshot;
 
@@ -19,10 +21,17 @@ use crate::data::Version;
 use crate::{Error, Key, Result};
 
 /// Enough that threads rarely meet, and that growing one shard is a short pause.
-const SHARDS: usize = 256;
+const STRIPES: usize = 256;
+
+/// Time for a holder that is running to finish a few statements.
+const SPIN: Duration = Duration::from_micros(30);
+
+/// After this many waits in a row that spinning did not end, only one in this many tries it. Such
+/// a row is held across round trips to a client.
+const VAIN_WAITS: u8 = 16;
 
 pub(crate) struct RowTable {
-    shards: Box<[Padded]>,
+    stripes: Box<[Stripe]>,
     /// Locked after a shard, never before.
     waits: Mutex<Waits>,
     hasher: DefaultHashBuilder,
@@ -31,7 +40,11 @@ pub(crate) struct RowTable {
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Padded(Mutex<Shard>);
+struct Stripe {
+    shard: Mutex<Shard>,
+    /// Counts releases, so that spinning need not take the shard from the holder.
+    releases: AtomicU32,
+}
 
 /// A lock that is held, or wanted. Dropping it gives up either, so no cancelled wait leaks a lock.
 pub(crate) struct Claim<'a> {
@@ -59,73 +72,119 @@ impl Drop for Claim<'_> {
 }
 
 enum Attempt {
-    Granted(Option<Version>),
-    Queued(oneshot::Receiver<Option<Version>>),
+    Granted { version: Option<Version>, spun: bool },
+    Asleep(oneshot::Receiver<()>),
 }
 
 impl RowTable {
     pub fn new(budget_bytes: usize) -> Self {
         Self {
-            shards: (0..SHARDS).map(|_| Padded::default()).collect(),
+            stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             waits: Mutex::default(),
             hasher: DefaultHashBuilder::default(),
-            shard_budget: budget_bytes / SHARDS,
+            shard_budget: budget_bytes / STRIPES,
         }
     }
 
-    /// Locks a row that `owner` does not hold, waiting in line for at most `patience`.
+    /// Locks a row that `owner` does not hold, waiting for at most `patience`.
     pub async fn lock<'a>(&'a self, key: &'a Key, owner: Owner, patience: Duration) -> Result<Claim<'a>> {
-        let attempt = self.attempt(key, owner)?;
-        let waited = matches!(attempt, Attempt::Queued(_));
-        let mut claim = Claim { table: self, key, owner, version: None, waited };
-        claim.version = match attempt {
-            Attempt::Granted(version) => version,
-            Attempt::Queued(granted) => {
+        let mut claim = Claim { table: self, key, owner, version: None, waited: true };
+        claim.version = match self.attempt(key, owner, false)? {
+            Attempt::Granted { version, spun } => {
+                claim.waited = spun;
+                version
+            }
+            Attempt::Asleep(woken) => {
                 // Boxed, to keep a timer that is rarely needed out of every session's future.
-                let granted = Box::pin(tokio::time::timeout(patience, granted)).await;
-                granted.map_err(|_| Error::LockTimeout)?.map_err(|_| Error::NotPrimary)?
+                let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, owner, woken)));
+                granted.await.map_err(|_| Error::LockTimeout)??
             }
         };
         Ok(claim)
     }
 
-    fn attempt(&self, key: &Key, owner: Owner) -> Result<Attempt> {
-        let (hash, mut shard) = self.shard(key);
-        let Some(slot) = shard.find(hash, key) else {
-            shard.admit(hash, key.clone(), owner);
-            return Ok(Attempt::Granted(None));
-        };
-        slot.wanted = true;
-        let Some(holder) = slot.holder else {
-            slot.holder = Some(owner);
-            return Ok(Attempt::Granted(slot.version.clone()));
-        };
-        slot.contended = true;
-        self.waits.lock().join(key, holder, owner).map(Attempt::Queued)
+    async fn sleep(
+        &self,
+        key: &Key,
+        owner: Owner,
+        mut woken: oneshot::Receiver<()>,
+    ) -> Result<Option<Version>> {
+        loop {
+            woken.await.map_err(|_| Error::NotPrimary)?;
+            match self.attempt(key, owner, true)? {
+                Attempt::Granted { version, .. } => return Ok(version),
+                Attempt::Asleep(again) => woken = again,
+            }
+        }
     }
 
-    /// Passes `owner`'s lock to the next in line, or takes `owner` out of the line. The engine
-    /// holds every position up to `written`.
+    fn attempt(&self, key: &Key, owner: Owner, has_slept: bool) -> Result<Attempt> {
+        let (hash, stripe) = self.stripe(key);
+        let mut spin_until = None;
+        loop {
+            let mut shard = stripe.shard.lock();
+            let Some(slot) = shard.find(hash, key) else {
+                shard.admit(hash, key.clone(), owner);
+                return Ok(Attempt::Granted { version: None, spun: false });
+            };
+            slot.wanted = true;
+            let Some(holder) = slot.holder.filter(|holder| *holder != owner) else {
+                slot.holder = Some(owner);
+                slot.contended = slot.contended && self.waits.lock().taken(key, owner);
+                if spin_until.is_some() {
+                    slot.vain_waits = 0;
+                }
+                return Ok(Attempt::Granted { version: slot.version.clone(), spun: spin_until.is_some() });
+            };
+            let now = Instant::now();
+            if spin_until.is_none() && count_wait(&mut slot.vain_waits) {
+                spin_until = Some(now + SPIN);
+            }
+            let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {
+                slot.contended = true;
+                return self.waits.lock().join(key, holder, owner, has_slept).map(Attempt::Asleep);
+            };
+            let seen = stripe.releases.load(Relaxed);
+            drop(shard);
+            while stripe.releases.load(Relaxed) == seen && Instant::now() < deadline {
+                std::hint::spin_loop();
+            }
+        }
+    }
+
+    /// Frees `owner`'s lock, or takes `owner` out of the line for it. The engine holds every
+    /// position up to `written`.
     pub fn release(&self, key: &Key, owner: Owner, leaving: Option<Leaving>, written: Position) {
-        let (hash, mut shard) = self.shard(key);
+        let (hash, stripe) = self.stripe(key);
+        let mut shard = stripe.shard.lock();
+        let held = leaving.is_some();
         // A deposed primary's table is emptied under its transactions' feet.
         let Some(slot) = shard.vacate(hash, key, owner, leaving) else { return };
-        if slot.holder.is_some() {
-            return self.waits.lock().leave(key, owner);
+        let mut next = None;
+        if slot.contended {
+            let mut waits = self.waits.lock();
+            if !held {
+                waits.leave(key, owner);
+            }
+            // Also when `owner` was woken and gave up: the next sleeper must not be forgotten.
+            if slot.holder.is_none() {
+                next = waits.next(key);
+                slot.holder = next.as_ref().and_then(|sleeper| sleeper.heir());
+                slot.contended = next.is_some();
+            }
         }
-        let next = if slot.contended { self.waits.lock().hand_over(key) } else { None };
-        slot.contended = next.is_some();
-        let Some((next, grant)) = next else { return shard.sweep(written, self.shard_budget) };
-        slot.holder = Some(next);
-        let version = slot.version.clone();
+        shard.sweep(written, self.shard_budget);
         drop(shard);
-        // If the waiter has just given up, its claim is about to release the lock again.
-        _ = grant.send(version);
+        stripe.releases.fetch_add(1, Relaxed);
+        if let Some(sleeper) = next {
+            // If it has just given up, its claim is about to come here in its turn.
+            _ = sleeper.alarm.send(());
+        }
     }
 
     pub fn holds(&self, key: &Key) -> bool {
-        let (hash, mut shard) = self.shard(key);
-        shard.find(hash, key).is_some()
+        let (hash, stripe) = self.stripe(key);
+        stripe.shard.lock().find(hash, key).is_some()
     }
 
     pub fn end_waits(&self) {
@@ -133,16 +192,22 @@ impl RowTable {
     }
 
     pub fn clear(&self) {
-        for shard in &self.shards {
-            let _freed_outside_the_lock = std::mem::take(&mut *shard.0.lock());
+        for stripe in &self.stripes {
+            let _freed_outside_the_lock = std::mem::take(&mut *stripe.shard.lock());
         }
     }
 
-    fn shard(&self, key: &Key) -> (u64, MutexGuard<'_, Shard>) {
+    fn stripe(&self, key: &Key) -> (u64, &Stripe) {
         let hash = self.hasher.hash_one(key.as_bytes());
         // Within a shard, the table uses the lowest and the highest bits.
-        (hash, self.shards[(hash >> 32) as usize % SHARDS].0.lock())
+        (hash, &self.stripes[(hash >> 32) as usize % STRIPES])
     }
+}
+
+/// Counts one more wait for a row, and says whether it should begin by spinning.
+fn count_wait(vain_waits: &mut u8) -> bool {
+    *vain_waits = if *vain_waits >= 2 * VAIN_WAITS { VAIN_WAITS + 1 } else { *vain_waits + 1 };
+    *vain_waits <= VAIN_WAITS || *vain_waits == 2 * VAIN_WAITS
 }
 
 #[cfg(test)]
@@ -182,7 +247,7 @@ mod tests {
             write(&table, id, id, id).await;
             assert!(id % 100 != 0 || write(&table, 0, id, id).await.is_some());
         }
-        let bytes: usize = table.shards.iter().map(|shard| shard.0.lock().bytes).sum();
+        let bytes: usize = table.stripes.iter().map(|stripe| stripe.shard.lock().bytes).sum();
         assert!(bytes < 5 << 20, "{bytes} bytes");
     }
 }

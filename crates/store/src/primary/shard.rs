@@ -35,8 +35,10 @@ pub(super) struct Slot {
     /// `None` until a holder has read it from the engine.
     pub version: Option<Version>,
     pub holder: Option<Owner>,
-    /// Whether anyone may be waiting, so that most releases never touch the waits.
+    /// Whether anyone may be asleep on it, so that most locks never touch the waits.
     pub contended: bool,
+    /// How many waits have passed since spinning last got someone this lock.
+    pub vain_waits: u8,
     /// Whether it has shown that it is worth keeping since a sweep last passed it.
     pub wanted: bool,
     queued: bool,
@@ -67,7 +69,16 @@ impl Shard {
     /// Adds a slot for a key that has none, locked by `holder`.
     pub fn admit(&mut self, hash: u64, key: Key, holder: Owner) {
         let holder = Some(holder);
-        let slot = Slot { hash, key, version: None, holder, contended: false, wanted: false, queued: false };
+        let slot = Slot {
+            hash,
+            key,
+            version: None,
+            holder,
+            contended: false,
+            vain_waits: 0,
+            wanted: false,
+            queued: false,
+        };
         self.bytes += slot.bytes();
         self.slots.insert_unique(hash, slot, |slot| slot.hash);
     }
@@ -122,7 +133,8 @@ impl Shard {
             unreachable!("queued hashes have slots");
         };
         let slot = entry.get_mut();
-        let keep = std::mem::take(&mut slot.wanted) || slot.holder.is_some() || slot.position() > written;
+        let in_use = slot.holder.is_some() || slot.contended;
+        let keep = std::mem::take(&mut slot.wanted) || in_use || slot.position() > written;
         if keep {
             self.regulars.push_back(hash);
         } else {

@@ -1,8 +1,12 @@
-//! Who waits for which row, in order of arrival. Rows that nobody waits for are not in here.
+//! Who sleeps waiting for which row. Rows that nobody waits for are not in here.
+//!
+//! A freed lock is not handed to the first sleeper, which is only woken to try again. Otherwise a
+//! hot row would stand idle each time until the scheduler got round to that task. A sleeper that
+//! has been overtaken once goes back to the front and is handed the lock next, so none starves.
 //!
 //! A transaction waits for at most one row and a row has one holder, so a deadlock is found by
-//! following a single chain. Only a new wait can close a cycle: a handover makes a holder of
-//! someone who then waits for nothing. So the chain is followed before each wait, and never again.
+//! following a single chain. Only a new wait can close a cycle: whoever gets a lock is then waiting
+//! for nothing. So the chain is followed before each wait, and never again.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
@@ -10,15 +14,11 @@ use std::num::NonZeroU64;
 use hashbrown::HashMap;
 use tokio::sync::oneshot;
 
-use crate::data::Version;
 use crate::{Error, Key, Result};
 
 /// Names an open transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Owner(pub(super) NonZeroU64);
-
-/// Carries a lock to its next holder, with the row if that is in memory.
-pub(super) type Grant = oneshot::Sender<Option<Version>>;
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -27,10 +27,25 @@ pub(super) struct Waits {
     ended: bool,
 }
 
+#[derive(Default)]
 struct Queue {
-    holder: Owner,
+    /// `None` while the lock is free, and a sleeper that has been woken is on its way.
+    holder: Option<Owner>,
     /// Never empty; bounded by the number of sessions.
-    waiters: VecDeque<(Owner, Grant)>,
+    sleepers: VecDeque<Sleeper>,
+}
+
+pub(super) struct Sleeper {
+    owner: Owner,
+    overtaken: bool,
+    pub alarm: oneshot::Sender<()>,
+}
+
+impl Sleeper {
+    /// Whom the lock belongs to when this sleeper is woken.
+    pub fn heir(&self) -> Option<Owner> {
+        self.overtaken.then_some(self.owner)
+    }
 }
 
 impl Waits {
@@ -38,35 +53,47 @@ impl Waits {
         &mut self,
         key: &Key,
         holder: Owner,
-        waiter: Owner,
-    ) -> Result<oneshot::Receiver<Option<Version>>> {
+        owner: Owner,
+        overtaken: bool,
+    ) -> Result<oneshot::Receiver<()>> {
         if self.ended {
             return Err(Error::NotPrimary);
         }
-        let blocker = |owner: &Owner| self.waiting_for.get(owner).map(|key| self.queues[key].holder);
-        if std::iter::successors(Some(holder), blocker).any(|owner| owner == waiter) {
+        let blocker = |owner: &Owner| self.queues[self.waiting_for.get(owner)?].holder;
+        if std::iter::successors(Some(holder), blocker).any(|blocker| blocker == owner) {
             return Err(Error::Deadlock);
         }
-        let (grant, granted) = oneshot::channel();
-        let queue = self.queues.entry(key.clone()).or_insert(Queue { holder, waiters: VecDeque::new() });
-        queue.waiters.push_back((waiter, grant));
-        self.waiting_for.insert(waiter, key.clone());
-        Ok(granted)
+        let (alarm, woken) = oneshot::channel();
+        let queue = self.queues.entry(key.clone()).or_default();
+        queue.holder = Some(holder);
+        let place = if overtaken {
+            queue.sleepers.partition_point(|sleeper| sleeper.overtaken)
+        } else {
+            queue.sleepers.len()
+        };
+        queue.sleepers.insert(place, Sleeper { owner, overtaken, alarm });
+        self.waiting_for.insert(owner, key.clone());
+        Ok(woken)
     }
 
-    /// Makes the first waiter for `key` its holder.
-    pub fn hand_over(&mut self, key: &Key) -> Option<(Owner, Grant)> {
+    /// Notes who has taken a free lock. Returns whether anyone sleeps on it.
+    pub fn taken(&mut self, key: &Key, holder: Owner) -> bool {
+        self.queues.get_mut(key).map(|queue| queue.holder = Some(holder)).is_some()
+    }
+
+    /// Takes the sleeper to wake now that `key` is free.
+    pub fn next(&mut self, key: &Key) -> Option<Sleeper> {
         let queue = self.queues.get_mut(key)?;
-        let (next, grant) = queue.waiters.pop_front()?;
-        queue.holder = next;
-        self.stop_waiting(key, next);
-        Some((next, grant))
+        let next = queue.sleepers.pop_front()?;
+        queue.holder = next.heir();
+        self.stop_waiting(key, next.owner);
+        Some(next)
     }
 
-    pub fn leave(&mut self, key: &Key, waiter: Owner) {
+    pub fn leave(&mut self, key: &Key, owner: Owner) {
         if let Some(queue) = self.queues.get_mut(key) {
-            queue.waiters.retain(|(owner, _)| *owner != waiter);
-            self.stop_waiting(key, waiter);
+            queue.sleepers.retain(|sleeper| sleeper.owner != owner);
+            self.stop_waiting(key, owner);
         }
     }
 
@@ -75,9 +102,9 @@ impl Waits {
         *self = Self { ended: true, ..Self::default() };
     }
 
-    fn stop_waiting(&mut self, key: &Key, waiter: Owner) {
-        self.waiting_for.remove(&waiter);
-        if self.queues[key].waiters.is_empty() {
+    fn stop_waiting(&mut self, key: &Key, owner: Owner) {
+        self.waiting_for.remove(&owner);
+        if self.queues[key].sleepers.is_empty() {
             self.queues.remove(key);
         }
     }

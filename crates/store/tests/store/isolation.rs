@@ -193,7 +193,24 @@ async fn a_wait_that_runs_out_or_is_cancelled_leaves_no_lock_behind() {
 }
 
 #[tokio::test]
-async fn a_waiter_that_gives_up_as_its_turn_comes_passes_the_lock_on() {
+async fn a_sleeper_is_overtaken_at_most_once_and_still_counts_for_deadlocks() {
+    let bank = Bank::open().await;
+    let (mut holder, mut sleeper, mut overtaker) = (bank.begin(), bank.begin(), bank.begin());
+    bank.lock(&mut holder, 1).await.unwrap();
+    bank.lock(&mut sleeper, 2).await.unwrap();
+    let mut wait = pin!(bank.lock(&mut sleeper, 1));
+    assert!(is_waiting(wait.as_mut()));
+    drop(holder);
+    bank.lock(&mut overtaker, 1).await.unwrap();
+    assert!(is_waiting(wait.as_mut()));
+
+    assert_eq!(bank.lock(&mut overtaker, 2).await, Err(Error::Deadlock));
+    assert!(would_wait(bank.lock(&mut bank.begin(), 1)), "this time the lock is kept for the sleeper");
+    assert_eq!(wait.await, Ok(Some(10)));
+}
+
+#[tokio::test]
+async fn a_sleeper_that_is_woken_and_gives_up_wakes_the_next() {
     let bank = Bank::open().await;
     let (mut holder, mut quitter, mut patient) = (bank.begin(), bank.begin(), bank.begin());
     bank.lock(&mut holder, 1).await.unwrap();
