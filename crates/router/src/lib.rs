@@ -93,9 +93,10 @@ impl Router {
     }
 
     async fn serve(self: Arc<Self>, mut door: Door) {
+        let mut lanes = synod_wire::Lanes::from_environment();
         loop {
             let (client, _, visit) = door.accept().await;
-            tokio::spawn(self.clone().relay(client, visit));
+            lanes.spawn(client, |client| self.clone().relay(client, visit));
         }
     }
 }
