@@ -13,11 +13,19 @@ pub struct Options {
     pub flush_every: Duration,
     /// The most log to apply between flushes, and so about the most that a restart applies again.
     pub flush_log_bytes: u64,
+    /// Stores that apply the same log should differ in this. Otherwise they all flush and compact
+    /// at the same moments, and no majority is ever free of that.
+    pub stagger: u8,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { memory_bytes: 1 << 30, flush_every: Duration::from_secs(15), flush_log_bytes: 128 << 20 }
+        Self {
+            memory_bytes: 1 << 30,
+            flush_every: Duration::from_secs(15),
+            flush_log_bytes: 128 << 20,
+            stagger: 0,
+        }
     }
 }
 

@@ -23,6 +23,7 @@ impl Rows {
         let options = Options {
             memory_bytes: config.store.memory as _,
             flush_every: config.store.flush_interval,
+            stagger: config.member.get() - 1,
             ..Options::default()
         };
         Self { folder, options, counts }

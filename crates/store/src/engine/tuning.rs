@@ -17,7 +17,7 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
 
     let buffer_bytes = (options.write_buffer_bytes() / WRITE_BUFFERS).min(MAX_WRITE_BUFFER_BYTES);
-    db.set_write_buffer_size(buffer_bytes);
+    db.set_write_buffer_size(buffer_bytes / 16 * (16 - usize::from(options.stagger % 5)));
     db.set_max_write_buffer_number(WRITE_BUFFERS as i32);
     // Every insert first asks for a key that is not there. A filter answers without a search.
     db.set_memtable_whole_key_filtering(true);
