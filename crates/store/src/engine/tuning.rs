@@ -1,6 +1,6 @@
 //! RocksDB's settings, each with its reason.
 
-use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel};
+use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel};
 
 use crate::Options;
 
@@ -10,7 +10,25 @@ const WRITE_BUFFERS: usize = 4;
 /// Larger buffers only make each insert slower.
 const MAX_WRITE_BUFFER_BYTES: usize = 128 << 20;
 
+/// One flush, and compactions for the rest.
+const BACKGROUND_JOBS: i32 = 4;
+
+/// Compaction gets about a thirtieth of a core that commits want too. `SCHED_IDLE` would give it
+/// next to nothing, and flushes are left alone: writes soon wait for those.
+const COMPACTION_NICENESS: i32 = 15;
+
+/// Starts the process's compaction threads, which inherit the priority of the thread that does so.
+/// If that fails, RocksDB starts them later at the usual priority.
+fn start_compaction_threads() {
+    let start = || {
+        _ = rustix::process::nice(COMPACTION_NICENESS);
+        _ = Env::new().map(|mut env| env.set_low_priority_background_threads(BACKGROUND_JOBS - 1));
+    };
+    _ = std::thread::Builder::new().spawn(start).map(|thread| thread.join());
+}
+
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
+    start_compaction_threads();
     let mut db = common();
     db.create_if_missing(true);
     db.set_atomic_flush(true);
@@ -26,7 +44,7 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.set_allow_concurrent_memtable_write(false);
 
     // Compaction may fall far behind before it slows writes: a burst costs disk, not latency.
-    db.set_max_background_jobs(4);
+    db.set_max_background_jobs(BACKGROUND_JOBS);
     db.set_level_zero_slowdown_writes_trigger(48);
     db.set_level_zero_stop_writes_trigger(64);
     db.set_max_bytes_for_level_base(8 * buffer_bytes as u64);
