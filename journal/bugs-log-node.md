@@ -13,3 +13,8 @@ loop, since tests assert no speed.
 **A switchover reported that there was no primary** (fixed in 5c7bf76). The order noticed the new primary in the core, and then
 answered with the view that is published to watchers, which is updated one poll later. It failed once in the first run of
 `any_member_takes_a_switchover_and_watchers_see_it`. The answer is now read from the core.
+
+**A test's fault: SIGSTOP is not instant.** `three_members_choose_nothing_without_two` saw 17 of 100 batches chosen with both
+followers "frozen", in 2 of 96 runs on a busy machine. That reads like a short quorum. But `kill` only marks one thread, and the
+others run on until that one gets a core. The tests' `freeze` now waits until every thread has stopped; with the assertions and
+the load as before, 480 of 480 runs passed.

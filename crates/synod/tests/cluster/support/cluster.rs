@@ -211,9 +211,13 @@ impl Cluster {
         eventually(&format!("{process} to exit"), async || poll().unwrap()).await
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and returns once every thread has stopped. On a busy machine the others run on
+    /// until the one that was handed the signal gets a core, which is long enough to accept a batch.
     pub fn freeze(&self, process: Process) {
         self.signal(process, Signal::STOP);
+        while self.pid(process).is_some_and(has_running_thread) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Sends SIGCONT.
@@ -288,6 +292,13 @@ impl Drop for Cluster {
         }
         assert!(std::thread::panicking() || panicked.is_none(), "{} panicked", panicked.unwrap());
     }
+}
+
+fn has_running_thread(pid: Pid) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).into_iter().flatten();
+    let mut states =
+        threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    states.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['T', 't', 'Z', 'X'])))
 }
 
 fn insert_proxies(folder: &Folder) -> BTreeMap<Link, Proxy> {
