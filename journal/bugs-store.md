@@ -15,3 +15,10 @@ We had filed this under "no gap locks, so phantoms", but a phantom appears *betw
 a wrong answer from one. Now all ranges of a statement are scanned at one sequenced position, and if a row that matters
 has changed by the time it is locked, the pass is made again with the locks kept (`crates/sql/src/run/lock.rs`). Gap
 locks would also mend it, at the cost of an ordered lock table on every insert. Tests: `crates/sql/tests/session/ranges.rs`.
+
+**Large rows stayed in the primary's memory, whatever its budget.** Found by reading the row table. A row cannot leave
+until the engine has it, so never at its own release, and a shard was swept only at its next release. With few, large
+rows that may never come: each of the 256 shards kept its last one, up to 16 GiB in all. With `store.memory=32MiB`,
+120 inserts of 8 MiB took the primary to 952 MiB and a replica to 160. The memory test missed it because 256 of its
+32 KiB rows are only 8 MiB. Now a shard that a sweep leaves well over its share is swept again whenever a batch is
+chosen. Test: `memory_stays_bounded_while_a_few_large_rows_are_written`, which peaks at 116 MiB, and at 399 before.

@@ -5,6 +5,7 @@
 //! A transaction that arrives whole holds its locks for some microseconds, which is less than it
 //! costs to sleep and be woken. So a waiter first spins, on rows where that has lately paid.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,10 @@ use crate::{Error, Key, Result};
 /// Enough that threads rarely meet, and that growing one shard is a short pause.
 const STRIPES: usize = 256;
 
+/// A shard this far over its budget is swept again without waiting for its next release, which may
+/// be long in coming. Small rows that are not written yet stay below it, so payments never pay for that.
+const OVERFULL_BYTES: usize = 32 << 10;
+
 /// Time for a holder that is running to finish a few statements.
 const SPIN: Duration = Duration::from_micros(30);
 
@@ -34,6 +39,8 @@ pub(crate) struct RowTable {
     stripes: Box<[Stripe]>,
     /// Locked after a shard, never before.
     waits: Mutex<Waits>,
+    /// The stripes that their last sweep left overfull. Likewise locked after a shard.
+    overfull: Mutex<BTreeSet<usize>>,
     hasher: DefaultHashBuilder,
     shard_budget: usize,
 }
@@ -81,6 +88,7 @@ impl RowTable {
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             waits: Mutex::default(),
+            overfull: Mutex::default(),
             hasher: DefaultHashBuilder::default(),
             shard_budget: budget_bytes / STRIPES,
         }
@@ -173,12 +181,27 @@ impl RowTable {
                 slot.contended = next.is_some();
             }
         }
-        shard.sweep(written, self.shard_budget);
+        self.sweep(index_of(hash), &mut shard, written);
         drop(shard);
         stripe.releases.fetch_add(1, Relaxed);
         if let Some(sleeper) = next {
             // If it has just given up, its claim is about to come here in its turn.
             _ = sleeper.alarm.send(());
+        }
+    }
+
+    /// Lets go of large rows that the engine has taken since they were released.
+    pub fn sweep_overfull(&self, written: Position) {
+        let overfull = std::mem::take(&mut *self.overfull.lock());
+        for index in overfull {
+            self.sweep(index, &mut self.stripes[index].shard.lock(), written);
+        }
+    }
+
+    fn sweep(&self, index: usize, shard: &mut Shard, written: Position) {
+        shard.sweep(written, self.shard_budget);
+        if shard.bytes > self.shard_budget + OVERFULL_BYTES {
+            self.overfull.lock().insert(index);
         }
     }
 
@@ -199,9 +222,13 @@ impl RowTable {
 
     fn stripe(&self, key: &Key) -> (u64, &Stripe) {
         let hash = self.hasher.hash_one(key.as_bytes());
-        // Within a shard, the table uses the lowest and the highest bits.
-        (hash, &self.stripes[(hash >> 32) as usize % STRIPES])
+        (hash, &self.stripes[index_of(hash)])
     }
+}
+
+/// Within a shard, the table uses the lowest and the highest bits.
+fn index_of(hash: u64) -> usize {
+    (hash >> 32) as usize % STRIPES
 }
 
 /// Counts one more wait for a row, and says whether it should begin by spinning.

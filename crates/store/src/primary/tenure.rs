@@ -98,6 +98,7 @@ impl Tenure {
         shared.sequencer.lock().forget(position);
         // The store may have applied and written these already, and then nobody else would say so.
         shared.store.room().notify_waiters();
+        shared.rows.sweep_overfull(shared.store.written());
         Ok(())
     }
 

@@ -200,12 +200,31 @@ async fn memory_stays_bounded_while_the_data_grows_and_while_a_replica_catches_u
     payments.wait_for_more(DATA_BYTES / MEMO_BYTES).await;
     cluster.restart(store(late)).await;
     payments.finish().await.check(&cluster).await;
+    assert_stores_peaked_below(&cluster, DATA_BYTES / 2);
+}
+
+/// Too few rows for most of them to share a shard of the row table with a later one.
+#[tokio::test]
+async fn memory_stays_bounded_while_a_few_large_rows_are_written() {
+    const ROW_BYTES: usize = 2 << 20;
+    const DATA_BYTES: usize = 400 << 20;
+    let cluster = Cluster::of(1).set("store.memory=32MiB").set("lease=20s").start().await;
+    let mut client = cluster.connect_primary().await;
+    client.query("CREATE TABLE synod.scans (id INT PRIMARY KEY, image LONGBLOB)").await.unwrap();
+    let image = "x".repeat(ROW_BYTES);
+    for id in 0..DATA_BYTES / ROW_BYTES {
+        client.query(format!("INSERT INTO synod.scans VALUES ({id}, '{image}')")).await.unwrap();
+    }
+    assert_stores_peaked_below(&cluster, DATA_BYTES / 2);
+}
+
+fn assert_stores_peaked_below(cluster: &Cluster, bytes: usize) {
     for member in cluster.members() {
         let pid = cluster.pid(store(member)).unwrap().as_raw_nonzero();
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
         let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
         println!("member {member} peaked at {peak} KiB");
-        assert!(peak.parse::<usize>().unwrap() << 10 < DATA_BYTES / 2, "member {member} took {peak} KiB");
+        assert!(peak.parse::<usize>().unwrap() << 10 < bytes, "member {member} took {peak} KiB");
     }
 }
 
