@@ -22,3 +22,7 @@ rows that may never come: each of the 256 shards kept its last one, up to 16 GiB
 120 inserts of 8 MiB took the primary to 952 MiB and a replica to 160. The memory test missed it because 256 of its
 32 KiB rows are only 8 MiB. Now a shard that a sweep leaves well over its share is swept again whenever a batch is
 chosen. Test: `memory_stays_bounded_while_a_few_large_rows_are_written`, which peaks at 116 MiB, and at 399 before.
+
+**64 values of 1 MiB were "more than 64 MiB".** The limit counted each row's ID and lengths too, so the size that we
+promise was refused with 1197, and the test had stepped around that by writing 8 bytes less a row. Each row now has 32
+bytes to spare. Test: `a_transaction_may_change_64_mib_even_with_both_images`, with the full size.

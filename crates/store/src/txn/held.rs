@@ -20,6 +20,8 @@ pub const MAX_CHANGED_ROWS: usize = 100_000;
 
 /// The most bytes that one transaction may write, counting each row at the larger of its two images.
 pub const MAX_CHANGED_BYTES: usize = 64 << 20;
+/// Allowed on top for each row, so that 64 MiB of values fit along with their IDs and lengths.
+const SPARE_ROW_BYTES: usize = 32;
 
 /// Locks cost memory too. This leaves room to lock rows that are only read.
 const MAX_LOCKED_ROWS: usize = 4 * MAX_CHANGED_ROWS;
@@ -192,8 +194,8 @@ impl Held {
             return Err(Error::KeyTooLong);
         }
         let replaced = self.replace(lock.index, Some(row));
-        let too_large =
-            self.size.changed_rows > MAX_CHANGED_ROWS || self.size.changed_bytes > MAX_CHANGED_BYTES;
+        let Size { changed_rows: rows, changed_bytes: bytes, .. } = self.size;
+        let too_large = rows > MAX_CHANGED_ROWS || bytes > MAX_CHANGED_BYTES + rows * SPARE_ROW_BYTES;
         let allowed = if too_large { Err(Error::TooLarge) } else { self.charge() };
         match allowed {
             Ok(()) => self.undo.push((lock.index, replaced)),

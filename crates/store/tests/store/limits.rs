@@ -49,9 +49,9 @@ async fn a_transaction_may_change_64_mib_even_with_both_images() {
         bank.store().flush().unwrap();
         let mut txn = bank.begin();
         for id in 0..8 {
-            write_blob(&mut txn, &table, id, fill, (8 << 20) - 8).await.unwrap();
+            write_blob(&mut txn, &table, id, fill, 8 << 20).await.unwrap();
         }
-        assert_eq!(write_blob(&mut txn, &table, 8, fill, 100).await, Err(Error::TooLarge));
+        assert_eq!(write_blob(&mut txn, &table, 8, fill, 300).await, Err(Error::TooLarge));
         bank.commit(txn).await.unwrap();
     }
 }
