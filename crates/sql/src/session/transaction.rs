@@ -62,13 +62,14 @@ impl Session {
     pub(super) fn leave(&mut self, open: Open, failure: Option<&Error>) {
         match failure {
             _ if !open.lasting => {}
-            Some(error) if error.ends_transaction() => {
-                let message =
-                    format!("The transaction was rolled back; send ROLLBACK. The cause: {}", error.message);
-                self.state = State::Doomed(Error { message, ..*error });
-            }
+            Some(error) if error.ends_transaction() => self.doom(error),
             _ => self.state = State::Open(open),
         }
+    }
+
+    fn doom(&mut self, cause: &Error) {
+        let message = format!("The transaction was rolled back; send ROLLBACK. The cause: {}", cause.message);
+        self.state = State::Doomed(Error { message, ..*cause });
     }
 
     pub(super) fn check_writable(&self) -> Result<()> {
@@ -83,7 +84,16 @@ impl Session {
         }
     }
 
+    /// A failure dooms the transaction. Statements sent ahead would otherwise each commit alone.
     pub(super) async fn begin(
+        &mut self,
+        read_only: Option<bool>,
+        snapshot_now: bool,
+    ) -> Result<Option<Position>> {
+        self.open_transaction(read_only, snapshot_now).await.inspect_err(|error| self.doom(error))
+    }
+
+    async fn open_transaction(
         &mut self,
         read_only: Option<bool>,
         snapshot_now: bool,

@@ -56,6 +56,23 @@ async fn after_a_lock_timeout_the_rest_of_the_transaction_cannot_commit() {
 }
 
 #[tokio::test]
+async fn statements_sent_ahead_of_a_begin_that_fails_do_not_commit_alone() {
+    let server = Server::start().await;
+    let (mut payer, mut other) = (server.client().await, server.client().await);
+    let debit = "UPDATE accounts SET balance = balance - 5 WHERE id = 1";
+
+    // BEGIN commits the open transaction, whose table is gone.
+    payer.ok("CREATE TABLE notes (id INT PRIMARY KEY); BEGIN; INSERT INTO notes VALUES (1)").await;
+    other.ok("DROP TABLE notes").await;
+    payer.expect(&[("BEGIN", "error 1146"), (debit, "error 1146"), ("COMMIT", "error 1146")]).await;
+
+    payer.ok("SET synod_wait_ms = 1, synod_min_position = 1000").await;
+    let begin = "START TRANSACTION WITH CONSISTENT SNAPSHOT";
+    payer.expect(&[(begin, "error 1205"), (debit, "error 1205"), ("ROLLBACK", OK)]).await;
+    other.expect(&[(TOTAL, "300")]).await;
+}
+
+#[tokio::test]
 async fn read_only_lasts_for_one_transaction_or_for_the_session() {
     let server = Server::start().await;
     let write = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
