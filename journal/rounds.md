@@ -23,8 +23,20 @@ because smaller batches mean more system calls and fsyncs for each commit. Where
 and 25% at depth 16: a commit no longer waits out the round before its own. The same holds for few clients: with 16
 connections, on the shared 32-core machine, depth 1 gave 4,967-6,542/s and depth 4 gave 7,350-8,052/s.
 
-**Depth 4 stays.** It is within about a tenth of the best in all three settings, and real members are milliseconds apart. A
-depth that follows the measured round time would gain 6-8% at either end; it was not built.
+**Depth 4 stayed, at first.** It is within about a tenth of the best in all three settings. But that judged by throughput,
+and the main job is judged by p99. On three separate 8-core machines 2 ms apart, with 30,000 double-entry payments a
+second in open loop (eba19f5 with the constant changed, three alternating runs of 6 s):
+
+| depth | p50 ms | p99 ms |
+|--:|--:|--:|
+| 4 | 4.0, 4.1, 4.2 | 7.6, 7.5, 8.4 |
+| 8 | 3.5, 3.6, 3.6 | 6.8, 7.2, 6.6 |
+| 32 | 3.3, 3.2, 3.1 | 6.3, 8.0, 5.6 |
+
+An idle commit takes 2.7 ms there, so depth 4 spends 1.3 ms of every commit waiting for a turn.
+
+**So the depth follows the distance**: one batch for each 150 µs of the quickest round that the primary has seen, from 4 to
+16. The *quickest*, because a mean grows when the cores are busy, which is just when more batches hurt.
 
 A first attempt on the shared machine, at a load average of 170, ranked the depths differently in each of three rounds
 (19,308 to 33,876/s) and was thrown away.

@@ -17,9 +17,11 @@ use super::pacing::Pacer;
 use super::vitals::{Ailment, Pulse, Vitals};
 use super::{Life, Memory, Setback, rejoin};
 
-/// Batches on their way at once. A commit waits about this fraction of a round for its turn; more
-/// would buy little time, and cost system calls on every member.
-const PIPELINE_DEPTH: usize = 4;
+/// Batches on their way at once: one for each `BATCH_SPACING` of the quickest round seen, within
+/// these limits. A commit waits about that fraction of a round for its turn. Near members gain
+/// little from more, and every batch costs system calls on all of them.
+const PIPELINE_DEPTHS: [u128; 2] = [4, 16];
+const BATCH_SPACING: Duration = Duration::from_micros(150);
 
 /// The most that is sent and not yet chosen, apart from one last batch. Beyond it commits wait in
 /// the store, which refuses them in the end.
@@ -97,6 +99,8 @@ struct Pump<'a> {
     lease: Lease,
     in_flight: VecDeque<Sent>,
     in_flight_bytes: usize,
+    /// Unlike a mean, this is the distance to a majority and does not grow with the load.
+    quickest_round: Duration,
     chosen: Position,
     pacer: Pacer,
     is_paced: bool,
@@ -113,6 +117,7 @@ impl<'a> Pump<'a> {
             lease,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            quickest_round: Duration::MAX,
             chosen: start,
             pacer: Pacer::new(period, start),
             is_paced: false,
@@ -128,7 +133,7 @@ impl<'a> Pump<'a> {
         tokio::pin!(stop, failed);
         let mut chosen_at_tick = Position(0);
         loop {
-            let has_room = self.in_flight.len() < PIPELINE_DEPTH && self.may_send();
+            let has_room = self.in_flight.len() < self.depth() && self.may_send();
             let ending = tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -150,6 +155,11 @@ impl<'a> Pump<'a> {
                 return Ok(ending);
             }
         }
+    }
+
+    fn depth(&self) -> usize {
+        let [least, most] = PIPELINE_DEPTHS;
+        (self.quickest_round.as_micros() / BATCH_SPACING.as_micros()).clamp(least, most) as usize
     }
 
     fn may_send(&self) -> bool {
@@ -222,6 +232,7 @@ impl<'a> Pump<'a> {
         let now = Instant::now();
         while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.through <= through) {
             self.in_flight_bytes -= sent.bytes;
+            self.quickest_round = self.quickest_round.min(now - sent.at);
             self.life.counts.commit_time.observe_durations(now - sent.at, sent.count);
         }
         self.pacer.observe(now, self.chosen, successor);
