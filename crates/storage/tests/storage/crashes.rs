@@ -124,11 +124,21 @@ fn every_crash_leaves_a_prefix_of_the_writes_and_the_vote() {
 }
 
 #[test]
-fn after_any_damage_a_folder_has_lost_either_nothing_or_its_vote() {
+fn after_a_power_cut_and_any_damage_a_folder_has_lost_either_nothing_or_its_vote() {
+    damage_after(|_, disk, _| disk.crash());
+}
+
+/// Recovery vouches for the tail that it finds, though no writer had synced it.
+#[test]
+fn after_a_recovery_and_any_damage_a_folder_has_lost_either_nothing_or_its_vote() {
+    damage_after(|run, disk, seed| run.states = vec![run.check(&open(disk), seed)]);
+}
+
+fn damage_after(prelude: fn(&mut Run, &SimDisk, u64)) {
     let mut renewed = 0;
     for seed in 0..6000 {
         let (mut run, disk) = Run::lives(seed, 3);
-        disk.crash();
+        prelude(&mut run, &disk, seed);
         for _ in 0..run.random.random_range(1..3) {
             let files = disk.files();
             let (name, size) = &files[run.random.random_range(0..files.len())];
