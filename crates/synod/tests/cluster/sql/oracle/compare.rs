@@ -24,16 +24,22 @@ impl Answer {
     fn of(result: Result<Reply, Error>) -> Self {
         match result {
             Ok(reply) if reply.columns.is_empty() => Self::Changed(reply.affected_rows),
-            Ok(mut reply) => {
-                reply.rows.iter_mut().flatten().for_each(drop_sign_of_zero);
-                Self::Rows(reply.rows)
-            }
-            // MariaDB's second number for an overflow, which it gives for some uses of DIV.
-            Err(error) if error.code() == Some(1916) => Self::Error(1690),
+            Ok(reply) => Self::Rows(reply.rows),
             Err(error) => {
                 Self::Error(error.code().unwrap_or_else(|| panic!("the connection failed: {error}")))
             }
         }
+    }
+
+    /// Only MariaDB's answers get these allowances: from Synod, either would be a mistake.
+    fn without_quirks(mut self) -> Self {
+        match &mut self {
+            Self::Rows(rows) => rows.iter_mut().flatten().for_each(drop_sign_of_zero),
+            // Its second number for an overflow, which it gives for some uses of DIV.
+            Self::Error(code @ 1916) => *code = 1690,
+            _ => {}
+        }
+        self
     }
 
     /// For the tally, which shows that the statements reach what they are meant to.
@@ -133,6 +139,7 @@ impl Pair {
     async fn both(&mut self, sql: &Sql, prepared: bool) -> Result<Answer, String> {
         let (ours, theirs) =
             tokio::join!(ask(&mut self.synod, sql, prepared), ask(&mut self.mariadb, sql, prepared));
+        let theirs = theirs.without_quirks();
         if ours != theirs {
             let form = if prepared { "prepared" } else { "text" };
             let (ours, theirs) = (ours.show_beside(&theirs), theirs.show_beside(&ours));
