@@ -88,7 +88,7 @@ async fn health_endpoints_lead_a_balancer_to_the_primary_and_to_fresh_replicas()
 
 #[tokio::test]
 async fn sigterm_on_a_primary_hands_over_first() {
-    // A lease that was left to lapse would stop writes for 15 s. Many payers keep commits in flight.
+    // A lease that was left to lapse would stop writes for 13 s. Many payers keep commits in flight.
     let cluster = Cluster::of(3).set("lease=20s").start().await;
     let payments = cluster.pay_with(32, 0).await;
     let first = cluster.primary().await;
