@@ -73,8 +73,12 @@ fn connect(context: &Context, manner: Manner, rng: &mut StdRng) -> Result<Option
         Route::Router if context.target.router.is_some() => open(None).map(Some),
         Route::Stubborn(member) => {
             // Its reads are held to the same freshness as other writers', which on a replica it must ask for.
+            // On a primary it must not ask: one that is deposed and does not know has to be safe by default.
             let mut session = open(Some(member))?;
-            session.query("SET synod_read = 'latest'").map(|_| Some(session))
+            if !session.is_primary()? {
+                session.query("SET synod_read = 'latest'")?;
+            }
+            Ok(Some(session))
         }
         Route::Router | Route::Primary => {
             let mut session = open(context.target.member_list().choose(rng).copied())?;
