@@ -17,7 +17,7 @@ pub mod units;
 
 pub use admin::{AdminConfig, Login};
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
-pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig};
+pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig, check_lease};
 pub use ports::Ports;
 pub use router::RouterConfig;
 pub use security::{PasswordHash, TlsFiles, User};

@@ -328,7 +328,8 @@ impl StoreConfig {
 }
 
 /// Below 100 ms, renewals (twenty a period) would be due about as often as timers tick.
-pub(crate) fn check_lease(lease: Duration) -> Result<(), String> {
+/// Whether a cluster can work with this lease period.
+pub fn check_lease(lease: Duration) -> Result<(), String> {
     if (Duration::from_millis(100)..=Duration::from_secs(60)).contains(&lease) {
         return Ok(());
     }

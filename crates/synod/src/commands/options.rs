@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use synod_config::{Ports, Setting, units};
+use synod_config::{Ports, Setting, check_lease, units};
 
 use crate::layout::Plan;
 
 #[derive(clap::Args)]
 pub struct ClusterOptions {
     /// The longest that a failover may keep writes waiting [default: 1s]
-    #[arg(long, value_name = "PERIOD", value_parser = units::parse_duration)]
+    #[arg(long, value_name = "PERIOD", value_parser = parse_lease)]
     lease: Option<Duration>,
     /// The SQL user [default: synod]
     #[arg(long, value_name = "U")]
@@ -49,6 +49,11 @@ pub fn parse_ports(text: &str) -> Result<Ports, String> {
     let highest = u16::MAX - (Ports::SPAN - 1);
     let port = text.parse().ok().filter(|port| (1..=highest).contains(port));
     port.map(Ports).ok_or(format!("choose from 1 to {highest}: a cluster takes {} ports", Ports::SPAN))
+}
+
+fn parse_lease(text: &str) -> Result<Duration, String> {
+    let lease = units::parse_duration(text)?;
+    check_lease(lease).map(|()| lease)
 }
 
 fn parse_database(name: &str) -> Result<String, &'static str> {

@@ -68,6 +68,7 @@ async fn mistakes_get_the_right_exit_status_and_a_remedy() {
         ("status".into(), 2, "--dir <D>|--config <F>"),
         (format!("txn nonsense --dir {folder}"), 2, "such as 21-4711"),
         (format!("up --dir {elsewhere} --members 10"), 2, "1..=9"),
+        (format!("up --dir {elsewhere} --lease 1ms"), 2, "from 100ms to 60s"),
         (format!("up --dir {elsewhere} --port {}", cluster.ports.0), 1, "choose another --port"),
         (format!("up --dir {elsewhere} --port {} --set store.memory=lots", elsewhere.port()), 1, "64MiB"),
         (format!("status --dir {elsewhere}"), 1, "synod up --dir"),
