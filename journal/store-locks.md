@@ -14,7 +14,7 @@ stays until the engine has its newest version; so a miss can read the engine wit
 inserted leave as soon as they may, or a ledger's stream of payments would push out its accounts.
 
 **Deadlocks** are found by following one chain before each wait, under one mutex that uncontended locks never touch.
-Handing a lock over cannot close a cycle, since the new holder waits for nothing.
+Getting a lock cannot close a cycle, since the new holder waits for nothing. Who gets it is in [hot-rows.md](hot-rows.md).
 
 **Conflicts (1020)** need to know when a row last changed, also after it has left memory. Each stored row carries its
 position (3 to 5 bytes). A deleted row carries nothing, so for a key with no row the snapshot is asked whether it had
