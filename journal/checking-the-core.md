@@ -1,0 +1,73 @@
+# Checking the core: a simulator and a model checker
+
+## The problem
+
+Real processes show a few thousand failovers an hour, in the orders that real timing happens to give. The bugs that
+matter in consensus need four or five unlucky events in a row.
+
+## What we chose
+
+Both tools drive the **real core**, and one oracle judges both. A TLA+ model was the alternative (not built): it reaches
+larger bounds, but proves things about a second description of the protocol, and the bugs below were in the gap between
+such a description and the code. The simulator also runs the **real segment files**, on a disk that tears and reorders
+sectors. That paid for itself: three of the four bugs that needed more than 4,000 seeds were in recovery, not in Paxos.
+
+Each seed leaves out about half the kinds of fault, shrinks the core's limits so that skipping and back-pressure happen
+in a short run, and may *ambush* a node right after it promises, opens an epoch or cuts its log.
+
+## The million seeds
+
+`make sim SIM_SEEDS=1000000`, at 3278434, on 8 cores: **all passed**, in 645 s. That is 5.8 billion steps, 60 million
+faults, 5.7 million epochs, 193 million commits acknowledged and 6.5 million refused, 3.6 million skips, 473,000 votes
+regained and 17,393 rolled-back disks exposed. The tests run 5,000.
+
+It was the third attempt. Seed numbers belong to the commit named, since any change to the code changes what a seed does.
+
+| seed | what broke | mended in |
+|---|---|---|
+| 3, 48 (first version) | The core asked to be woken at a time that had passed, so a node would spin | 98006e7 |
+| 110 (first version) | Strict rejoin waited for ever for a disk that was gone ([old-disks.md](old-disks.md)) | 98006e7 |
+| 4349 (first version) | After a `cp` over a live folder, files of two logs were recovered as one, and the core panicked. Epoch records now name the epoch before them | bb49156 |
+| 150156, 535846 and five more with a damaged disk, at a32bc37 | **Lost commits.** A power cut, and then damage to the last synced record, passed for a torn write ([torn-or-damaged.md](torn-or-damaged.md)) | a3d09c7 |
+| 665804, at a32bc37 | No election ever ended: a candidate did not ask the one member whose log had removed that member | c3b0f6c |
+| 532011, at f29b1ba | **Wrong data.** After a `cp` over a live folder, history served an entry that had been cut ([bugs-storage.md](bugs-storage.md)) | 759244e |
+
+The lost commits showed in about one seed of 130,000. The few thousand that run on every change
+would never have seen them: run the million after any change to the core or to recovery.
+
+What the simulator missed: a deaf leader's release never gets out over real TCP ([elections.md](elections.md)).
+
+## The model checker
+
+`make model`, at f29b1ba. Every state within these bounds, with three members unless it says otherwise. "Led" begins
+with a settled primary. Messages arrive in any order or never; a leader backs up once for each follower.
+
+| bounds | states | deepest | seconds on 8 cores |
+|---|--:|--:|--:|
+| 2 elections, 1 append | 6,693,401 | 32 | 17 |
+| 2 elections, 1 power cut | 39,307,166 | 38 | 73 |
+| 5 members, 1 election | 21,841 | 16 | 0.1 |
+| led, 2 elections, 1 append | 16,520,626 | 35 | 45 |
+| led, 1 election, 1 append, 2 power cuts | 35,413,170 | 34 | 83 |
+| led, 1 election, 1 append, 1 empty disk | 4,101,169 | 45 | 16 |
+| led, 1 election, 1 member added or removed | 4,713,655 | 35 | 20 |
+| led, 1 append, 1 member added or removed | 4,738,130 | 31 | 23 |
+| led, 1 election, 1 strong read | 1,456,868 | 23 | 5 |
+
+It found nothing that the simulator had not. These did **not** finish in the 200 s they were given, so they are not
+covered: 3 elections; an election with an append and a read, with two appends and a power cut, with a member change and an
+append or a power cut, or with two member changes; two elections with a member change; an append with two member changes.
+Nor did an append with a member change and a power cut, in 57 minutes of one core.
+
+Our first model had no end. A reordered `Accept` is rejected, the resend can be reordered too, and the counter that
+tells the attempts apart makes each round a new state.
+
+## The checks can fail
+
+`make planted` turns on each of six bugs, and fails unless some seed breaks with it and passes without.
+
+Five are caught within the first twenty seeds. Two of those, acknowledging before fsync and forgetting a promise, are
+caught by the witnesses, which see an honest disk go backwards. *Counting inherited entries as chosen* takes four elections
+in just the wrong order. At first 50,000 seeds missed it, and that showed a weakness in the simulator: a cut link still
+delivered what was already on its way, so a new leader's epoch record nearly always got out. With that mended, seed 16666
+found it.
