@@ -86,12 +86,9 @@ impl Server {
         });
 
         let accept = async {
-            let mut lanes = synod_wire::Lanes::from_environment();
             for id in (1..=u32::MAX).cycle() {
                 let (socket, peer, visit) = door.accept().await;
-                lanes.spawn(socket, |socket| {
-                    connection::run(shared.clone(), socket, peer.ip().to_canonical(), id, visit)
-                });
+                tokio::spawn(connection::run(shared.clone(), socket, peer.ip().to_canonical(), id, visit));
             }
         };
         tokio::select! {

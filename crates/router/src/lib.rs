@@ -93,10 +93,9 @@ impl Router {
     }
 
     async fn serve(self: Arc<Self>, mut door: Door) {
-        let mut lanes = synod_wire::Lanes::from_environment();
         loop {
             let (client, _, visit) = door.accept().await;
-            lanes.spawn(client, |client| self.clone().relay(client, visit));
+            tokio::spawn(self.clone().relay(client, visit));
         }
     }
 }
