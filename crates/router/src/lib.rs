@@ -9,6 +9,7 @@
 //! whatever the router believes. Run as many as you like.
 
 mod dial;
+mod lanes;
 mod relay;
 mod route;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use synod_telemetry::{Counter, Endpoints, Metrics};
 use synod_wire::Door;
 use tokio::sync::{RwLock, Semaphore, watch};
 
+use crate::lanes::Lanes;
 use crate::route::Route;
 
 /// What all connections share.
@@ -93,9 +95,12 @@ impl Router {
     }
 
     async fn serve(self: Arc<Self>, mut door: Door) {
+        let mut lanes = Lanes::new();
         loop {
             let (client, _, visit) = door.accept().await;
-            tokio::spawn(self.clone().relay(client, visit));
+            if lanes.spawn(client, |client| self.clone().relay(client, visit)).is_err() {
+                self.refused_when_full.inc();
+            }
         }
     }
 }

@@ -15,7 +15,8 @@ use crate::system;
 
 /// They serve history and metrics; consensus and the disk have threads of their own.
 const LOG_WORKERS: usize = 2;
-const ROUTER_WORKERS: usize = 4;
+/// For accepting and for following the primary. The router starts its own threads to relay.
+const ROUTER_WORKERS: usize = 1;
 
 #[derive(clap::Args)]
 pub struct Args {

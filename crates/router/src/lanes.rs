@@ -1,0 +1,46 @@
+//! The threads that relay. Sessions share nothing and do little but system calls, so each stays on
+//! one thread that waits on its own sockets; `journal/router.md` has what that gained.
+
+use std::io;
+
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+
+/// Enough for about 150,000 round trips a second, and as many threads as a store has by default.
+const MAX_LANES: usize = 8;
+
+/// Runtimes of one thread each, which take sessions in turn. Each starts with its first session.
+pub struct Lanes {
+    started: Vec<Runtime>,
+    count: usize,
+    next: usize,
+}
+
+impl Lanes {
+    pub fn new() -> Self {
+        let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_LANES));
+        Self { started: Vec::new(), count, next: 0 }
+    }
+
+    /// Moves `socket` to the next lane, and runs `serve` there. Fails if resources have run out.
+    pub fn spawn<F>(&mut self, socket: TcpStream, serve: impl FnOnce(TcpStream) -> F) -> io::Result<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if self.next == self.started.len() {
+            self.started.push(
+                Builder::new_multi_thread().worker_threads(1).thread_name("lane").enable_all().build()?,
+            );
+        }
+        let _lane = self.started[self.next].enter();
+        self.next = (self.next + 1) % self.count;
+        tokio::spawn(serve(TcpStream::from_std(socket.into_std()?)?));
+        Ok(())
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        self.started.drain(..).for_each(Runtime::shutdown_background);
+    }
+}
