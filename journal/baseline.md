@@ -35,3 +35,16 @@ So the baseline keeps up with 30,000/s, but misses 10 ms there by a wide margin.
 **A flaw in these figures.** Every sysbench trial at 512 threads or more, and most at 256, collapsed,
 and the fault was the client's: see [benchmark-method.md](benchmark-method.md). The rows above are
 what plain sysbench shows, but they understate what the baseline can do with more threads.
+
+With sysbench's compiler off (`bench/run --seconds 4 --threads 128,256,512` as of `9ea7527`, three
+times, on another such machine whose host was busier):
+
+| Row | Threads | Commits/s | p99, ms | CPU, µs/commit |
+|---|--:|--:|--:|--:|
+| Zipf, one round trip | 256 | 59,800 (49,400-76,600) | 6.8-10.3 | 131 |
+| Hot, one round trip | 128 | 16,400 (14,300-19,200) | 10.8-26.7 | 266 |
+| Uniform, one round trip | 256 | 64,400 (39,900-66,300) | 8.1-16.1 | 143 |
+| Uniform, five round trips | 128-256 | 22,600 (21,700-22,900) | 9.6-20.7 | 365 |
+
+Compare a later version with the table that used the same client. The difference between the two
+tables is no gain of Synod's.
