@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+import floor
 from shell import ROOT, Failure, run
 from systems import SYSTEMS
 from work import P99_LIMIT_MS
@@ -45,6 +46,8 @@ def describe_setting(options):
         "date": time.strftime("%Y-%m-%d"),
         "machine": f"{len(os.sched_getaffinity(0))} cores" + (f" ({model[1]})" if model else ""),
         "load_average": round(os.getloadavg()[0], 1),
+        "sync_us": floor.sync_us(options.dir),
+        "round_trip_us": floor.round_trip_us(),
         "accounts": options.accounts,
         "seconds": options.seconds,
     }
@@ -131,6 +134,7 @@ def write(results, folder):
     plot(results["systems"], folder / "benchmarks.png")
     setting = (
         "Commit `{commit}`, {date}, on {machine}, with a load average of {load_average} beforehand. "
+        "A synced 4 KiB write took {sync_us} µs there, and a loopback round trip {round_trip_us} µs. "
         "{accounts:,} accounts; runs of {seconds} s; {minutes} minutes in all. "
         "Every run, trials included, is in [benchmarks.json](benchmarks.json)."
     ).format(**results["setting"])

@@ -41,11 +41,11 @@ class System:
 class Synod(System):
     title = "Synod"
     threads = {
-        "zipf": [16, 64, 128, 256, 512, 1024],
-        "hot": [64, 128, 256, 512],
-        "uniform": [128, 256, 512, 1024],
-        "zipf-interactive": [8, 16, 32, 64],
-        "uniform-interactive": [64, 128, 256, 512],
+        "zipf": [16, 64, 128, 256, 384, 512],
+        "hot": [128, 192, 256],
+        "uniform": [128, 256, 384, 512],
+        "zipf-interactive": [32, 48, 64],
+        "uniform-interactive": [128, 192, 256],
     }
 
     def synod(self, *words):

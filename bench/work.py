@@ -17,6 +17,8 @@ from shell import ROOT, Failure, cpu_seconds, run, say
 from systems import HOST, MEMBERS, Etcd, Synod, settle
 
 P99_LIMIT_MS = 10
+# A short trial meets fewer flushes and compactions than the run that follows it.
+TRIAL_P99_LIMIT_MS = 9
 
 # Skew and style.
 TRANSFERS = {
@@ -30,7 +32,7 @@ TRANSFERS = {
 ROWS = [*TRANSFERS, "open-loop", "log"]
 
 OPEN_LOOP_RATES = [10_000, 30_000, 50_000, 75_000, 100_000, 125_000, 150_000, 200_000]
-LOG_IN_FLIGHT = [2048, 8192, 32768]
+LOG_IN_FLIGHT = [2048, 4096, 8192]
 ETCD_CLIENTS = [256, 1024, 2048]
 
 
@@ -90,7 +92,7 @@ def best_of(system, row, counts, drive, options):
         return show(row, f"{threads} threads", {"threads": threads, **drive(threads, seconds)})
 
     def merit(trial):
-        too_slow = isinstance(system, Synod) and trial["p99_ms"] > P99_LIMIT_MS
+        too_slow = isinstance(system, Synod) and trial["p99_ms"] > TRIAL_P99_LIMIT_MS
         return -trial["p99_ms"] if too_slow else trial["rate"]
 
     trials = [timed(threads, trial_seconds(options)) for threads in counts] if len(counts) > 1 else []
