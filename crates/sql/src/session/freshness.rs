@@ -5,6 +5,7 @@
 //! are chosen, and until a majority confirms that no other primary has written newer ones.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use synod_replica::WaitError;
 use synod_store::{Catalog, Error as StoreError};
@@ -13,6 +14,10 @@ use synod_types::Position;
 use super::Session;
 use super::transaction::{Open, State};
 use crate::error::{Error, Result};
+
+/// Every read on the primary needs one round to a majority. That is no wait for the member to catch
+/// up, so a session that will not wait for locks or positions is still allowed this long for it.
+const PRIMARY_ROUND: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Waits until a snapshot taken now would be as fresh as the session asks.
@@ -51,7 +56,8 @@ impl Session {
     }
 
     async fn wait_latest(&self) -> Result<()> {
-        let confirmed = self.replica.wait_latest(self.variables.wait);
+        let least = if self.seat.primary().is_some() { PRIMARY_ROUND } else { Duration::ZERO };
+        let confirmed = self.replica.wait_latest(self.variables.wait.max(least));
         self.while_seated(confirmed, || "no majority has confirmed that this member is up to date".into())
             .await
     }

@@ -81,6 +81,16 @@ async fn a_strong_read_on_any_member_sees_the_commit_just_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_session_that_will_not_wait_can_still_read_on_the_primary() {
+    let cluster = with_a_counter(Cluster::of(3)).await;
+    let mut session = cluster.connect_primary().await;
+    session.query("SET synod_wait_ms = 0").await.unwrap();
+    for _ in 0..1000 {
+        session.query("SELECT n FROM counter").await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_primary_that_does_not_know_it_is_deposed_serves_no_stale_read() {
     let cluster = with_a_counter(Cluster::of(3).proxied()).await;
     let former = cluster.primary().await;
