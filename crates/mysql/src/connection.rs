@@ -52,7 +52,7 @@ pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, 
 async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> Option<Connection> {
     let mut link = new_link(socket);
     let Ok(seat) = shared.replica.admit() else {
-        link.outbox.packet(|out| errors::recovering().encode_as_greeting(out));
+        link.outbox.packet(|out| errors::recovering().encode(out));
         return link.close(End::Answered).await;
     };
     let client = Client { shared, seat, host, id, challenge: Challenge::random() };

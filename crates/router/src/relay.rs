@@ -40,7 +40,7 @@ impl Router {
         let mut first = Outbox::default();
         match &reached {
             Ok(upstream) => first.packet(|out| out.extend(&upstream.greeting)),
-            Err(refusal) => first.packet(|out| refusal.encode_as_greeting(out)),
+            Err(refusal) => first.packet(|out| refusal.encode(out)),
         }
         if client.write_all(first.bytes()).await.is_err() {
             return;

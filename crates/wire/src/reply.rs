@@ -146,7 +146,8 @@ impl ServerError {
         Self { code, state: state.into(), message: message.into() }
     }
 
-    /// Appends the payload.
+    /// Appends the payload. MySQL leaves the SQLSTATE out of an error that takes the greeting's
+    /// place, but we do not: PyMySQL would skip as many bytes of the message instead.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_u8(Self::MARKER);
         out.put_u16_le(self.code);
@@ -155,14 +156,7 @@ impl ServerError {
         out.put_slice(self.message.as_bytes());
     }
 
-    /// Appends the payload of an error sent in place of the greeting, which has no SQLSTATE.
-    pub fn encode_as_greeting(&self, out: &mut Vec<u8>) {
-        out.put_u8(Self::MARKER);
-        out.put_u16_le(self.code);
-        out.put_slice(self.message.as_bytes());
-    }
-
-    /// Reads a payload of either form.
+    /// Reads a payload, with or without a SQLSTATE.
     pub fn decode(payload: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(payload);
         let (_marker, code) = (reader.u8()?, reader.u16()?);

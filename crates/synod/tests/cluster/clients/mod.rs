@@ -102,6 +102,15 @@ async fn pymysql() {
 }
 
 #[tokio::test]
+async fn stock_clients_show_the_whole_of_an_error_in_place_of_the_greeting() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.kill_member(1);
+    let connect = format!("import pymysql; pymysql.connect(host='127.0.0.1', port={})", cluster.ports.0);
+    run(PYTHON, &["-c", &connect]).await.fails(1, "(1040, 'The cluster has no primary");
+    mariadb(&cluster, &["--skip-ssl"], "SELECT 1").await.fails(1, "1040 (08004): The cluster has no primary");
+}
+
+#[tokio::test]
 async fn connector_j() {
     program(&["java", "-cp", CONNECTOR_J, &format!("{HERE}/WithConnectorJ.java")]).await;
 }
