@@ -86,6 +86,24 @@ async fn mistakes_get_the_right_exit_status_and_a_remedy() {
 }
 
 #[tokio::test]
+async fn every_server_names_a_bad_configuration_file_and_its_fault() {
+    let cluster = Cluster::of(1).create();
+    for (server, file) in [("log", "m1/synod.toml"), ("store", "m1/synod.toml"), ("router", "router.toml")] {
+        let path = format!("{}/{file}", cluster.folder);
+        let good = std::fs::read_to_string(&path).unwrap();
+        for (bad, complaint) in [
+            (format!("{good}\n[unclosed"), "[unclosed"),
+            (format!("leese = \"1s\"\n{good}"), "unknown field `leese`"),
+            (good.replace("version = 1", "version = 2"), "run the Synod that wrote the file"),
+        ] {
+            std::fs::write(&path, bad).unwrap();
+            synod(&format!("{server} --config {path}")).await.fails(1, &path).fails(1, complaint);
+        }
+        std::fs::write(&path, good).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn status_answers_though_members_are_frozen() {
     let cluster = Cluster::start().await;
     let frozen = cluster.primary().await;
