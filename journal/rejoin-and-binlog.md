@@ -1,7 +1,7 @@
 # What the binlog is for, and how a store rejoins
 
-**The problem.** The brief has a restarting server delete its unagreed transactions "before doing anything else". In the
-design that it describes, those may already be in the database's tables. Ours never are: only chosen transactions reach
+**The problem.** A restarting server must delete its unagreed transactions before it does anything else. In
+MySQL, those may already be in the database's tables. Ours never are: only chosen transactions reach
 the engine. So we had to decide what a local binlog is still for.
 
 **Options** (only the last was built, in 04d2cd0).
