@@ -20,7 +20,10 @@ fn log_bytes(cluster: &Cluster, member: u8) -> u64 {
 
 /// Writes `mib` more, and then, with payments still flowing, sees each log come down to `limit`.
 async fn write_and_level_off(cluster: &Cluster, payments: &Payments, mib: usize, members: &[u8], limit: u64) {
-    payments.wait_for_more(mib * PAYMENTS_PER_MIB).await;
+    // One wait for all of it would be a test of speed.
+    for _ in 0..mib {
+        payments.wait_for_more(PAYMENTS_PER_MIB).await;
+    }
     for &member in members {
         wait_until("the log to be trimmed", async || log_bytes(cluster, member) <= limit).await;
     }
