@@ -6,7 +6,7 @@
 
 **One question.** *Should this node hold the stretch that ends here?* Yes if a majority's stores have not flushed it; or, within
 the byte budget, if some member needs it or it is among the newest 256 MiB. Trimming drops what gets a no, and filling
-fetches what gets a yes, so the two cannot fight. The budget is 64 GiB, but never more than the log leaves free on the disk.
+fetches what gets a yes, so the two cannot fight. The budget is [512 GiB](beyond-memory.md), but never more than the log leaves free on the disk.
 
 **Damage is patched, not rewritten.** A bad record becomes a hole of exactly its slots, and a small `.patch` file covers it.
 Dropping the whole segment would have been simpler, but then three members with one flipped bit each in the same
@@ -34,7 +34,8 @@ transactions, and 5,000 payments/s went on throughout.
 
 The run showed a wrong guess. `synod status` counted progress in transactions, and said 0% until the last ten seconds:
 payments arrived faster than the large transactions before them were applied. It now counts bytes (a8307e2), from a
-32-point profile of each log node's files.
+32-point profile of each log node's files. With 6 GB (759244e) it counted down 51, 26, 19 and 11 s over a catch-up of
+at most 46 s. That run's p99 was worse, 46 to 256 ms, and its longest gap 234 ms.
 
 ## Outcomes
 

@@ -144,8 +144,9 @@ pub(crate) mod default {
     pub fn lease() -> Duration {
         Duration::from_secs(1)
     }
+    /// Covers the rebuild of a 2 TB store at peak load: see docs/scale.md.
     pub fn retention_budget() -> u64 {
-        64 * GIB
+        512 * GIB
     }
     pub fn retention_minimum() -> u64 {
         256 * MIB
