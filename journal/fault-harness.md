@@ -38,3 +38,34 @@ library cannot pipeline, so it logs in and hands over its socket.
 
 Disks are only destroyed when `synod status` shows every member well. A flipped bit may go unnoticed for the rest of a
 run, so that member counts as hurt until it is wiped, and later victims are swapped for it if need be.
+
+## Can it fail?
+
+Two controls on real processes, beside the checker's own tests. With every fsync made a no-op (`--lying-disks`, cd3c042),
+3 of the first 10 short seeds broke. I expected lost commits. Instead the nodes noticed the damage and gave up their
+votes, so the verdict that broke was `Recovers`. To see a real loss, I erased two disks of three behind a lagging third
+and ran `synod member force` under `record` (f29b1ba): 4,270 `Durable` checks failed, and six other promises with them.
+
+## What it found
+
+No lost commit and no wrong row. Five lesser things; the results in docs/promises.md name the fixes.
+
+- A node with a damaged file answered `forgotten` for ever, having "asked all peers" before any was connected.
+- A store that stopped on a full disk aborted on its way out.
+- A failed disk read gave error 1030, of which no document said whether it means "not committed".
+- A store killed between cutting its binlog and logging the count never told how many transactions it had discarded.
+- A primary that could send but not hear cost up to 1.29 s. Only real packets show this: without acknowledgements TCP
+  never delivers the release of the lease, whereas the relay would have.
+
+## Where the harness was wrong
+
+- It demanded freshness of a snapshot's second read, and of plain reads on replicas. The interface promises neither.
+  The first is now dated from the snapshot, and the second asks for `latest` (e8a6b57).
+- The timing scenarios copy no logs, and the checker took that for an empty log and called every commit lost. They are now
+  judged by the stores' final rows (424c37e). The first 20-minute run's saved history was judged again, and passed.
+- The first `stale-primary` "passed" at 2,600 payments a second on a busy machine, after its load had ended. Scenarios now
+  fail unless the log first grows at the full rate. 256 connections could not reach it on eight cores; 1,000 can.
+- In the first `returning-primary` the lagging member had caught up before the old primary returned. Its store now
+  starts at that same moment.
+- Five seeds failed through my own handling: one got SIGHUP from a closing shell, and I deleted the folders of four while
+  they ran. They were rerun, and are not counted as findings.
