@@ -57,6 +57,10 @@ At 30,000 commits/s on real processes, two things broke that:
   sessions logging in again on a busy machine. So loyalty went down from 15/20 to 13/20. It cannot go much lower: a stall
   of 300 ms, a renewal and a beat that were just due (100 ms) and one TCP retransmission (200 ms) must fit inside it.
 
+A test on two cores then lost a lease to two stalls of 0.3 periods in a row, the store's and then its log node's. The
+renewal between them had been waiting for the next beat, so the followers counted one long stall. A late renewal now
+sends a beat at once.
+
 ## A wrong first idea
 
 The leader was to resign when nothing had been *chosen* for half a period. On paper that livelocks with slow disks: every

@@ -103,6 +103,22 @@ fn neither_a_stall_nor_a_half_cut_follower_deposes_the_primary() -> Verdict {
     Ok(())
 }
 
+/// The followers must hear of the renewal between the two stalls, or they count them as one.
+#[test]
+fn a_stall_of_the_store_and_then_of_its_log_node_is_survived() -> Verdict {
+    for phase in 0..20 {
+        let (mut world, [a, _, _]) = start(false)?;
+        let epoch = world.oracle.base().epoch();
+        world.run_for(LEASE * phase / 200)?;
+        world.inject(a, Fault::FreezeDatabase(LEASE * 3 / 10))?;
+        world.run_for(LEASE * 36 / 100)?;
+        world.inject(a, Fault::Pause(LEASE * 3 / 10, false))?;
+        world.run_for(2 * LEASE)?;
+        assert_eq!(world.oracle.base().epoch(), epoch, "phase {phase}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_switchover_goes_to_the_member_named() -> Verdict {
     let (mut world, [a, .., e]) = start::<5>(false)?;

@@ -41,8 +41,13 @@ impl Core {
     pub fn renew(&mut self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
         self.check_lease(now, epoch)?;
         if let State::Leader(leader) = &mut self.state {
-            leader.lease = Lease::Held { until: now + self.config.loyalty() };
-            self.loyalty.primary_until = now + self.config.loyalty();
+            let until = now + self.config.loyalty();
+            // After a stall the followers' loyalty is well used up, and cannot wait for the next beat.
+            if self.loyalty.primary_until + 3 * self.config.heartbeat() < until {
+                leader.beat_at = now;
+            }
+            leader.lease = Lease::Held { until };
+            self.loyalty.primary_until = until;
         }
         Ok(())
     }
