@@ -60,11 +60,14 @@ fn remove(path: &Path) {
 async fn assert_whole_alone(cluster: &Cluster, member: u8) {
     let client = cluster.client(member);
     let whole = async || client.status().await.ok().filter(|status| status.history.missing == 0);
-    eventually("every hole to be filled", whole).await;
+    let before = eventually("every hole to be filled", whole).await;
+    // A node that is alone vouches only for the chosen point it saved, which it does once a period.
+    tokio::time::sleep(3 * cluster.config(member).lease).await;
     cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
     cluster.restart(log(member)).await;
     let client = cluster.client(member);
     let chosen = client.status().await.unwrap().chosen;
+    assert!(chosen >= before.chosen, "only {chosen} of {} transactions would be read", before.chosen);
     let mut subscription = client.subscribe(Default::default()).await.unwrap();
     let read_all = async { while subscription.next().await.unwrap().through().position < chosen {} };
     tokio::time::timeout(PATIENCE, read_all).await.expect("a hole was left");
