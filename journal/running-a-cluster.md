@@ -30,3 +30,13 @@ idle sockets cannot make a primary look dead to a load balancer.
 
 **`status` looks twice.** Its 2 s are spent as one survey of 1 s and, if anyone was silent or behind, a second of
 0.6 s. Time left needs two samples, and a frozen primary has usually been replaced while we waited for it.
+
+## A bug: the port outlives the lock
+
+A fault run killed a busy primary and ran `synod up` at once; the new store stopped with "address
+already in use" (4 times in 32). `up` goes by the pid file's lock, but the kernel drops a dying
+process's locks before it closes its sockets, and the listening socket goes last. A process now waits,
+after taking the pid file, until the one named in it has finished exiting. That covers every port and
+folder lock at once, where retrying would have been needed at each. With 4,000 sockets open, the old
+code failed within twenty rounds and the new code in none:
+`up_replaces_a_store_that_is_still_closing_its_sockets`.

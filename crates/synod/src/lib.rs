@@ -15,4 +15,4 @@ macro_rules! say {
 pub mod commands;
 pub mod layout;
 pub mod remote;
-mod system;
+pub mod system;

@@ -40,6 +40,20 @@ async fn up_starts_only_what_is_not_running() {
 }
 
 #[tokio::test]
+async fn up_replaces_a_store_that_is_still_closing_its_sockets() {
+    synod::system::raise_open_file_limit();
+    let cluster = Cluster::of(1).start().await;
+    let line = format!("kill -9 $(cat {0}/m1/store.pid) && {BINARY} up --dir {0}", cluster.folder);
+    let sql = cluster.config(1).store.sql;
+    for _ in 0..20 {
+        // The more there are, the longer its port outlives its lock.
+        let connect = |_| std::net::TcpStream::connect(sql).unwrap();
+        let _sockets: Vec<_> = (0..4000).map(connect).collect();
+        run("sh", &["-c", &line]).await.ok();
+    }
+}
+
+#[tokio::test]
 async fn a_stale_pid_file_gets_no_stranger_killed() {
     let cluster = Cluster::of(1).create();
     let mut stranger = tokio::process::Command::new("sleep").arg("100").kill_on_drop(true).spawn().unwrap();
