@@ -1,9 +1,8 @@
 //! A log node whose folder is empty, old, damaged or full.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -38,22 +37,6 @@ fn files(cluster: &Cluster, member: u8, extension: &str) -> Vec<PathBuf> {
         all.filter(|path| path.extension().is_some_and(|found| found == extension)).collect();
     files.sort();
     files
-}
-
-fn flip_a_bit(path: &Path) {
-    let file = File::options().read(true).write(true).open(path).unwrap();
-    let (middle, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
-    file.read_exact_at(&mut byte, middle).unwrap();
-    file.write_all_at(&[byte[0] ^ 4], middle).unwrap();
-}
-
-fn truncate(path: &Path) {
-    let file = File::options().write(true).open(path).unwrap();
-    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
-}
-
-fn remove(path: &Path) {
-    fs::remove_file(path).unwrap();
 }
 
 /// Restarted with nobody to ask, a member's own files must hold every transaction from the first.
@@ -151,7 +134,7 @@ async fn the_scrubber_finds_a_flipped_bit_a_truncated_file_and_a_missing_one_and
     payments.wait_for_more(1000).await;
     let member = cluster.primary().await;
     let sealed = files(&cluster, member, "seg");
-    remove(&sealed[0]);
+    delete(&sealed[0]);
     flip_a_bit(&sealed[2]);
     truncate(&sealed[4]);
 
@@ -165,7 +148,7 @@ async fn the_scrubber_finds_a_flipped_bit_a_truncated_file_and_a_missing_one_and
 async fn damage_to_the_newest_file_of_a_stopped_log_node_is_noticed_and_mended() {
     let cluster = Cluster::start().await;
     let payments = cluster.pay().await;
-    for harm in [flip_a_bit, truncate, remove] {
+    for harm in [flip_a_bit, truncate, delete] {
         payments.wait_for_more(300).await;
         cluster.kill(log(1));
         harm(&files(&cluster, 1, "tail")[0]);

@@ -128,14 +128,6 @@ fn largest(folder: &Path, extension: Option<&str>) -> PathBuf {
     files_in(folder).into_iter().filter(fits).max_by_key(|file| bytes_in(file)).expect("there is such a file")
 }
 
-fn truncate(file: &Path) {
-    std::fs::File::options().write(true).open(file).unwrap().set_len(bytes_in(file) / 2).unwrap();
-}
-
-fn delete(file: &Path) {
-    std::fs::remove_file(file).unwrap();
-}
-
 /// Does each kind of damage in turn to the file that `pick` finds in a stopped primary's folder.
 async fn survive_damage(setup: Setup, pick: fn(&Path) -> PathBuf) {
     let cluster = setup.start().await;

@@ -26,10 +26,28 @@ pub fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
+/// The middle of what a file holds. The zeros reserved at the end of a segment are no part of that:
+/// they can be more than half of it, and harm to them is no damage.
+fn middle(path: &Path) -> u64 {
+    let bytes = fs::read(path).unwrap();
+    let written = bytes.iter().rposition(|&byte| byte != 0).map_or(bytes.len(), |last| last + 1);
+    written as u64 / 2
+}
+
 /// Flips one bit in the middle of a file, in place.
 pub fn flip_a_bit(path: &Path) {
     let file = fs::File::options().read(true).write(true).open(path).unwrap();
-    let (middle, mut byte) = (bytes_in(path) / 2, [0]);
+    let (middle, mut byte) = (middle(path), [0]);
     file.read_exact_at(&mut byte, middle).unwrap();
     file.write_all_at(&[byte[0] ^ 4], middle).unwrap();
+}
+
+/// Cuts a file off in the middle.
+pub fn truncate(path: &Path) {
+    fs::File::options().write(true).open(path).unwrap().set_len(middle(path)).unwrap();
+}
+
+/// Removes a file.
+pub fn delete(path: &Path) {
+    fs::remove_file(path).unwrap();
 }

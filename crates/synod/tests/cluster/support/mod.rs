@@ -29,7 +29,7 @@ use synod_types::MemberId;
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::cluster::{Cluster, Link, Setup};
-pub use self::files::{bytes_in, copy_folder, files_in, flip_a_bit};
+pub use self::files::{bytes_in, copy_folder, delete, files_in, flip_a_bit, truncate};
 pub use self::home::Home;
 pub use self::inspect::http_get;
 pub use self::payments::{Ledger, Payments};
