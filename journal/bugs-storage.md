@@ -33,3 +33,7 @@ leaves the segments of two logs side by side, and history checked epochs only up
 every chosen slot. Reading further, a later restart could also have taken the other log's entries for accepted ones, so when
 segments overlap beyond the base, the node gives up its vote and writes those entries afresh. Test:
 `entries_of_an_old_backup_copied_among_the_files_are_never_served_or_recovered_later`.
+
+**A test's fault: half a tail can be zeros.** `a_damaged_binlog_is_found_and_costs_nothing` once waited in vain for a truncation to
+be found. It cut the file at half its length, but a tail doubles as it grows, so just after that its middle lies beyond the last
+record, and nothing is lost. The tests now harm the middle of what was written.

@@ -1,0 +1,66 @@
+# Journal
+
+Why Synod is as it is: each file has a problem, the options with their numbers, the choice, and what went wrong.
+[The tour](../docs/architecture.md) says what is where.
+
+## Consensus
+
+- [own-paxos](own-paxos.md): why no existing library is used
+- [phxsql](phxsql.md): what we keep of PhxSQL, and where we depart from it
+- [core-never-reads](core-never-reads.md): a core without a disk; followers skip ahead and fill in later
+- [elections](elections.md): who may win, and how the lease period is spent
+- [old-disks](old-disks.md): members that come back with an empty or restored disk
+- [strong-reads](strong-reads.md): confirmed by a majority, not trusted to the lease
+- [rounds](rounds.md): a round for each transaction, batches, or pipelined batches
+
+## The log node
+
+- [log-node](log-node.md): one loop, one disk thread, and where the time goes
+- [tail-writes](tail-writes.md): growing, preallocated or direct writes
+- [torn-or-damaged](torn-or-damaged.md): telling an unfinished write from a lost one
+- [history](history.md): one policy for trimming, filling and mending
+- [connections](connections.md): who gets in, and how a dead link is noticed
+- [client-library](client-library.md): push back, don't resend
+
+## The store
+
+- [store-locks](store-locks.md): locks, unchosen versions and being deposed
+- [store-snapshots](store-snapshots.md): layers over a frozen engine
+- [change-records](change-records.md): records that can be read without a store
+- [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
+- [keeping-the-lease](keeping-the-lease.md): when a store renews, and when it lets go
+- [checkpoints](checkpoints.md): rebuilding a store, and comparing stores
+
+## SQL and clients
+
+- [sql-parser](sql-parser.md): a hand-written parser, and no plan cache
+- [sql-answers](sql-answers.md): when a session may answer, and what an ID names
+- [mysql-server](mysql-server.md): the protocol, and the threads that serve it
+- [router](router.md): finding the primary, and leaving a former one
+
+## Speed and scale
+
+- [baseline](baseline.md): the first version that did the main job, measured
+- [benchmark-method](benchmark-method.md): measuring without fooling ourselves
+- [speed-store](speed-store.md): the bottleneck as it moved
+- [hot-rows](hot-rows.md): when locks go, and who runs the transaction
+- [latency-at-peak](latency-at-peak.md): where the tail at 30,000 payments a second came from
+- [beyond-memory](beyond-memory.md): data larger than memory
+- [idle-cost](idle-cost.md): what an idle member costs
+- [fleet-across-zones](fleet-across-zones.md): two hundred clusters
+- [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry
+
+## Checking
+
+- [checking-the-core](checking-the-core.md): the simulator, the model checker and the planted bugs
+- [fault-harness](fault-harness.md): checking the promises from outside
+- [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
+- [fuzzing](fuzzing.md): four targets, and what they leave out
+
+## Bugs, and how each was found
+
+- [bugs-storage](bugs-storage.md): segments, storage and history
+- [bugs-log-node](bugs-log-node.md): the log node's process
+- [bugs-store](bugs-store.md): the store
+- [bugs-replica](bugs-replica.md): the store's life beside the log
+- [bugs-sql](bugs-sql.md): the SQL session
