@@ -17,11 +17,11 @@ in a short run, and may *ambush* a node right after it promises, opens an epoch 
 
 ## The million seeds
 
-`make sim SIM_SEEDS=1000000`, at 3278434, on 8 cores: **all passed**, in 645 s. That is 5.8 billion steps, 60 million
+`make sim SIM_SEEDS=1000000`, at c65dd1f, on 8 cores: **all passed**, in 656 s. That is 5.9 billion steps, 60 million
 faults, 5.7 million epochs, 193 million commits acknowledged and 6.5 million refused, 3.6 million skips, 473,000 votes
-regained and 17,393 rolled-back disks exposed. The tests run 5,000.
+regained and 17,411 rolled-back disks exposed. The tests run 5,000.
 
-It was the third attempt. Seed numbers belong to the commit named, since any change to the code changes what a seed does.
+It first passed at 3278434, on the third attempt. Seed numbers belong to the commit named, since any change to the code changes what a seed does.
 
 | seed | what broke | mended in |
 |---|---|---|
@@ -66,8 +66,8 @@ tells the attempts apart makes each round a new state.
 
 `make planted` turns on each of six bugs, and fails unless some seed breaks with it and passes without.
 
-Five are caught within the first twenty seeds. Two of those, acknowledging before fsync and forgetting a promise, are
+Five are caught within the first few dozen seeds. Two of those, acknowledging before fsync and forgetting a promise, are
 caught by the witnesses, which see an honest disk go backwards. *Counting inherited entries as chosen* takes four elections
 in just the wrong order. At first 50,000 seeds missed it, and that showed a weakness in the simulator: a cut link still
 delivered what was already on its way, so a new leader's epoch record nearly always got out. With that mended, seed 16666
-found it.
+found it (44922 as of 6749a98).
