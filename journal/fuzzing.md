@@ -12,6 +12,9 @@ on and no sanitizer. Two full runs, on a shared and very busy 32-core VM; the se
 
 The commits are those of the code under test. Coverage was still creeping up when the runs ended.
 
+`segment_recovery` ran for ten more minutes on segment format 2 (213c9d6), from an empty corpus on the same busy machine:
+1,370,265 inputs, 1,569 edges, no crash.
+
 **Random bytes alone would test only the first check.** A checksum, a login or a keyword stops nearly all of them. So:
 
 - `mysql_protocol` talks to the real server over a socket. Most inputs get a valid login first, and some get framing and two
