@@ -35,6 +35,7 @@ So the baseline keeps up with 30,000/s, but misses 10 ms there by a wide margin.
 **A flaw in these figures.** Every sysbench trial at 512 threads or more, and most at 256, collapsed,
 and the fault was the client's: see [benchmark-method.md](benchmark-method.md). The rows above are
 what plain sysbench shows, but they understate what the baseline can do with more threads.
+Measured again without the flaw, its median on Zipf was 92,016/s: see [the benchmarks](../docs/benchmarks.md#against-the-baseline).
 
 With sysbench's compiler off (`bench/run --seconds 4 --threads 128,256,512` as of `9ea7527`, three
 times, on another such machine whose host was busier):
