@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, Epoch, MemberId, Membership, NodeId, Position};
+use synod_types::{Addresses, Epoch, Holdings, MemberId, Membership, NodeId, Position};
 
 /// How far a store has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,4 +82,6 @@ pub struct Status {
     pub standbys: Vec<(MemberId, Position)>,
     /// Its files.
     pub history: HistoryStatus,
+    /// What its files and its store really hold.
+    pub holdings: Holdings,
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Found, Patch, Reader, Seek, SegmentInfo, Segments, Space, Span};
-use synod_types::{Base, ClusterId, Entry, Epoch, Slot};
+use synod_types::{Base, ClusterId, Entry, Epoch, Position, Slot};
 
 use crate::Outcomes;
 use crate::point::{self, FOUNDING, span_of};
@@ -106,6 +106,21 @@ impl History {
         let holes =
             self.0.segments.holes().into_iter().map(|hole| Span { after: hole.after.max(FOUNDING), ..hole });
         holes.filter(|hole| !hole.is_empty() && hole.after.index < chosen).collect()
+    }
+
+    /// The positions in the files, as stretches that each run from after one through another.
+    /// Nothing beyond `chosen` is included, since the entries there may yet be cut.
+    pub fn positions(&self, chosen: Position) -> Vec<(Position, Position)> {
+        let mut stretches: Vec<(Position, Position)> = Vec::new();
+        for span in self.held() {
+            let (after, through) = (Position(span.after.key), chosen.min(Position(span.through.key)));
+            match stretches.last_mut() {
+                Some((_, end)) if after <= *end => *end = through.max(*end),
+                _ if after < through => stretches.push((after, through)),
+                _ => {}
+            }
+        }
+        stretches
     }
 
     /// What is believed to be here, file by file. The last may reach beyond what is chosen.

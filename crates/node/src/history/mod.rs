@@ -136,6 +136,11 @@ impl History {
         self.0.state.subscribe()
     }
 
+    /// The stretches of positions in the files, up to `chosen`.
+    pub fn positions(&self, chosen: Position) -> Vec<(Position, Position)> {
+        self.0.files.positions(chosen)
+    }
+
     /// A reader for one subscription.
     pub fn reader(&self) -> Reader {
         Reader::new(self.0.clone())

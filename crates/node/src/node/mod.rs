@@ -10,7 +10,7 @@ use synod_client::{Status, View};
 use synod_config::{Config, Rejoin};
 use synod_net::Credentials;
 use synod_paxos::{Core, Output, Ticket, Time};
-use synod_types::{Epoch, MemberId, Position, Recovered, Slot};
+use synod_types::{Epoch, Holdings, MemberId, Position, Recovered, Slot};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -85,6 +85,10 @@ impl Node {
             store: self.seat.as_ref().and_then(Seat::report),
             standbys: self.core.standbys(now).collect(),
             history: context.history.state().borrow().status,
+            holdings: Holdings {
+                flushed: self.seat.as_ref().and_then(Seat::report).unwrap_or_default().flushed,
+                log: context.history.positions(self.core.base().tip.position),
+            },
         }
     }
 

@@ -1,0 +1,79 @@
+//! Which members really hold the chosen transactions.
+//!
+//! A vote is not a copy. A voter may have skipped over part of the log, or trimmed it, and its
+//! store may be far behind. So the question whether data survives a failure is answered from what
+//! is on the disks, and never by counting votes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// The chosen transactions that one member would still have after a power cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Its store has flushed everything up to here. Zero if it has no store that answers.
+    pub flushed: Position,
+    /// The stretches of its log, in order. Each runs from just after its first position through its second.
+    pub log: Vec<(Position, Position)>,
+}
+
+impl Holdings {
+    /// How far these members, and no others, could rebuild the database: they start from the
+    /// furthest of their stores, and go on through their logs until they meet a hole in all of them.
+    pub fn rebuildable_through<'a>(members: impl IntoIterator<Item = &'a Self>) -> Position {
+        let (mut reached, mut stretches) = (Position(0), Vec::new());
+        for member in members {
+            reached = reached.max(member.flushed);
+            stretches.extend_from_slice(&member.log);
+        }
+        stretches.sort();
+        for (after, through) in stretches {
+            if after <= reached {
+                reached = reached.max(through);
+            }
+        }
+        reached
+    }
+
+    /// How many of these members can be lost, whichever they are, before some transaction up to
+    /// `through` is gone. `None` if one is missing already.
+    pub fn failures_survived(members: &[Self], through: Position) -> Option<usize> {
+        // A cluster has at most nine members, so every set of survivors is simply tried.
+        let is_fatal = |lost: &u32| {
+            let survivors = members.iter().enumerate().filter(|(index, _)| lost >> index & 1 == 0);
+            Self::rebuildable_through(survivors.map(|(_, member)| member)) < through
+        };
+        let fewest_fatal = (0..1 << members.len()).filter(is_fatal).map(u32::count_ones).min();
+        fewest_fatal.map_or(members.len(), |lost| lost as usize).checked_sub(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(flushed: u64, log: &[(u64, u64)]) -> Holdings {
+        let log = log.iter().map(|&(after, through)| (Position(after), Position(through))).collect();
+        Holdings { flushed: Position(flushed), log }
+    }
+
+    #[test]
+    fn one_members_log_bridges_the_hole_in_anothers() {
+        let (skipped, behind) = (member(10, &[(0, 20), (60, 100)]), member(0, &[(15, 60)]));
+        assert_eq!(Holdings::rebuildable_through([&skipped]), Position(20));
+        assert_eq!(Holdings::rebuildable_through([&behind]), Position(0));
+        assert_eq!(Holdings::rebuildable_through([&skipped, &behind]), Position(100));
+    }
+
+    #[test]
+    fn three_votes_may_be_one_copy() {
+        let (copy, newcomer) = (member(80, &[(50, 100)]), member(0, &[(50, 100)]));
+        let survived = |members: &[&Holdings]| {
+            Holdings::failures_survived(&members.iter().copied().cloned().collect::<Vec<_>>(), Position(100))
+        };
+        assert_eq!(survived(&[&copy, &copy, &copy]), Some(2));
+        assert_eq!(survived(&[&copy, &copy, &newcomer]), Some(1));
+        assert_eq!(survived(&[&copy, &newcomer, &newcomer]), Some(0));
+        assert_eq!(survived(&[&newcomer, &newcomer]), None);
+    }
+}
