@@ -30,6 +30,8 @@ impl Error {
     pub(crate) const TIMEOUT: u16 = 1205;
     pub(crate) const DEADLOCK: u16 = 1213;
     pub(crate) const NOT_PRIMARY: u16 = 1290;
+    pub(crate) const TABLE_CHANGED: u16 = 1412;
+    pub(crate) const INTERNAL: u16 = 1815;
     pub(crate) const FENCED: u16 = 1927;
 }
 

@@ -16,14 +16,14 @@ pub enum Error {
     /// The transaction was sequenced, and the log's verdict did not arrive in time.
     #[error("the outcome of the transaction is unknown")]
     Unknown(Option<TxnId>),
-    /// Waiting for the lock would have closed a cycle. The transaction is rolled back.
-    #[error("deadlock; the transaction was rolled back")]
+    /// Waiting for the lock would have closed a cycle. The others wait until this transaction is dropped.
+    #[error("deadlock")]
     Deadlock,
-    /// The row changed after the transaction's snapshot. The transaction is rolled back.
-    #[error("the row changed after this transaction's snapshot; the transaction was rolled back")]
+    /// The row changed after the transaction's snapshot.
+    #[error("the row changed after this transaction's snapshot")]
     Conflict,
-    /// The lock stayed taken for too long. The transaction is rolled back.
-    #[error("the wait for a row lock ran out; the transaction was rolled back")]
+    /// The lock stayed taken for too long.
+    #[error("the wait for a row lock ran out")]
     LockTimeout,
     /// Too much is waiting for the log or the disk, or open transactions hold too much memory.
     #[error("overloaded; nothing was done, so try again")]

@@ -23,10 +23,7 @@ impl Session {
         let (counts, position) = match result {
             Ok(counts) if !open.lasting => (counts, Some(self.commit_open(open).await?)),
             _ => {
-                if !open.lasting {
-                    self.spend_id();
-                }
-                self.leave(open, result.as_ref().err());
+                self.leave(open);
                 (result?, None)
             }
         };

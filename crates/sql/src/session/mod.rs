@@ -4,6 +4,7 @@
 //! session tells the truth about the requests that it is still given, and asks to be closed.
 
 mod change;
+mod failure;
 mod freshness;
 mod functions;
 mod prepared;
@@ -126,8 +127,10 @@ impl Session {
             if self.met_contention && matches!(statement, Statement::Begin { .. }) {
                 Box::pin(self.read_ahead(statements.as_slice())).await;
             }
-            if sink.is_full() {
-                sink.flush().await.map_err(|_| Error::disconnected())?;
+            if sink.is_full() && sink.flush().await.is_err() {
+                let error = Error::disconnected();
+                self.fail(&error, self.stake());
+                return Err(error);
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -135,6 +138,11 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+        let stake = self.stake_in(statement);
+        self.dispatch(statement, call).await.inspect_err(|error| self.fail(error, stake))
+    }
+
+    async fn dispatch(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
         self.admit(statement)?;
         if !matches!(statement, Statement::Show(Show::Warnings)) {
             self.last_error = None;
@@ -189,8 +197,6 @@ impl Session {
                     primary.member, primary.sql
                 ));
             }
-        } else if matches!(error.code, Error::FENCED | Error::DISCONNECTED) {
-            self.killed = Some(error.clone());
         }
         self.last_error = Some(error.clone());
         error

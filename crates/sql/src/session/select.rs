@@ -13,7 +13,7 @@ use crate::{Done, Sink, Status, Value};
 
 impl Session {
     pub(super) async fn select(&mut self, select: &ast::Select<'_>, call: Call<'_, impl Sink>) -> Result<()> {
-        let locking = select.for_update && select.source.is_some();
+        let locking = select.locks();
         // Wait before resolving names, so that they are as fresh as the rows.
         if locking {
             self.check_writable()?;
@@ -38,7 +38,7 @@ impl Session {
                 true => Box::pin(self.read_locking(&mut open, &plan, status, call.sink)).await,
                 false => self.read_snapshot(&mut open, &plan, status, call.sink).await,
             };
-            self.leave(open, read.as_ref().err());
+            self.leave(open);
             position = Some(read?);
         } else {
             let slots = self.call_functions(&plan.slots, None).await?;

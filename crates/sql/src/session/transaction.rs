@@ -29,16 +29,6 @@ pub struct Open {
     pub unconfirmed: bool,
 }
 
-impl Error {
-    /// Whether the transaction that met this error is over.
-    pub(super) fn ends_transaction(&self) -> bool {
-        matches!(
-            self.code,
-            Self::DEADLOCK | Self::CONFLICT | Self::TIMEOUT | Self::OVERLOADED | Self::NOT_PRIMARY
-        )
-    }
-}
-
 impl Session {
     fn new_transaction(&mut self, read_only: Option<bool>, lasting: bool) -> Open {
         let txn = self.seat.primary().map_or_else(|| self.seat.store().begin(), |primary| primary.begin());
@@ -59,17 +49,10 @@ impl Session {
         open
     }
 
-    pub(super) fn leave(&mut self, open: Open, failure: Option<&Error>) {
-        match failure {
-            _ if !open.lasting => {}
-            Some(error) if error.ends_transaction() => self.doom(error),
-            _ => self.state = State::Open(open),
+    pub(super) fn leave(&mut self, open: Open) {
+        if open.lasting {
+            self.state = State::Open(open);
         }
-    }
-
-    fn doom(&mut self, cause: &Error) {
-        let message = format!("The transaction was rolled back; send ROLLBACK. The cause: {}", cause.message);
-        self.state = State::Doomed(Error { message, ..*cause });
     }
 
     pub(super) fn check_writable(&self) -> Result<()> {
@@ -84,16 +67,7 @@ impl Session {
         }
     }
 
-    /// A failure dooms the transaction. Statements sent ahead would otherwise each commit alone.
     pub(super) async fn begin(
-        &mut self,
-        read_only: Option<bool>,
-        snapshot_now: bool,
-    ) -> Result<Option<Position>> {
-        self.open_transaction(read_only, snapshot_now).await.inspect_err(|error| self.doom(error))
-    }
-
-    async fn open_transaction(
         &mut self,
         read_only: Option<bool>,
         snapshot_now: bool,
@@ -186,7 +160,7 @@ impl Session {
     /// be on their way, and must not commit under another ID.
     pub(super) fn notice_fence(&mut self) {
         if self.reservation.as_ref().is_some_and(Reservation::is_fenced) {
-            (self.killed, self.state) = (Some(Error::fenced()), State::Idle);
+            self.fail(&Error::fenced(), self.stake());
         }
     }
 }

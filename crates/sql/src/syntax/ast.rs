@@ -72,6 +72,13 @@ pub struct Select<'a> {
     pub for_update: bool,
 }
 
+impl Select<'_> {
+    /// Whether it locks rows. Without a table, `FOR UPDATE` means nothing.
+    pub fn locks(&self) -> bool {
+        self.for_update && self.source.is_some()
+    }
+}
+
 #[derive(Debug, PartialEq)]
 pub enum Item<'a> {
     /// `*` or `table.*`.

@@ -20,7 +20,8 @@ pub use held::{Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS};
 use crate::chosen::Layer;
 use crate::{Catalog, Direction, Error, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table};
 
-/// An open transaction. Dropping it rolls it back.
+/// An open transaction. Dropping it rolls it back, and nothing else does: what an error means for
+/// the transaction is the caller's decision.
 ///
 /// Before a client is shown anything that the transaction learned through a lock (a row, a count
 /// of zero, an error), call [`settle`](Self::settle).
@@ -30,8 +31,6 @@ pub struct Transaction {
     /// The primary's catalog as last seen.
     catalog: Option<Arc<Catalog>>,
     rests_on: Position,
-    /// Why it was rolled back, if it was. Everything then fails in the same way.
-    failure: Option<Error>,
     lock_timeout: Duration,
     patience: Duration,
 }
@@ -66,15 +65,7 @@ impl Transaction {
     fn new(role: Role) -> Self {
         let wait = Duration::from_secs(5);
         let rests_on = Position(0);
-        Self {
-            role,
-            snapshot: None,
-            catalog: None,
-            rests_on,
-            failure: None,
-            lock_timeout: wait,
-            patience: wait,
-        }
+        Self { role, snapshot: None, catalog: None, rests_on, lock_timeout: wait, patience: wait }
     }
 
     /// Sets how long to wait for each row lock. The default is 5 s.
@@ -92,7 +83,7 @@ impl Transaction {
         self.rests_on
     }
 
-    /// Waits until all that it has seen is chosen. Works after a rollback too.
+    /// Waits until all that it has seen is chosen.
     pub async fn settle(&self) -> Result<()> {
         match &self.role {
             Role::Reader(_) => Ok(()),
@@ -163,8 +154,7 @@ impl Transaction {
     /// Locks a key, whether or not it has a row, until the transaction is sequenced or rolled back.
     pub async fn lock(&mut self, table: &Arc<Table>, key: Key) -> Result<Lock> {
         let timeout = self.lock_timeout;
-        let locked = self.writer()?.lock(table, key, timeout).await;
-        let lock = locked.map_err(|error| self.roll_back_if_fatal(error))?;
+        let lock = self.writer()?.lock(table, key, timeout).await?;
         // Both checks follow the read. The engine may have been emptied of a table dropped
         // meanwhile, and a deposed primary's row table of everything.
         let position = self.writer()?.version(lock).position;
@@ -204,7 +194,7 @@ impl Transaction {
             Position(0) => snapshot.get_blocking(held.key(lock))?.row.is_some(),
             position => position > snapshot.position(),
         };
-        if changed { Err(self.roll_back_if_fatal(Error::Conflict)) } else { Ok(()) }
+        if changed { Err(Error::Conflict) } else { Ok(()) }
     }
 
     /// Whether it has written anything that has not been undone.
@@ -262,10 +252,7 @@ impl Transaction {
     }
 
     fn require_open(&self) -> Result<()> {
-        match &self.failure {
-            Some(failure) => Err(failure.clone()),
-            None => self.held().map_or(Ok(()), |held| held.primary().require_live()),
-        }
+        self.held().map_or(Ok(()), |held| held.primary().require_live())
     }
 
     /// Checks that `table` exists after all that is sequenced.
@@ -275,16 +262,5 @@ impl Transaction {
         self.catalog.take_if(|catalog| catalog.position() != primary.catalog_position());
         let catalog = self.catalog.get_or_insert_with(|| primary.catalog());
         catalog.require(table).inspect_err(|_| self.rests_on = self.rests_on.max(catalog.position()))
-    }
-
-    fn roll_back_if_fatal(&mut self, error: Error) -> Error {
-        if let (Error::Deadlock | Error::Conflict | Error::LockTimeout, Role::Writer(held)) =
-            (&error, &mut self.role)
-        {
-            held.release(None);
-            self.snapshot = None;
-            self.failure = Some(error.clone());
-        }
-        error
     }
 }

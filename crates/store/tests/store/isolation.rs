@@ -58,7 +58,7 @@ async fn g_single_and_phantoms_a_snapshot_stays_as_it_was_first_read() {
 }
 
 #[tokio::test]
-async fn p4_writing_a_row_that_changed_after_the_snapshot_rolls_back() {
+async fn p4_writing_a_row_that_changed_after_the_snapshot_fails() {
     let mut bank = Bank::open().await;
     let mut late = bank.begin();
     bank.set(&mut late, 2, 0).await.unwrap();
@@ -67,8 +67,8 @@ async fn p4_writing_a_row_that_changed_after_the_snapshot_rolls_back() {
 
     assert_eq!(bank.lock(&mut late, 1).await, Ok(Some(11)));
     assert_eq!(bank.set(&mut late, 1, 11).await, Err(Error::Conflict), "even to the value it has");
+    drop(late);
     assert_eq!(bank.lock(&mut bank.begin(), 2).await, Ok(Some(20)), "its locks are gone");
-    assert_eq!(bank.commit(late).await, Err(Error::Conflict));
 }
 
 #[tokio::test]
@@ -173,6 +173,7 @@ async fn a_deadlock_of_three_fails_the_last_to_wait_and_frees_the_others() {
     assert!(is_waiting(a_waits.as_mut()) && is_waiting(b_waits.as_mut()));
 
     assert_eq!(bank.lock(&mut c, 1).await, Err(Error::Deadlock));
+    drop(c);
     assert_eq!(b_waits.await, Ok(None));
     assert!(is_waiting(a_waits));
 }
@@ -205,6 +206,7 @@ async fn a_sleeper_is_overtaken_at_most_once_and_still_counts_for_deadlocks() {
     assert!(is_waiting(wait.as_mut()));
 
     assert_eq!(bank.lock(&mut overtaker, 2).await, Err(Error::Deadlock));
+    drop(overtaker);
     assert!(would_wait(bank.lock(&mut bank.begin(), 1)), "this time the lock is kept for the sleeper");
     assert_eq!(wait.await, Ok(Some(10)));
 }

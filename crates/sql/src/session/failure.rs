@@ -1,0 +1,97 @@
+//! What an error does to the transaction and to the session. This is decided here and nowhere else.
+//!
+//! Most errors, such as a duplicate key, undo only their own statement, as in MySQL. The others
+//! tell the client to run its transaction again, so they must leave nothing of it. Otherwise the
+//! `BEGIN` of the retry would commit the first half of a payment, or statements that were already
+//! on their way would commit the second.
+
+use super::Session;
+use super::transaction::State;
+use crate::error::Error;
+use crate::syntax::ast::Statement;
+
+/// What a failure could cost. It is noted before a statement runs, so it stays true even if the
+/// statement is cancelled and takes its transaction with it.
+#[derive(Clone, Copy)]
+pub(super) enum Stake {
+    /// No transaction is open, or the statement ends it in any case.
+    Nothing,
+    /// A write that is a transaction of its own.
+    Autocommit,
+    /// A transaction that is being started.
+    Begin,
+    /// An open transaction that has only read from its snapshot.
+    Snapshot,
+    /// An open transaction that has locked rows, or is about to.
+    Locks,
+}
+
+impl Error {
+    /// Whether it means "not committed; run the transaction again". A new error of that kind
+    /// needs only to be listed here.
+    pub(super) fn ends_transaction(&self) -> bool {
+        self.ends_session()
+            || self.is_unavailability()
+            || matches!(self.code, Self::DEADLOCK | Self::CONFLICT | Self::TABLE_CHANGED | Self::INTERNAL)
+    }
+
+    fn ends_session(&self) -> bool {
+        matches!(self.code, Self::FENCED | Self::DISCONNECTED)
+    }
+
+    /// Whether it only says that this member cannot serve the statement now.
+    fn is_unavailability(&self) -> bool {
+        matches!(self.code, Self::TIMEOUT | Self::OVERLOADED | Self::NOT_PRIMARY)
+    }
+}
+
+impl Session {
+    /// What is at stake between statements.
+    pub(super) fn stake(&self) -> Stake {
+        match &self.state {
+            State::Idle | State::Doomed(_) => Stake::Nothing,
+            State::Open(open) if open.locked => Stake::Locks,
+            State::Open(_) => Stake::Snapshot,
+        }
+    }
+
+    /// What is at stake while `statement` runs.
+    pub(super) fn stake_in(&self, statement: &Statement<'_>) -> Stake {
+        let locks = match statement {
+            Statement::Begin { .. } => return Stake::Begin,
+            Statement::Commit | Statement::Define(_) => return Stake::Nothing,
+            Statement::Change(_) => true,
+            Statement::Select(select) => select.locks(),
+            _ => false,
+        };
+        match self.state {
+            _ if !locks || self.seat.primary().is_none() => self.stake(),
+            State::Doomed(_) => Stake::Nothing,
+            State::Idle if self.variables.autocommit => match statement {
+                Statement::Change(_) => Stake::Autocommit,
+                _ => Stake::Nothing,
+            },
+            State::Idle | State::Open(_) => Stake::Locks,
+        }
+    }
+
+    /// Applies the consequences of `error`.
+    pub(super) fn fail(&mut self, error: &Error, stake: Stake) {
+        match stake {
+            _ if error.ends_session() => (self.killed, self.state) = (Some(error.clone()), State::Idle),
+            Stake::Autocommit => self.spend_id(),
+            // Whatever the reason: the statements sent behind a `BEGIN` would each commit alone.
+            Stake::Begin => self.doom(error),
+            // There is no half of a payment to protect, and the snapshot is as good as before.
+            Stake::Snapshot if error.is_unavailability() => {}
+            Stake::Snapshot | Stake::Locks if error.ends_transaction() => self.doom(error),
+            Stake::Nothing | Stake::Snapshot | Stake::Locks => {}
+        }
+    }
+
+    /// Rolls the transaction back, and keeps failing its statements until the client ends it too.
+    fn doom(&mut self, cause: &Error) {
+        let message = format!("The transaction was rolled back; send ROLLBACK. The cause: {}", cause.message);
+        self.state = State::Doomed(Error { message, ..*cause });
+    }
+}

@@ -1,0 +1,48 @@
+//! An error that tells the client to run its transaction again leaves nothing of the first attempt.
+
+use crate::support::Server;
+
+const OK: &str = "changed 0";
+const DEBIT: &str = "UPDATE accounts SET balance = balance - 5 WHERE id = 1";
+const TOTAL: &str = "SELECT SUM(balance) FROM accounts";
+const UNREACHABLE: &str = "SET synod_wait_ms = 1, synod_min_position = 1000";
+const LOCKING_READ: &str = "SELECT * FROM accounts WHERE id = 2 FOR UPDATE";
+
+#[tokio::test]
+async fn the_begin_of_a_retry_does_not_commit_the_debit_of_an_attempt_that_timed_out() {
+    let server = Server::start().await;
+    let (mut payer, mut reader) = (server.client().await, server.client().await);
+    payer.ok(UNREACHABLE).await;
+    for waiting in [LOCKING_READ, TOTAL, "SELECT synod_position()", "SHOW TABLES"] {
+        payer.ok(&format!("BEGIN; {DEBIT}")).await;
+        payer.expect(&[(waiting, "error 1205"), ("BEGIN", OK)]).await;
+        assert_eq!(reader.ok(TOTAL).await, "300", "{waiting}");
+    }
+}
+
+#[tokio::test]
+async fn statements_sent_behind_a_first_locking_read_that_timed_out_do_not_commit() {
+    let server = Server::start().await;
+    for opening in ["BEGIN", "SET autocommit = 0"] {
+        let mut payer = server.client().await;
+        payer.ok(&format!("{UNREACHABLE}; {opening}")).await;
+        payer.expect(&[(LOCKING_READ, "error 1205"), (DEBIT, "error 1205"), ("COMMIT", "error 1205")]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_table_newer_than_the_snapshot_ends_the_transaction_that_is_told_to_retry() {
+    let server = Server::start().await;
+    let (mut payer, mut other) = (server.client().await, server.client().await);
+    payer.ok(&format!("BEGIN; {TOTAL}; {DEBIT}")).await;
+    other.ok("CREATE TABLE notes (id INT PRIMARY KEY)").await;
+    payer.expect(&[("SELECT * FROM notes", "error 1412"), ("BEGIN", OK), (TOTAL, "300")]).await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_has_only_read_outlasts_a_wait_that_ran_out() {
+    let server = Server::start().await;
+    let mut reader = server.client().await;
+    reader.ok(&format!("BEGIN; {TOTAL}; {UNREACHABLE}")).await;
+    reader.expect(&[(TOTAL, "error 1205"), ("SET synod_min_position = 0", OK), (TOTAL, "300")]).await;
+}
