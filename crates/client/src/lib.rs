@@ -33,6 +33,6 @@ pub use attachment::{Attachment, Event, Fence, Reporter};
 pub use client::Client;
 pub use error::Error;
 pub use lease::Lease;
-pub use status::{HistoryStatus, Report, Status, View};
+pub use status::{Report, Status, View};
 pub use subscription::Subscription;
 pub use synod_net::{Credentials, Identity};

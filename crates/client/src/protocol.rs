@@ -42,7 +42,7 @@ pub enum Call {
 }
 
 impl Purpose for Call {
-    const PROTOCOL: &'static str = "log/1";
+    const PROTOCOL: &'static str = "log/2";
 
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {

@@ -12,12 +12,12 @@ use synod_storage::{Opened, Options, Storage};
 use synod_telemetry::{Endpoints, Metrics};
 use synod_types::{Base, Incarnation, Recovered};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::task::LocalSet;
 use tracing::{info, warn};
 
 use crate::disk::Disk;
-use crate::history::{Facts, History};
+use crate::history::History;
 use crate::meters::Meters;
 use crate::node::{Context as NodeContext, Shared};
 use crate::serve;
@@ -44,10 +44,9 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     metrics.watch_disk(&config.log.dir);
     let meters = Meters::new(&metrics);
 
-    let (facts, watched_facts) =
-        watch::channel(Facts { chosen: recovered.durable.base.clone(), ..Facts::default() });
-    let (history, upkeep) =
-        History::start(&config, storage.history(), credentials.clone(), &metrics, watched_facts)?;
+    let chosen = recovered.durable.base.clone();
+    let history = History::open(&config, storage.history(), chosen, credentials.clone(), &metrics)?;
+    let upkeep = history.clone().run();
     let http = serve_metrics(&config, metrics, &meters);
 
     let context = NodeContext { config, credentials, history, meters, background: Handle::current() };
@@ -55,7 +54,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let (finish, mut finished) = oneshot::channel();
     thread::Builder::new()
         .name("log-loop".into())
-        .spawn(move || finish.send(run_loop(context, storage, recovered, facts, stopped)))?;
+        .spawn(move || finish.send(run_loop(context, storage, recovered, stopped)))?;
 
     let shut_down = async {
         shutdown.await;
@@ -74,7 +73,6 @@ fn run_loop(
     context: NodeContext,
     storage: Storage,
     recovered: Recovered,
-    facts: watch::Sender<Facts>,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -90,7 +88,7 @@ fn run_loop(
             base.tip.position
         );
         let (disk, synced) = Disk::start(storage, context.meters.fsync.clone())?;
-        let node = Shared::new(context, recovered, disk, facts);
+        let node = Shared::new(context, recovered, disk);
         tokio::task::spawn_local(serve::accept(node.clone(), listener));
         let driver = tokio::task::spawn_local(node.clone().drive(synced));
         let retired = async {

@@ -74,4 +74,11 @@ impl Base {
         let later = self.epochs.partition_point(|start| start.epoch <= epoch);
         self.epochs.get(later).map(|start| start.after)
     }
+
+    /// The last position that a transaction of `epoch` can have, if the log alone tells. It does
+    /// once the epoch is closed, and also while it is open but has no primary.
+    pub fn last_chance(&self, epoch: Epoch) -> Option<Position> {
+        let vacant = self.epochs.last().filter(|start| start.epoch == epoch && start.primary.is_none());
+        self.closed_at(epoch).or(vacant.map(|start| start.after))
+    }
 }

@@ -48,6 +48,30 @@ impl Holdings {
     }
 }
 
+/// The chosen entries in a log node's files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// Everything up to here has been trimmed.
+    pub trimmed: Position,
+    /// Transactions still to be fetched from peers.
+    pub missing: u64,
+    /// The size of the files.
+    pub bytes: u64,
+    /// Some positions from the first held to the last, each with the bytes that follow it.
+    pub profile: [(Position, u64); 32],
+}
+
+impl HistoryStatus {
+    /// Roughly how much log follows `position`, if the files reach back that far.
+    pub fn bytes_after(&self, position: Position) -> Option<u64> {
+        let later = self.profile.partition_point(|&(mark, _)| mark <= position);
+        let (from, at_most) = self.profile[later.checked_sub(1)?];
+        let Some(&(to, at_least)) = self.profile.get(later) else { return Some(0) };
+        let share = to.since(position) as f64 / to.since(from) as f64;
+        Some(at_least + (at_most.saturating_sub(at_least) as f64 * share) as u64)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -23,7 +23,7 @@ mod state;
 pub use base::{Base, EpochStart};
 pub use batch::{Batch, BatchBuilder, MAX_BATCH_BYTES, MAX_TXN_BYTES, MalformedBatch, Tip, Txn};
 pub use entry::{Entry, Record};
-pub use holdings::Holdings;
+pub use holdings::{HistoryStatus, Holdings};
 pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, Position, Slot, TxnId};
 pub use membership::{Addresses, Member, Membership};
 pub use outcome::{Outcome, TurnedAway};

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 pub use self::seat::Seat;
 pub use self::shared::Shared;
 use crate::disk::Disk;
-use crate::history::{Facts, History};
+use crate::history::History;
 use crate::links::Links;
 use crate::meters::Meters;
 
@@ -41,7 +41,6 @@ pub struct Node {
     /// The newest ticket answered, and its confirmed position.
     pub confirmed: watch::Sender<(Ticket, Position)>,
     pub view: watch::Sender<View>,
-    facts: watch::Sender<Facts>,
     disk: Disk,
     /// Kept between polls for its allocation.
     outputs: Vec<Output>,
@@ -54,7 +53,7 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(config: &Config, recovered: Recovered, disk: Disk, facts: watch::Sender<Facts>) -> Self {
+    fn new(config: &Config, recovered: Recovered, disk: Disk) -> Self {
         let strict_rejoin = config.log.rejoin == Rejoin::Strict;
         let settings = synod_paxos::Config { strict_rejoin, ..synod_paxos::Config::new(config.lease) };
         let core = Core::new(settings, recovered, rand::random(), Duration::ZERO);
@@ -64,7 +63,6 @@ impl Node {
             chosen: watch::Sender::new(core.base().tip.position),
             confirmed: watch::Sender::default(),
             view: watch::Sender::new(view_of(&core, Duration::ZERO)),
-            facts,
             disk,
             outputs: Vec::new(),
             refresh_at: Time::ZERO,
@@ -84,7 +82,7 @@ impl Node {
             chosen: self.core.base().tip.position,
             store: self.seat.as_ref().and_then(Seat::report),
             standbys: self.core.standbys(now).collect(),
-            history: context.history.state().borrow().status,
+            history: context.history.state().status,
             holdings: Holdings {
                 flushed: self.seat.as_ref().and_then(Seat::report).unwrap_or_default().flushed,
                 log: context.history.positions(self.core.base().tip.position),

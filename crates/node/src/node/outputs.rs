@@ -6,7 +6,6 @@ use synod_paxos::{Event, Halt, Output, Time};
 use tracing::{info, warn};
 
 use super::{Node, Shared, view_of};
-use crate::history::Facts;
 
 /// How stale links, metrics and history's facts may get while nothing out of the way happens.
 const REFRESH_EVERY: Duration = Duration::from_millis(100);
@@ -111,19 +110,15 @@ impl Node {
         let peers = self.peers(config);
         self.links.connect(&peers, &shared.credentials, config.lease, shared);
 
-        let (leader, retention) = (self.core.leader(), self.core.retention());
-        let facts = Facts { chosen: base.clone(), peers, retention, leader };
-        if *self.facts.borrow() != facts {
-            self.facts.send_replace(facts);
-        }
+        shared.history.learn_from(&self.core, peers);
 
         meters.chosen.set(base.tip.position.0);
         meters.epoch.set(base.epoch().0);
-        meters.leader.set((leader == Some(config.member)).into());
+        meters.leader.set((self.core.leader() == Some(config.member)).into());
         meters.voter.set(self.is_voter().into());
         meters.has_primary.set(self.core.primary(now).is_some().into());
 
-        let history = *shared.history.state().borrow();
+        let history = shared.history.state();
         self.core.set_history_whole(history.whole && history.as_of >= self.skipped_to);
     }
 }

@@ -9,12 +9,11 @@ use std::time::Duration;
 use synod_net::Receiver;
 use synod_paxos::{Envelope, Time};
 use synod_types::{MemberId, Recovered};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Context, Node};
 use crate::disk::{Disk, Synced};
-use crate::history::Facts;
 use crate::links::Inbox;
 
 /// How often a rare wait (for an outcome, or an operator's order) looks again. Waking those at
@@ -41,8 +40,8 @@ impl Deref for Shared {
 }
 
 impl Shared {
-    pub fn new(context: Context, recovered: Recovered, disk: Disk, facts: watch::Sender<Facts>) -> Self {
-        let node = RefCell::new(Node::new(&context.config, recovered, disk, facts));
+    pub fn new(context: Context, recovered: Recovered, disk: Disk) -> Self {
+        let node = RefCell::new(Node::new(&context.config, recovered, disk));
         Self(Rc::new(Inner { context, node, needs_poll: Notify::new(), origin: Instant::now() }))
     }
 

@@ -8,8 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use synod_client::protocol::{Answer, Order};
-use synod_storage::Lookup;
-use synod_types::{Base, Outcome, Position, TxnId};
+use synod_types::{Outcome, Position, TxnId};
 use tokio::time::{Instant, sleep};
 
 use super::orders::Relay;
@@ -23,27 +22,16 @@ pub async fn settle(node: &Shared, relay: &Relay, id: TxnId, wait: Duration) -> 
     let (began, mut pause) = (Instant::now(), PAUSES[0]);
     let (mut fence, mut fenced) = (pin!(fence(node, relay, id)), None);
     loop {
-        let last_chance = node.look(|node, _| last_chance(node.core.base(), id)).or(fenced);
-        match node.history.lookup(id).await {
-            Lookup::Committed => return Outcome::Committed,
-            Lookup::Forgotten => return Outcome::Forgotten,
-            Lookup::Absent { through } if last_chance.is_some_and(|last| last <= through) => {
-                return Outcome::Aborted;
-            }
-            Lookup::Absent { .. } if began.elapsed() >= wait => return Outcome::Pending,
-            Lookup::Absent { .. } => {}
+        let last_chance = node.look(|node, _| node.core.base().last_chance(id.epoch)).or(fenced);
+        let outcome = node.history.outcome(id, last_chance).await;
+        if outcome != Outcome::Pending || began.elapsed() >= wait {
+            return outcome;
         }
         tokio::select! {
             position = &mut fence, if last_chance.is_none() => fenced = Some(position),
             () = sleep(pause) => pause = (pause * 2).min(PAUSES[1]),
         }
     }
-}
-
-/// The last position that `id` can have, if the log alone tells.
-fn last_chance(base: &Base, id: TxnId) -> Option<Position> {
-    let vacant = base.epochs.last().filter(|start| start.epoch == id.epoch && start.primary.is_none());
-    base.closed_at(id.epoch).or(vacant.map(|start| start.after))
 }
 
 /// Asks the primary of the ID's epoch until it answers. It may never: the caller gives up.

@@ -1,10 +1,11 @@
 //! Which stretch of the log a node should hold. Trimming and filling ask the same question, so
 //! neither undoes the other's work.
 
-use synod_config::LogConfig;
 use synod_paxos::Retention;
 use synod_segments::{Point, SegmentInfo, Space};
 use synod_types::Position;
+
+use crate::Settings;
 
 pub struct Policy {
     pub retention: Retention,
@@ -16,7 +17,7 @@ pub struct Policy {
 
 impl Policy {
     pub fn new(
-        config: &LogConfig,
+        settings: &Settings,
         retention: Retention,
         files: Vec<SegmentInfo>,
         disk: Option<Space>,
@@ -30,7 +31,12 @@ impl Policy {
         }
         // By choice the log never takes more than it leaves free, whoever else shares the disk.
         let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free) / 2);
-        Self { retention, minimum: config.retention_minimum, budget: config.retention_budget.min(room), ends }
+        Self {
+            retention,
+            minimum: settings.retention_minimum,
+            budget: settings.retention_budget.min(room),
+            ends,
+        }
     }
 
     /// The size of all files.
@@ -68,22 +74,26 @@ impl Policy {
 
 #[cfg(test)]
 mod tests {
-    use synod_client::HistoryStatus;
-    use synod_config::{Config, Ports};
+    use std::time::Duration;
+
     use synod_segments::Span;
-    use synod_types::{ClusterId, MemberId};
+    use synod_types::HistoryStatus;
 
     use super::*;
 
     /// Ten 100-byte files of ten transactions each, with a minimum of 200 bytes and a budget of 600.
     fn policy(flushed: u64, needed: u64, free: u64) -> Policy {
-        let config = Config::local(ClusterId(1), MemberId::new(1), 1, Ports(4400)).log;
-        let config = LogConfig { retention_minimum: 200, retention_budget: 600, ..config };
+        let settings = Settings {
+            retention_minimum: 200,
+            retention_budget: 600,
+            outcome_retention: Duration::MAX,
+            scrub_interval: Duration::MAX,
+        };
         let point = |file| Point { index: file, key: 10 * file };
         let file =
             |file| SegmentInfo { span: Span { after: point(file), through: point(file + 1) }, bytes: 100 };
         let retention = Retention { flushed: Position(flushed), needed: Position(needed) };
-        Policy::new(&config, retention, (0..10).map(file).collect(), Some(Space { total: 0, free }))
+        Policy::new(&settings, retention, (0..10).map(file).collect(), Some(Space { total: 0, free }))
     }
 
     /// The last file that may go.

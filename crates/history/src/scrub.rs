@@ -5,9 +5,9 @@ use std::io;
 use std::time::Duration;
 
 use synod_segments::Point;
-use tokio::time::{Instant, sleep};
 
-use super::{READ_BYTES, Shared, blocking_with};
+use crate::host::blocking_with;
+use crate::{Host, READ_BYTES, Shared};
 
 /// After each read: a scrub takes at most 32 MiB/s of the disk.
 const PACE: Duration = Duration::from_millis(32);
@@ -19,32 +19,37 @@ const REST_FACTOR: u32 = 1000;
 /// The shortest such rest, and the one before the first pass.
 const MIN_REST: Duration = Duration::from_secs(30);
 
-pub async fn run(shared: &Shared) -> io::Result<Infallible> {
+pub async fn run(shared: &Shared<impl Host>) -> io::Result<Infallible> {
     let mut took = Duration::ZERO;
     loop {
-        sleep((took * REST_FACTOR).max(MIN_REST).min(shared.config.scrub_interval.saturating_sub(took)))
+        shared
+            .host
+            .sleep(
+                (took * REST_FACTOR).max(MIN_REST).min(shared.settings.scrub_interval.saturating_sub(took)),
+            )
             .await;
-        let started = Instant::now();
+        let started = shared.host.now();
         scrub_entries(shared).await?;
         scrub_outcomes(shared).await?;
-        took = started.elapsed();
+        took = shared.host.now() - started;
     }
 }
 
-async fn scrub_entries(shared: &Shared) -> io::Result<()> {
+async fn scrub_entries(shared: &Shared<impl Host>) -> io::Result<()> {
     let (mut scrubber, mut more) = (shared.files.scrubber(), true);
     while more {
-        (scrubber, more) = blocking_with(scrubber, |scrubber| scrubber.step(READ_BYTES)).await?;
-        sleep(PACE).await;
+        (scrubber, more) =
+            blocking_with(&shared.host, scrubber, |scrubber| scrubber.step(READ_BYTES)).await?;
+        shared.host.sleep(PACE).await;
     }
     Ok(())
 }
 
-async fn scrub_outcomes(shared: &Shared) -> io::Result<()> {
+async fn scrub_outcomes(shared: &Shared<impl Host>) -> io::Result<()> {
     let (mut pages, mut more) = (shared.outcomes.snapshot(Point::default()), true);
     while more {
-        (pages, more) = blocking_with(pages, |pages| Ok(pages.next_page()?.is_some())).await?;
-        sleep(PACE).await;
+        (pages, more) = blocking_with(&shared.host, pages, |pages| Ok(pages.next_page()?.is_some())).await?;
+        shared.host.sleep(PACE).await;
     }
     Ok(())
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use synod_segments::{Seek, Span};
 use synod_storage::{HistoryReader, Read, span_of};
 use synod_types::{Entry, Position, Slot};
-use tokio::time::{Instant, sleep};
 
-use super::peer::{Peer, Request};
-use super::{READ_BYTES, Shared, TICK, blocking_with};
+use crate::host::blocking_with;
+use crate::peer::Peer;
+use crate::{Host, READ_BYTES, Request, Response, Shared, TICK};
 
 /// An entry that is chosen reaches the files within about one fsync.
 const WRITE_DELAY: Duration = Duration::from_millis(5);
@@ -26,7 +26,7 @@ pub struct Trimmed {
 }
 
 /// What the peers have of a hole.
-pub(super) enum Fetched {
+pub(crate) enum Fetched {
     Entries(Vec<Entry>),
     /// Every peer lacks it.
     Nowhere,
@@ -37,27 +37,27 @@ pub(super) enum Fetched {
 }
 
 /// Reads for one subscription. Going on from where the last read stopped costs no seek and no dial.
-pub struct Reader {
-    shared: Arc<Shared>,
+pub struct Reader<H: Host> {
+    shared: Arc<Shared<H>>,
     /// Each is taken out while in use, so that a cancelled read leaves nothing half done.
     local: Option<HistoryReader>,
-    peer: Option<Peer>,
+    peer: Option<Peer<H>>,
 }
 
-impl Reader {
-    pub(super) fn new(shared: Arc<Shared>) -> Self {
+impl<H: Host> Reader<H> {
+    pub(crate) fn new(shared: Arc<Shared<H>>) -> Self {
         Self { shared, local: None, peer: None }
     }
 
     /// About a megabyte of chosen entries, of which the first holds the position that follows
     /// `after`. Waits for as long as there is hope of them. Safe to cancel.
     pub async fn read(&mut self, after: Position) -> Result<Vec<Entry>, Trimmed> {
-        let (from, started) = (Seek::Key(after.next().0), Instant::now());
+        let (from, started) = (Seek::Key(after.next().0), self.shared.host.now());
         loop {
             match self.read_local(from).await {
                 Ok(Read::Entries(entries)) => return Ok(entries),
                 Ok(Read::End) => {
-                    sleep(WRITE_DELAY).await;
+                    self.shared.host.sleep(WRITE_DELAY).await;
                     continue;
                 }
                 Ok(Read::Hole) => {}
@@ -68,28 +68,30 @@ impl Reader {
                 (Fetched::Entries(entries), _) => return Ok(entries),
                 (Fetched::Nowhere, Some(hole)) => return Err(Trimmed { oldest: Position(hole.through.key) }),
                 (Fetched::Unlikely, Some(hole))
-                    if started.elapsed() >= SILENT_PEER_PATIENCE && self.shared.is_flushed(after.next()) =>
+                    if self.shared.host.now() - started >= SILENT_PEER_PATIENCE
+                        && self.shared.is_flushed(after.next()) =>
                 {
                     return Err(Trimmed { oldest: Position(hole.through.key) });
                 }
-                _ => sleep(TICK).await,
+                _ => self.shared.host.sleep(TICK).await,
             }
         }
     }
 
-    pub(super) fn hole_at(&self, from: Seek) -> Option<Span> {
+    pub(crate) fn hole_at(&self, from: Seek) -> Option<Span> {
         self.shared.files.holes().into_iter().find(|hole| hole.covers(from))
     }
 
-    pub(super) async fn read_local(&mut self, from: Seek) -> io::Result<Read> {
+    pub(crate) async fn read_local(&mut self, from: Seek) -> io::Result<Read> {
         let local = self.local.take().unwrap_or_else(|| self.shared.files.reader());
-        let (local, read) = blocking_with(local, move |local| local.read(from, READ_BYTES)).await?;
+        let (local, read) =
+            blocking_with(&self.shared.host, local, move |local| local.read(from, READ_BYTES)).await?;
         self.local = Some(local);
         Ok(read)
     }
 
     /// Asks the peer that last had entries, and then each in turn.
-    pub(super) async fn fetch(&mut self, from: Seek) -> Fetched {
+    pub(crate) async fn fetch(&mut self, from: Seek) -> Fetched {
         if let Some(peer) = self.peer.take()
             && let Read::Entries(entries) = self.ask(peer, from).await
         {
@@ -97,7 +99,7 @@ impl Reader {
         }
         let (is_everyone, peers, mut lacking) = (self.shared.knows_every_peer(), self.shared.peers(), 0);
         for address in &peers {
-            let Ok(peer) = Peer::dial(&self.shared, address).await else { continue };
+            let Some(peer) = Peer::dial(&self.shared, address).await else { continue };
             match self.ask(peer, from).await {
                 Read::Entries(entries) => return Fetched::Entries(entries),
                 Read::Hole => lacking += 1,
@@ -112,16 +114,16 @@ impl Reader {
     }
 
     /// A peer that does not answer is like one that has not got that far.
-    async fn ask(&mut self, mut peer: Peer, from: Seek) -> Read {
+    async fn ask(&mut self, mut peer: Peer<H>, from: Seek) -> Read {
         match peer.ask(Request::Entries { from, last: Slot(u64::MAX) }).await {
-            Ok(Read::Entries(entries))
+            Some(Response::Entries(Read::Entries(entries)))
                 if entries.first().is_some_and(|first| span_of(first).covers(from)) =>
             {
                 peer.note_progress();
                 self.peer = Some(peer);
                 Read::Entries(entries)
             }
-            Ok(Read::Hole) => Read::Hole,
+            Some(Response::Entries(Read::Hole)) => Read::Hole,
             _ => Read::End,
         }
     }

@@ -6,16 +6,16 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use synod_segments::{Seek, Span};
-use synod_storage::Read;
+use synod_storage::{Adoption, Read};
 use synod_types::Slot;
-use tokio::time::{Instant, sleep};
 
-use super::peer::{Part, Peer, Request};
-use super::reader::{Fetched, Reader};
-use super::{Shared, TICK, blocking, blocking_with, rest};
+use crate::host::blocking_with;
+use crate::peer::Peer;
+use crate::reader::{Fetched, Reader};
+use crate::{Host, Request, Response, Shared, TICK};
 
 /// A restart reads this much history again, and the open page holds this much more than it should.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -23,43 +23,40 @@ const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// With nothing new, saving only lets pages expire.
 const IDLE_SAVE_EVERY: Duration = Duration::from_secs(60);
 
-pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
-    let (mut reader, mut saved_at, mut losses) = (None, Instant::now(), 0);
-    let mut facts = shared.facts.clone();
+pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
+    let (mut reader, mut saved_at, mut losses) = (None, shared.host.now(), 0);
+    let mut facts = shared.facts.subscribe();
     loop {
         let outcomes = &shared.outcomes;
         if outcomes.through().index >= shared.files.chosen().0 {
             reader = None;
-            rest(&mut facts).await;
+            shared.rest(&mut facts).await;
         } else if !advance(shared, reader.get_or_insert_with(|| Reader::new(shared.clone()))).await? {
-            sleep(5 * TICK).await;
+            shared.host.sleep(5 * TICK).await;
         }
         if outcomes.losses() > losses {
             losses += 1;
-            shared.damage.inc();
+            shared.host.count_damage();
             tracing::warn!("a file of outcomes is damaged or missing; they will be gathered again");
         }
-        let idle_every = IDLE_SAVE_EVERY.min(shared.config.outcome_retention);
-        if saved_at.elapsed() >= if outcomes.saved() == outcomes.through() { idle_every } else { SAVE_EVERY }
+        let idle_every = IDLE_SAVE_EVERY.min(shared.settings.outcome_retention);
+        if shared.host.now() - saved_at
+            >= if outcomes.saved() == outcomes.through() { idle_every } else { SAVE_EVERY }
         {
-            let shared = shared.clone();
-            blocking(move || save(&shared)).await?;
-            saved_at = Instant::now();
+            let moved = shared.clone();
+            shared.host.blocking(move || save(&moved)).await?;
+            saved_at = shared.host.now();
         }
     }
 }
 
 /// Blocks.
-pub fn save(shared: &Shared) -> io::Result<()> {
-    shared.outcomes.save(now(), shared.config.outcome_retention)
-}
-
-fn now() -> Duration {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+pub fn save(shared: &Shared<impl Host>) -> io::Result<()> {
+    shared.outcomes.save(shared.host.wall_clock(), shared.settings.outcome_retention)
 }
 
 /// Closes some of the gap. Returns whether it could.
-async fn advance(shared: &Arc<Shared>, reader: &mut Reader) -> io::Result<bool> {
+async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io::Result<bool> {
     let before = shared.outcomes.through();
     let from = Seek::Index(before.index + 1);
     let entries = match reader.read_local(from).await? {
@@ -82,12 +79,12 @@ async fn advance(shared: &Arc<Shared>, reader: &mut Reader) -> io::Result<bool> 
 }
 
 /// Takes over the outcomes of the first peer that has got further. Returns whether all answered.
-async fn adopt(shared: &Arc<Shared>) -> io::Result<bool> {
+async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
     let (before, mut all_answered) = (shared.outcomes.through(), shared.knows_every_peer());
     for address in shared.peers() {
         all_answered &= match Peer::dial(shared, &address).await {
-            Ok(peer) => adopt_from(shared, peer).await?,
-            Err(_) => false,
+            Some(peer) => adopt_from(shared, peer).await?,
+            None => false,
         };
         if shared.outcomes.through() != before {
             tracing::info!("took over the outcomes of member {}", address.0);
@@ -97,26 +94,26 @@ async fn adopt(shared: &Arc<Shared>) -> io::Result<bool> {
     Ok(all_answered)
 }
 
-async fn adopt_from(shared: &Shared, mut peer: Peer) -> io::Result<bool> {
+async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Result<bool> {
     let mut adoption = shared.outcomes.adoption();
-    let mut part = peer.ask(Request::Outcomes { after: adoption.after() }).await;
     loop {
-        match part {
-            Ok(Part::Page(page)) => {
-                (adoption, ()) = blocking_with(adoption, |adoption| adoption.add_page(page, now())).await?;
+        match peer.ask(Request::Outcomes { after: adoption.after() }).await {
+            Some(Response::Page(page)) => {
+                let now = shared.host.wall_clock();
+                let add = move |adoption: &mut Adoption| adoption.add_page(page, now);
+                (adoption, ()) = blocking_with(&shared.host, adoption, add).await?;
             }
-            Ok(Part::Summary(summary)) => {
+            Some(Response::Summary(summary)) => {
                 adoption.finish(summary);
                 return Ok(true);
             }
-            Err(_) => return Ok(false),
+            _ => return Ok(false),
         }
-        part = peer.receive().await;
     }
 }
 
 /// No peer has the entries of `hole`. If none has their outcomes either, they are lost for good.
-async fn give_up(shared: &Arc<Shared>, hole: Span) -> io::Result<bool> {
+async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool> {
     let (adoption, last) = (shared.outcomes.adoption(), Slot(hole.through.index));
     let chosen = shared.facts.borrow().chosen.clone();
     let is_lost =

@@ -8,23 +8,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use synod_segments::{Point, Seek};
 use synod_types::Slot;
 
-use super::{Shared, blocking, outcomes, rest};
+use crate::{Host, Shared, outcomes};
 
-pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
-    let mut facts = shared.facts.clone();
+pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
+    let mut facts = shared.facts.subscribe();
     loop {
         let policy = shared.policy();
         if let Some(spent) = policy.spent() {
-            let (shared, is_over_budget) = (shared.clone(), policy.is_over_budget());
-            blocking(move || trim(&shared, spent, is_over_budget)).await?;
+            let (moved, is_over_budget) = (shared.clone(), policy.is_over_budget());
+            shared.host.blocking(move || trim(&moved, spent, is_over_budget)).await?;
         }
         report_damage(shared);
         shared.publish();
-        rest(&mut facts).await;
+        shared.rest(&mut facts).await;
     }
 }
 
-fn trim(shared: &Shared, spent: Point, is_over_budget: bool) -> io::Result<()> {
+fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::Result<()> {
     if shared.outcomes.saved() < spent.min(shared.outcomes.through()) {
         outcomes::save(shared)?;
     }
@@ -36,9 +36,9 @@ fn trim(shared: &Shared, spent: Point, is_over_budget: bool) -> io::Result<()> {
     shared.files.trim(Slot(through.index))
 }
 
-fn report_damage(shared: &Shared) {
+fn report_damage(shared: &Shared<impl Host>) {
     for (file, span) in shared.files.take_damage() {
-        shared.damage.inc();
+        shared.host.count_damage();
         let (first, last) = (span.after.index + 1, span.through.index);
         tracing::warn!(
             "log file {file} is damaged or missing at slots {first} to {last}; peers will supply them"

@@ -12,11 +12,11 @@ use std::time::Duration;
 use synod_segments::{Seek, Span};
 use synod_storage::{Filler, Read};
 use synod_types::{Entry, Position, Slot};
-use tokio::time::{Instant, sleep};
 
-use super::peer::{Peer, Request};
-use super::policy::Policy;
-use super::{Shared, TICK, blocking_with, rest};
+use crate::host::blocking_with;
+use crate::peer::Peer;
+use crate::policy::Policy;
+use crate::{Host, Request, Response, Shared, TICK};
 
 /// After this long the peers are asked again what they hold, and who leads is looked at again.
 const ROUND: Duration = Duration::from_secs(5);
@@ -27,41 +27,41 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 /// The most that is written without a sync, and so the most that a commit's fsync can queue behind.
 const SYNC_BYTES: usize = 4 << 20;
 
-pub async fn run(shared: &Arc<Shared>) -> io::Result<Infallible> {
-    let (mut failed_on, mut pause, mut next_attempt) = (Vec::new(), TICK, Instant::now());
-    let mut facts = shared.facts.clone();
+pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
+    let (mut failed_on, mut pause, mut next_attempt) = (Vec::new(), TICK, shared.host.now());
+    let mut facts = shared.facts.subscribe();
     loop {
         let holes = wanted_holes(shared, &shared.policy());
-        if holes.is_empty() || (holes == failed_on && Instant::now() < next_attempt) {
-            rest(&mut facts).await;
+        if holes.is_empty() || (holes == failed_on && shared.host.now() < next_attempt) {
+            shared.rest(&mut facts).await;
         } else if round(shared).await? {
             failed_on.clear();
         } else {
             // A vote may be waiting for this, so a peer that comes back is found soon.
             let longest = if shared.state.borrow().whole { MAX_PAUSE } else { 5 * TICK };
             pause = if holes == failed_on { (2 * pause).min(longest) } else { TICK };
-            (failed_on, next_attempt) = (holes, Instant::now() + pause);
+            (failed_on, next_attempt) = (holes, shared.host.now() + pause);
         }
     }
 }
 
-fn wanted_holes(shared: &Shared, policy: &Policy) -> Vec<Span> {
+fn wanted_holes(shared: &Shared<impl Host>, policy: &Policy) -> Vec<Span> {
     let mut holes = shared.files.holes();
     holes.retain(|&hole| is_wanted(shared, policy, hole));
     holes
 }
 
-fn is_wanted(shared: &Shared, policy: &Policy, span: Span) -> bool {
+fn is_wanted(shared: &Shared<impl Host>, policy: &Policy, span: Span) -> bool {
     !span.is_empty() && span.through.index > shared.trimmed.load(Relaxed) && policy.keeps(span.through)
 }
 
 /// Fills what it can from the first peer that has anything to offer. Returns whether one had.
-async fn round(shared: &Arc<Shared>) -> io::Result<bool> {
+async fn round(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
     for address in shared.peers() {
-        let Ok(mut peer) = Peer::dial(shared, &address).await else { continue };
-        let Ok(inventory) = peer.ask::<Vec<Span>>(Request::Inventory).await else { continue };
-        let (started, mut filled) = (Instant::now(), None::<Span>);
-        while started.elapsed() < ROUND
+        let Some(mut peer) = Peer::dial(shared, &address).await else { continue };
+        let Some(Response::Inventory(inventory)) = peer.ask(Request::Inventory).await else { continue };
+        let (started, mut filled) = (shared.host.now(), None::<Span>);
+        while shared.host.now() - started < ROUND
             && let Some(piece) = next_piece(shared, &inventory)
             && copy(shared, &mut peer, piece).await?
         {
@@ -78,7 +78,7 @@ async fn round(shared: &Arc<Shared>) -> io::Result<bool> {
     Ok(false)
 }
 
-fn next_piece(shared: &Shared, inventory: &[Span]) -> Option<Span> {
+fn next_piece(shared: &Shared<impl Host>, inventory: &[Span]) -> Option<Span> {
     let policy = shared.policy();
     let holes = wanted_holes(shared, &policy);
     let overlap =
@@ -92,13 +92,13 @@ fn next_piece(shared: &Shared, inventory: &[Span]) -> Option<Span> {
 }
 
 /// Copies as much of `piece` as the peer gives. Returns whether that was anything.
-async fn copy(shared: &Shared, peer: &mut Peer, piece: Span) -> io::Result<bool> {
+async fn copy<H: Host>(shared: &Shared<H>, peer: &mut Peer<H>, piece: Span) -> io::Result<bool> {
     let (first, last) = (Slot(piece.after.index).next(), Slot(piece.through.index));
     let (mut filler, mut next, mut unsynced) = (shared.files.filler(), first, 0);
     while next <= last {
-        let (started, chosen) = (Instant::now(), shared.files.chosen());
-        let Ok(Read::Entries(entries)) = peer.ask(Request::Entries { from: Seek::Index(next.0), last }).await
-        else {
+        let (started, chosen) = (shared.host.now(), shared.files.chosen());
+        let request = Request::Entries { from: Seek::Index(next.0), last };
+        let Some(Response::Entries(Read::Entries(entries))) = peer.ask(request).await else {
             break;
         };
         if entries.is_empty() || !(next.0..).zip(&entries).all(|(slot, entry)| entry.slot.0 == slot) {
@@ -108,19 +108,20 @@ async fn copy(shared: &Shared, peer: &mut Peer, piece: Span) -> io::Result<bool>
         unsynced += bytes;
         let sync = unsynced >= SYNC_BYTES;
         let taken;
-        (filler, taken) = blocking_with(filler, move |filler| write(filler, &entries, sync)).await?;
+        (filler, taken) =
+            blocking_with(&shared.host, filler, move |filler| write(filler, &entries, sync)).await?;
         if !taken {
             break;
         }
         peer.note_progress();
-        shared.filled_bytes.add(bytes as u64);
+        shared.host.count_filled(bytes as u64);
         (next, unsynced) = (Slot(next.0 + count), if sync { 0 } else { unsynced });
         // While commits flow, they have the disk and the link to themselves for half of the time.
         if shared.files.chosen() != chosen {
-            sleep(started.elapsed().min(TICK)).await;
+            shared.host.sleep(TICK.min(shared.host.now() - started)).await;
         }
     }
-    blocking_with(filler, Filler::finish).await?;
+    blocking_with(&shared.host, filler, Filler::finish).await?;
     Ok(next > first)
 }
 

@@ -1,0 +1,242 @@
+//! Looks after a log node's chosen entries on disk, beside consensus and never in its way.
+//!
+//! Every log node aims to hold the same stretch of the log, which `policy` sets. It trims what falls
+//! out of that (`trim`), fetches what is missing from it (`fill`), and reads what it holds now and
+//! then (`scrub`), so that damage becomes one more hole to fill. It keeps the IDs of the chosen
+//! transactions complete (`outcomes`), and serves all of this to its peers ([`Session`]). A
+//! [`Reader`] that meets a hole does not wait for it: it reads a peer's files.
+//!
+//! Each of these holds one read of about a megabyte at a time, however far behind it is. None has a
+//! clock, a thread or a socket of its own. Those come from the [`Host`], which is the log node or
+//! the simulator.
+
+mod fill;
+mod host;
+mod outcomes;
+mod peer;
+mod policy;
+mod reader;
+mod scrub;
+mod serve;
+mod trim;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use synod_paxos::{Core, Retention};
+use synod_storage::{Lookup, Outcomes};
+use synod_types::{Base, Entry, HistoryStatus, MemberId, Outcome, Position, Slot, TxnId};
+use tokio::sync::watch;
+
+pub use host::{Host, Link};
+use policy::Policy;
+pub use reader::{Reader, Trimmed};
+pub use serve::{Request, Response, Session};
+
+/// Large enough to hide a round trip, small enough that a commit's write never waits long behind it.
+const READ_BYTES: usize = 1 << 20;
+
+/// How often the tasks look for work while the log grows. None reads the disk to find that out.
+const TICK: Duration = Duration::from_millis(200);
+
+/// And while it does not: a machine may hold hundreds of idle members, and each wake-up counts.
+const IDLE_TICK: Duration = Duration::from_secs(2);
+
+/// How much is kept, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Bytes of log that are kept even when nobody needs them.
+    pub retention_minimum: u64,
+    /// The most bytes that are kept for the sake of a member that lags.
+    pub retention_budget: u64,
+    /// How long a transaction's outcome can be looked up.
+    pub outcome_retention: Duration,
+    /// How often the files at rest are read and checked, at the least.
+    pub scrub_interval: Duration,
+}
+
+/// What consensus knows, as of a moment ago.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Facts {
+    /// The chosen prefix of the log.
+    chosen: Base,
+    /// The log node that this one follows.
+    leader: Option<MemberId>,
+    /// Every other member, with the address of its log node.
+    peers: Vec<(MemberId, String)>,
+    /// How far the stores have got.
+    retention: Retention,
+}
+
+/// How history stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct State {
+    /// Whether it has every entry that is not yet safe in a majority's stores.
+    pub whole: bool,
+    /// The last slot that `whole` speaks for.
+    pub as_of: Slot,
+    /// For `synod status`.
+    pub status: HistoryStatus,
+}
+
+/// The log node's handle on its history. Clones share it.
+pub struct History<H>(Arc<Shared<H>>);
+
+struct Shared<H> {
+    host: H,
+    settings: Settings,
+    files: synod_storage::History,
+    outcomes: Arc<Outcomes>,
+    facts: watch::Sender<Facts>,
+    state: watch::Sender<State>,
+    /// The highest position known to have been flushed by a majority's stores, at any time.
+    flushed: AtomicU64,
+    /// The last slot trimmed by this process. Nothing up to it is fetched back.
+    trimmed: AtomicU64,
+    /// Requests to peers that have timed out since the last that did not.
+    timeouts: AtomicU32,
+}
+
+impl<H> Clone for History<H> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<H: Host> History<H> {
+    /// Opens the outcomes that lie beside `files`. `chosen` is the base that was found there.
+    pub fn open(
+        host: H,
+        settings: Settings,
+        files: synod_storage::History,
+        chosen: Base,
+    ) -> io::Result<Self> {
+        let shared = Shared {
+            host,
+            settings,
+            outcomes: Arc::new(files.open_outcomes()?),
+            files,
+            facts: watch::Sender::new(Facts { chosen, ..Facts::default() }),
+            state: watch::Sender::default(),
+            flushed: 0.into(),
+            trimmed: 0.into(),
+            timeouts: 0.into(),
+        };
+        shared.publish();
+        Ok(Self(Arc::new(shared)))
+    }
+
+    /// Does all the background work. It ends only if the disk fails.
+    pub async fn run(self) -> io::Error {
+        let Err(error) = tokio::select! {
+            biased;
+            failed = trim::run(&self.0) => failed,
+            failed = fill::run(&self.0) => failed,
+            failed = scrub::run(&self.0) => failed,
+            failed = outcomes::run(&self.0) => failed,
+        };
+        error
+    }
+
+    /// Takes note of what the core knows now. `peers` are the other members, with their addresses.
+    pub fn learn_from(&self, core: &Core, peers: Vec<(MemberId, String)>) {
+        let facts =
+            Facts { chosen: core.base().clone(), leader: core.leader(), peers, retention: core.retention() };
+        if *self.0.facts.borrow() != facts {
+            self.0.facts.send_replace(facts);
+        }
+    }
+
+    /// How history stands.
+    pub fn state(&self) -> State {
+        *self.0.state.borrow()
+    }
+
+    /// The stretches of positions in the files, up to `chosen`.
+    pub fn positions(&self, chosen: Position) -> Vec<(Position, Position)> {
+        self.0.files.positions(chosen)
+    }
+
+    /// A reader for one subscription.
+    pub fn reader(&self) -> Reader<H> {
+        Reader::new(self.0.clone())
+    }
+
+    /// The answering end of one peer's connection.
+    pub fn session(&self) -> Session {
+        Session::new(self.0.files.clone(), self.0.outcomes.clone())
+    }
+
+    /// Notes the transactions of an entry that has just been chosen. It never blocks.
+    pub fn chosen(&self, entry: &Entry) {
+        self.0.outcomes.record(entry);
+    }
+
+    /// What became of a transaction that cannot lie beyond `last_chance`, if that is known.
+    /// This waits for the disk.
+    ///
+    /// "Committed" needs only the ID among the chosen ones. "Aborted" needs `last_chance`, and every
+    /// chosen ID up to there.
+    pub fn outcome(&self, id: TxnId, last_chance: Option<Position>) -> io::Result<Outcome> {
+        Ok(match self.0.outcomes.lookup(id)? {
+            Lookup::Committed => Outcome::Committed,
+            Lookup::Forgotten => Outcome::Forgotten,
+            Lookup::Absent { through } if last_chance.is_some_and(|last| last <= through) => Outcome::Aborted,
+            Lookup::Absent { .. } => Outcome::Pending,
+        })
+    }
+}
+
+impl<H: Host> Shared<H> {
+    fn policy(&self) -> Policy {
+        let retention = self.facts.borrow().retention;
+        self.flushed.fetch_max(retention.flushed.0, Relaxed);
+        Policy::new(&self.settings, retention, self.files.files(), self.files.space().ok())
+    }
+
+    /// Whether a majority's stores have had `position`, so that the cluster can do without its entry.
+    fn is_flushed(&self, position: Position) -> bool {
+        position.0 <= self.flushed.load(Relaxed)
+    }
+
+    /// The other members, the leader last: it has the least time to spare.
+    fn peers(&self) -> Vec<(MemberId, String)> {
+        let facts = self.facts.borrow();
+        let mut peers = facts.peers.clone();
+        peers.sort_by_key(|(member, _)| Some(*member) == facts.leader);
+        peers
+    }
+
+    /// Whether [`peers`](Self::peers) can be taken for all that there are. At the start it is empty,
+    /// and without a leader the membership may be an old one.
+    fn knows_every_peer(&self) -> bool {
+        let facts = self.facts.borrow();
+        facts.leader.is_some() && facts.peers.len() + 1 >= facts.chosen.membership.members().len()
+    }
+
+    fn publish(&self) {
+        let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
+        let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);
+        let trimmed = Position(leading.map_or(0, |hole| hole.through.key));
+        let needed = policy.retention.needed.0;
+        let wanted = holes.iter().filter(|hole| policy.keeps(hole.through));
+        let status = HistoryStatus {
+            trimmed,
+            missing: wanted.map(|hole| hole.through.key.saturating_sub(hole.after.key.max(needed))).sum(),
+            bytes: policy.bytes(),
+            profile: policy.profile(trimmed),
+        };
+        let whole = as_of >= Base::FOUNDING_SLOT
+            && holes.iter().all(|hole| self.is_flushed(Position(hole.through.key)));
+        self.state.send_replace(State { whole, as_of, status });
+    }
+
+    /// Waits until there may be new work.
+    async fn rest(&self, facts: &mut watch::Receiver<Facts>) {
+        if host::timeout(&self.host, IDLE_TICK, facts.changed()).await.is_some() {
+            self.host.sleep(TICK).await;
+        }
+    }
+}

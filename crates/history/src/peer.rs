@@ -1,0 +1,45 @@
+//! The asking end of a connection to a peer's history, with a limit on every wait.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use synod_types::MemberId;
+
+use crate::host::timeout;
+use crate::{Host, Link, Request, Response, Shared};
+
+/// A peer that is frozen costs this much before the next is tried.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Patience doubles at each timeout, up to about two minutes, in case it is the link that is slow.
+const MAX_DOUBLINGS: u32 = 6;
+
+/// A connection to a peer. After a request has failed it is of no more use.
+pub struct Peer<H: Host> {
+    pub member: MemberId,
+    link: H::Link,
+    shared: Arc<Shared<H>>,
+}
+
+impl<H: Host> Peer<H> {
+    pub async fn dial(shared: &Arc<Shared<H>>, (member, address): &(MemberId, String)) -> Option<Self> {
+        let link = timeout(&shared.host, PATIENCE, shared.host.dial(*member, address)).await??;
+        Some(Self { member: *member, link, shared: shared.clone() })
+    }
+
+    pub async fn ask(&mut self, request: Request) -> Option<Response> {
+        let timeouts = &self.shared.timeouts;
+        let patience = PATIENCE * (1 << timeouts.load(Relaxed).min(MAX_DOUBLINGS));
+        let answer = timeout(&self.shared.host, patience, self.link.ask(request)).await;
+        if answer.is_none() {
+            timeouts.fetch_add(1, Relaxed);
+        }
+        answer?
+    }
+
+    /// Notes that entries got through, so that patience starts afresh.
+    pub fn note_progress(&self) {
+        self.shared.timeouts.store(0, Relaxed);
+    }
+}

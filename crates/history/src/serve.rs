@@ -1,0 +1,75 @@
+//! What one log node may ask of another's history, and the answering end of that connection.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use synod_segments::{Point, Seek, Span};
+use synod_storage::{HistoryReader, Outcomes, Page, Read, Snapshot, Summary};
+use synod_types::Slot;
+
+use crate::READ_BYTES;
+
+/// A question to a peer. Each gets one [`Response`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's line covers its fields")]
+pub enum Request {
+    /// Which spans do you hold?
+    Inventory,
+    /// Send about a megabyte of entries, and none beyond `last`.
+    Entries { from: Seek, last: Slot },
+    /// Send the next page of your outcomes beyond `after`. It is repeated until the summary comes.
+    Outcomes { after: Point },
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// The spans that the peer holds.
+    Inventory(Vec<Span>),
+    /// The entries, or why there are none.
+    Entries(Read),
+    /// One page of outcomes.
+    Page(Page),
+    /// Every page has been sent, and this is how complete they are.
+    Summary(Summary),
+}
+
+/// Answers one peer's requests from the files, one read at a time.
+pub struct Session {
+    files: synod_storage::History,
+    outcomes: Arc<Outcomes>,
+    reader: HistoryReader,
+    /// The outcomes that are being sent, and the point that they were asked from.
+    sending: Option<(Point, Snapshot)>,
+}
+
+impl Session {
+    pub(crate) fn new(files: synod_storage::History, outcomes: Arc<Outcomes>) -> Self {
+        Self { reader: files.reader(), files, outcomes, sending: None }
+    }
+
+    /// Answers one request. This waits for the disk.
+    pub fn answer(&mut self, request: Request) -> io::Result<Response> {
+        Ok(match request {
+            Request::Inventory => Response::Inventory(self.files.held()),
+            Request::Entries { from, last } => {
+                Response::Entries(self.reader.read_through(from, last, READ_BYTES)?)
+            }
+            Request::Outcomes { after } => self.next_page(after)?,
+        })
+    }
+
+    fn next_page(&mut self, after: Point) -> io::Result<Response> {
+        let begun = self.sending.take().filter(|(from, _)| *from == after);
+        let mut snapshot = begun.map_or_else(|| self.outcomes.snapshot(after), |(_, snapshot)| snapshot);
+        // A peer that has got no further has nothing to give, however often it is asked.
+        if snapshot.summary().through > after
+            && let Some(page) = snapshot.next_page()?
+        {
+            self.sending = Some((after, snapshot));
+            return Ok(Response::Page(page));
+        }
+        Ok(Response::Summary(snapshot.summary()))
+    }
+}
