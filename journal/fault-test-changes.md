@@ -6,3 +6,4 @@ file lists those changes.
 
 | test | what changed, and why | checked |
 |---|---|---|
+| `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | pending |

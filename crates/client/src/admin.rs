@@ -1,9 +1,14 @@
-//! What an operator asks of a cluster. Any log node will do: it passes orders on to the leader.
+//! What an operator asks of a cluster. Orders need an administrator's credentials.
+//!
+//! Any log node will do: one that does not lead names the leader, and the client goes there.
 
 use synod_types::{Addresses, MemberId};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
+
+/// Enough for several failovers during one order. Nodes that name each other end the attempt.
+const MAX_REDIRECTS: usize = 16;
 
 impl Client {
     /// This log node's account of itself. It asks no other, so it answers without a majority.
@@ -39,9 +44,14 @@ impl Client {
     }
 
     async fn carry_out(&self, question: Question) -> Result<View, Error> {
-        match self.ask(&question).await? {
-            Answer::Done(view) => Ok(view),
-            _ => Err(Error::unexpected_answer()),
+        let mut asked = self.clone();
+        for _ in 0..MAX_REDIRECTS {
+            match asked.ask(&question).await? {
+                Answer::Done(view) => return Ok(view),
+                Answer::AskLeader(leader, address) => asked = self.redirected(leader, address),
+                _ => return Err(Error::unexpected_answer()),
+            }
         }
+        Err(Error::Disconnected("the log nodes do not agree on who leads".into()))
     }
 }

@@ -50,6 +50,11 @@ impl Client {
         Self::at(Endpoint { credentials, address: address.into(), member: Some(member) })
     }
 
+    /// A client of another member's log node, with the same credentials.
+    pub(crate) fn redirected(&self, member: MemberId, address: String) -> Self {
+        Self::of_member(self.0.endpoint.credentials.clone(), address, member)
+    }
+
     fn at(endpoint: Endpoint) -> Self {
         Self(Arc::new(Shared { endpoint, rounds: Rounds::default(), queries: Queries::default() }))
     }

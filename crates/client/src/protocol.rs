@@ -122,17 +122,28 @@ pub enum Question {
     Force {
         keep: Vec<MemberId>,
     },
-    /// Any node takes it, and passes it on to the leader.
+    /// From a peer to the primary's log node: have the primary promise never to sequence this ID.
+    Fence(TxnId),
+    /// A node that does not lead answers [`Answer::AskLeader`].
     Order(Order),
-    /// An order that a peer passed on. It goes no further.
-    PassedOn(Order),
 }
 
-/// What only the leader can do.
+impl Question {
+    /// Whether it changes the cluster, which only an administrator may ask for.
+    pub fn is_order(&self) -> bool {
+        match self {
+            Self::Order(_) | Self::Force { .. } => true,
+            Self::Confirm | Self::ClosedAt { .. } | Self::Outcome { .. } | Self::Status | Self::Fence(_) => {
+                false
+            }
+        }
+    }
+}
+
+/// What an administrator asks of the leader. Orders are never relayed, so the node that carries one
+/// out has seen the administrator's certificate for itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// Have the primary promise never to sequence this ID from now on.
-    Fence(TxnId),
     /// Hand the lease to that member, or to the best one.
     Switchover(Option<MemberId>),
     /// Add a learner.
@@ -154,4 +165,6 @@ pub enum Answer {
     Status(Box<Status>),
     /// The cluster after an order was carried out.
     Done(View),
+    /// The order must go to this member, whose log node is at this address.
+    AskLeader(MemberId, String),
 }

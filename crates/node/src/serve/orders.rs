@@ -1,15 +1,15 @@
 //! What only the leader can do: fences, switchovers and member changes. And `force`, for when
 //! there can be no leader.
 //!
-//! An order that meets an election or another change is answered `NotYet`, and the node that the
-//! operator asked tries again. All orders are harmless to repeat.
+//! An order that meets an election or another change is tried again, here or by whoever leads next.
+//! All orders are harmless to repeat.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use synod_client::protocol::{Answer, Order, Question};
-use synod_client::{Client, Error};
+use synod_client::Client;
 use synod_paxos::{Change, ChangeRefused};
 use synod_types::{Epoch, MemberId, NodeId, TxnId};
 use tokio::time::{Instant, sleep, timeout};
@@ -29,16 +29,15 @@ const TRY_PERIODS: u32 = 3;
 pub struct Relay(RefCell<BTreeMap<MemberId, Client>>);
 
 impl Relay {
-    /// Has `member` carry an order out, be it this node or another.
-    pub async fn order(&self, node: &Shared, member: MemberId, order: Order) -> Result<Answer, String> {
+    /// Has `member`'s primary fence an ID, be it this node's or another's.
+    pub async fn fence(&self, node: &Shared, member: MemberId, id: TxnId) -> Answer {
         if member == node.config.member {
-            return carry_out(node, order).await;
+            return fence(node, id).await;
         }
-        let Some(client) = self.client(node, member) else { return Ok(Answer::NotYet) };
-        match timeout(node.config.lease * (TRY_PERIODS + 1), client.ask(&Question::PassedOn(order))).await {
-            Ok(Ok(answer)) => Ok(answer),
-            Ok(Err(Error::Refused(reason))) => Err(reason),
-            Ok(Err(_)) | Err(_) => Ok(Answer::NotYet),
+        let Some(client) = self.client(node, member) else { return Answer::NotYet };
+        match timeout(node.config.lease * (TRY_PERIODS + 1), client.ask(&Question::Fence(id))).await {
+            Ok(Ok(answer)) => answer,
+            Ok(Err(_)) | Err(_) => Answer::NotYet,
         }
     }
 
@@ -52,15 +51,23 @@ impl Relay {
     }
 }
 
-/// Takes an operator's order to whoever leads, until it is done or refused.
-pub async fn route(node: &Shared, relay: &Relay, order: Order) -> Result<Answer, String> {
+/// Tries an administrator's order until it is done or refused, or another node is known to lead.
+pub async fn route(node: &Shared, order: Order) -> Result<Answer, String> {
     let deadline = Instant::now() + node.config.lease * ORDER_PERIODS;
     while Instant::now() < deadline {
-        if let Some(leader) = node.look(|node, _| node.core.leader()) {
-            match relay.order(node, leader, order.clone()).await? {
+        let leader = node.look(|node, _| {
+            let leader = node.core.membership().get(node.core.leader()?)?;
+            Some((leader.id, leader.addresses.log.clone()))
+        });
+        match leader {
+            Some((leader, address)) if leader != node.config.member => {
+                return Ok(Answer::AskLeader(leader, address));
+            }
+            Some(_) => match carry_out(node, order.clone()).await? {
                 Answer::NotYet => {}
                 answer => return Ok(answer),
-            }
+            },
+            None => {}
         }
         sleep(node.config.lease / 20).await;
     }
@@ -68,9 +75,8 @@ pub async fn route(node: &Shared, relay: &Relay, order: Order) -> Result<Answer,
 }
 
 /// One try at an order, here.
-pub async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
+async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
     let is_done = match order {
-        Order::Fence(id) => return Ok(fence(node, id).await),
         Order::Switchover(to) => switch_over(node, to).await?,
         Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await?,
         Order::Remove(id) => change(node, Change::Remove(id)).await?,
@@ -82,7 +88,8 @@ fn done(node: &Shared) -> Answer {
     Answer::Done(node.look(|state, now| state.status(now, node).view))
 }
 
-async fn fence(node: &Shared, id: TxnId) -> Answer {
+/// Asks the local store, if it is the primary of the ID's epoch.
+pub async fn fence(node: &Shared, id: TxnId) -> Answer {
     let Some(asked) = node.update(|node, _| Some(node.seat.as_mut()?.fence(id))) else {
         return Answer::NotYet;
     };

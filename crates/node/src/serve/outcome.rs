@@ -7,7 +7,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use synod_client::protocol::{Answer, Order};
+use synod_client::protocol::Answer;
 use synod_types::{Outcome, Position, TxnId};
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +39,7 @@ async fn fence(node: &Shared, relay: &Relay, id: TxnId) -> Position {
     loop {
         let is_open = node.look(|node, _| node.core.base().epoch() == id.epoch);
         if let Some(primary) = id.epoch.proposer().filter(|_| is_open)
-            && let Ok(Answer::Position(position)) = relay.order(node, primary, Order::Fence(id)).await
+            && let Answer::Position(position) = relay.fence(node, primary, id).await
         {
             return position;
         }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use synod_client::protocol::{Answer, Question};
-use synod_net::{Connection, Error};
+use synod_net::{Connection, Error, Identity};
 use synod_types::Position;
 use tokio::task::JoinSet;
 
@@ -22,7 +22,7 @@ const MAX_BACKLOG: usize = 1 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(3600);
 
 pub async fn serve(node: &Shared, relay: &Rc<Relay>, connection: Connection) -> Result<(), Error> {
-    let Connection { mut receiver, sender, .. } = connection;
+    let Connection { peer, mut receiver, sender, .. } = connection;
     let (sender, mut open) = (Rc::new(sender), JoinSet::new());
     loop {
         let (number, question): (u64, Question) = receiver.recv().await?;
@@ -30,6 +30,9 @@ pub async fn serve(node: &Shared, relay: &Rc<Relay>, connection: Connection) -> 
         // Strong reads must not fail because of a crowd of other questions; a client asks one at a time.
         if open.len() >= MAX_OPEN_QUESTIONS + usize::from(question == Question::Confirm) * 16 {
             sender.post(&(number, Err::<Answer, _>("too many questions are open; ask again later")));
+        } else if question.is_order() && peer != Identity::Admin {
+            let refusal = format!("only an administrator gives orders, and this is {peer}: use admin.toml");
+            sender.post(&(number, Err::<Answer, _>(refusal)));
         } else {
             let (node, relay, sender) = (node.clone(), relay.clone(), sender.clone());
             open.spawn_local(async move { sender.post(&(number, answer(&node, &relay, question).await)) });
@@ -50,8 +53,8 @@ async fn answer(node: &Shared, relay: &Relay, question: Question) -> Result<Answ
         }
         Question::Status => Answer::Status(Box::new(node.look(|state, now| state.status(now, node)))),
         Question::Force { keep } => orders::force(node, relay, keep).await?,
-        Question::Order(order) => orders::route(node, relay, order).await?,
-        Question::PassedOn(order) => orders::carry_out(node, order).await?,
+        Question::Order(order) => orders::route(node, order).await?,
+        Question::Fence(id) => orders::fence(node, id).await,
     })
 }
 

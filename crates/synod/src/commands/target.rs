@@ -13,7 +13,7 @@ pub struct Target {
     /// The folder that `synod up` or `synod init` wrote
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// An admin.toml, or a member's synod.toml
+    /// An admin.toml; or, for commands that change nothing, a member's synod.toml
     #[arg(long, value_name = "F")]
     config: Option<PathBuf>,
 }

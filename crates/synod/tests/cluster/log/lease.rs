@@ -61,7 +61,7 @@ async fn any_member_takes_a_switchover_and_watchers_see_it() {
     let cluster = patient_logs(3).await;
     let (primary, heir) = (Engine::attach(&cluster, 1).await, Engine::attach(&cluster, 3).await);
     primary.acquire().await;
-    let (asked, three) = (cluster.client(2), Some(MemberId::new(3)));
+    let (asked, three) = (cluster.admin(2), Some(MemberId::new(3)));
     let mut views = asked.watch();
 
     heir.stand();
@@ -83,9 +83,9 @@ async fn a_leader_that_is_told_to_stop_hands_over_first() {
     primary.acquire().await;
     heir.stand();
     // There and back, so that each is known to be ready for it.
-    primary.client.switchover(None).await.unwrap();
+    cluster.admin(1).switchover(None).await.unwrap();
     primary.stand();
-    primary.client.switchover(None).await.unwrap();
+    cluster.admin(1).switchover(None).await.unwrap();
     let (lease, _) = primary.granted().await;
     heir.stand();
     heir.client.status().await.unwrap();

@@ -11,7 +11,7 @@ use super::*;
 
 const TWO: Identity = Identity::Member(MemberId::new(2));
 
-/// To vote, to fetch, to take the lease, to append, to subscribe, to watch and to give orders.
+/// To vote, to fetch, to take the lease, to append, to subscribe, to watch and to ask.
 const CALLS: [Call; 8] = [
     Call::Peer { bulk: false },
     Call::Peer { bulk: true },
@@ -148,4 +148,25 @@ async fn a_folder_is_neither_shared_nor_created_twice_nor_taken_for_another() {
     cluster.restart(log(2)).await;
     cluster.restart(log(3)).await;
     assert_logs_are(&cluster, &chain.ids(chain.end())).await;
+}
+
+#[tokio::test]
+async fn only_an_administrator_gives_orders() {
+    let cluster = patient_logs(3).await;
+    let engine = Engine::attach(&cluster, 1).await;
+    let _lease = engine.acquire().await;
+    let [one, three, four] = [1, 3, 4].map(MemberId::new);
+    for asked in [1, 2] {
+        let member = Client::new(cluster.credentials(2), cluster.config(asked).store.log);
+        for answer in [
+            member.add_member(four, Default::default()).await,
+            member.remove_member(three).await,
+            member.switchover(Some(one)).await,
+            member.force(vec![one]).await,
+        ] {
+            assert!(answer.unwrap_err().to_string().contains("only an administrator"));
+        }
+    }
+    // A follower sends the administrator on to the leader, which sees the certificate for itself.
+    assert!(cluster.admin(2).remove_member(three).await.unwrap().membership.get(three).is_none());
 }

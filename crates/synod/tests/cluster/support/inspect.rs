@@ -81,6 +81,11 @@ impl Cluster {
         Client::new(self.credentials(member), self.config(member).store.log)
     }
 
+    /// A client of a member's log node, with the administrator's certificate.
+    pub fn admin(&self, member: u8) -> Client {
+        Client::new(self.remote().credentials, self.config(member).log.listen.to_string())
+    }
+
     /// How to log in to one member.
     pub fn options(&self, member: u8) -> Options {
         Options::new(self.ports.sql(MemberId::new(member)), USER, PASSWORD).database(DATABASE)
