@@ -9,7 +9,7 @@ use rcgen::{
 };
 use synod_types::ClusterId;
 
-use crate::credentials::{ANY_MEMBER, unusable};
+use crate::credentials::{ANY_MEMBER, dns_name, unusable};
 use crate::{Credentials, Error, Identity};
 
 /// A certificate and its private key, both in PEM.
@@ -53,11 +53,11 @@ impl Authority {
         if let Some(host) = hosts.iter().find(|host| host.to_ascii_lowercase().ends_with(".synod")) {
             return Err(Error::Setup(format!("`{host}` cannot be a host: names in .synod are identities")));
         }
-        let mut names = vec![identity.dns_name(self.cluster)];
+        let mut names = vec![dns_name(identity, self.cluster)];
         names.extend(matches!(identity, Identity::Member(_)).then(|| ANY_MEMBER.to_string()));
         names.extend_from_slice(hosts);
         let mut params = CertificateParams::new(names).map_err(unusable("host name"))?;
-        params.distinguished_name.push(DnType::CommonName, identity.dns_name(self.cluster));
+        params.distinguished_name.push(DnType::CommonName, dns_name(identity, self.cluster));
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =

@@ -12,40 +12,17 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use serde::{Deserialize, Serialize};
-use synod_types::{ClusterId, MemberId};
+use synod_types::{ClusterId, Identity};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Error;
 
-/// What a certificate says that its holder is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Identity {
-    /// A member's log node or store.
-    Member(MemberId),
-    /// An operator.
-    Admin,
-    /// A router, which may only ask who is primary.
-    Router,
-}
-
-impl Identity {
-    pub(crate) fn dns_name(self, cluster: ClusterId) -> String {
-        match self {
-            Self::Member(id) => format!("member-{id}.{cluster}.synod"),
-            Self::Admin => format!("admin.{cluster}.synod"),
-            Self::Router => format!("router.{cluster}.synod"),
-        }
-    }
-}
-
-impl fmt::Display for Identity {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Member(id) => write!(f, "member {id}"),
-            Self::Admin => f.write_str("an admin"),
-            Self::Router => f.write_str("a router"),
-        }
+/// The name under which a certificate carries its holder's identity and cluster.
+pub(crate) fn dns_name(identity: Identity, cluster: ClusterId) -> String {
+    match identity {
+        Identity::Member(id) => format!("member-{id}.{cluster}.synod"),
+        Identity::Admin => format!("admin.{cluster}.synod"),
+        Identity::Router => format!("router.{cluster}.synod"),
     }
 }
 
@@ -160,7 +137,7 @@ impl Tls {
 
 /// Whether `certificate` was issued to that identity. Who signed it is for TLS to check.
 pub(crate) fn names(certificate: &CertificateDer<'_>, identity: Identity, cluster: ClusterId) -> bool {
-    let name = ServerName::try_from(identity.dns_name(cluster)).expect("identities have valid names");
+    let name = ServerName::try_from(dns_name(identity, cluster)).expect("identities have valid names");
     ParsedCertificate::try_from(certificate)
         .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name))
         .is_ok()
@@ -172,6 +149,9 @@ pub(crate) fn unusable<E: fmt::Display>(what: &'static str) -> impl Fn(E) -> Err
 
 #[cfg(test)]
 mod tests {
+    use serde::{Deserialize, Serialize};
+    use synod_types::MemberId;
+
     use super::*;
     use crate::{Authority, Listener, Purpose, dial};
 

@@ -21,10 +21,11 @@ mod sender;
 
 pub use authority::{Authority, Certificate};
 pub use connection::Connection;
-pub use credentials::{Credentials, Identity};
+pub use credentials::Credentials;
 pub use dial::dial;
 pub use error::Error;
 pub use handshake::Purpose;
 pub use listener::Listener;
 pub use receiver::Receiver;
 pub use sender::Sender;
+pub use synod_types::Identity;

@@ -16,7 +16,7 @@ const NAMES: [&str; 2] = ["state-a", "state-b"];
 const SEAL: &str = "seal";
 
 /// This version also stands for the encoding of the entries in the segments.
-const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 1 };
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 2 };
 
 /// What one copy holds.
 #[derive(Clone, Serialize, Deserialize)]

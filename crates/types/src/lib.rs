@@ -10,6 +10,7 @@
 //! These types are stored and sent as they are laid out here. Changing one means raising the
 //! version of each file and frame format that carries it.
 
+mod access;
 mod base;
 mod batch;
 mod entry;
@@ -20,6 +21,7 @@ mod outcome;
 pub mod planted;
 mod state;
 
+pub use access::{Identity, Revocations, Serial};
 pub use base::{Base, EpochStart};
 pub use batch::{Batch, BatchBuilder, MAX_BATCH_BYTES, MAX_TXN_BYTES, MalformedBatch, Tip, Txn};
 pub use entry::{Entry, Record};

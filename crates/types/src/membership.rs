@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, MemberId, NodeId};
+use crate::{Identity, Incarnation, MemberId, NodeId, Revocations, Serial};
 
 /// Where a member listens, each as `host:port`. A member's own configuration may override them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,10 +26,11 @@ pub struct Member {
     pub addresses: Addresses,
 }
 
-/// The members of a cluster, in order of number.
+/// The members of a cluster, in order of number, and the certificates that it no longer accepts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     members: Vec<Member>,
+    revoked: Revocations,
 }
 
 impl Membership {
@@ -70,6 +71,28 @@ impl Membership {
 
     /// This membership without that member.
     pub fn without(&self, id: MemberId) -> Self {
-        Self { members: self.members.iter().filter(|member| member.id != id).cloned().collect() }
+        let members = self.members.iter().filter(|member| member.id != id).cloned().collect();
+        Self { members, revoked: self.revoked.clone() }
+    }
+
+    /// This membership after that member's removal, which revokes its certificates for good.
+    pub fn removing(&self, id: MemberId) -> Self {
+        let mut changed = self.without(id);
+        if self.get(id).is_some() {
+            changed.revoked.revoke_generation(id);
+        }
+        changed
+    }
+
+    /// This membership with every certificate of `holder` that is older than `serial` revoked.
+    pub fn revoking_before(&self, holder: Identity, serial: Serial) -> Self {
+        let mut changed = self.clone();
+        changed.revoked.revoke_before(holder, serial);
+        changed
+    }
+
+    /// The certificates that no longer count.
+    pub fn revoked(&self) -> &Revocations {
+        &self.revoked
     }
 }

@@ -8,8 +8,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use synod_client::protocol::{Answer, Order, Question};
 use synod_client::Client;
+use synod_client::protocol::{Answer, Order, Question};
 use synod_paxos::{Change, ChangeRefused};
 use synod_types::{Epoch, MemberId, NodeId, TxnId};
 use tokio::time::{Instant, sleep, timeout};

@@ -212,7 +212,7 @@ impl Core {
 
 fn with_only_voters(membership: &Membership, voters: &[NodeId]) -> Membership {
     let vote = |id: MemberId| voters.iter().find(|voter| voter.member == id).map(|voter| voter.incarnation);
-    membership.members().iter().fold(Membership::default(), |forced, member| {
+    membership.members().iter().fold(membership.clone(), |forced, member| {
         forced.with(Member { vote: vote(member.id), ..member.clone() })
     })
 }

@@ -8,7 +8,7 @@
 //! a member gets that member's vote, once it has caught up.
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, Member, MemberId, Membership, NodeId, Record, Slot};
+use synod_types::{Addresses, Identity, Member, MemberId, Membership, NodeId, Record, Serial, Slot};
 
 use super::Leader;
 use super::progress::Progress;
@@ -20,8 +20,10 @@ use crate::{Core, Event, Time, quorum};
 pub enum Change {
     /// Adds a learner, or gives a member new addresses.
     Add(MemberId, Addresses),
-    /// Removes a member.
+    /// Removes a member, and revokes its certificates.
     Remove(MemberId),
+    /// Revokes that holder's certificates that are older than this one.
+    Revoke(Identity, Serial),
 }
 
 /// Why a change was not begun.
@@ -54,7 +56,8 @@ impl Core {
                 current.with(Member { id, vote: current.get(id).and_then(|member| member.vote), addresses })
             }
             Change::Remove(id) if id == self.member() => return Err(ChangeRefused::IsLeader),
-            Change::Remove(id) => current.without(id),
+            Change::Remove(id) => current.removing(id),
+            Change::Revoke(holder, before) => current.revoking_before(holder, before),
         };
         if changed == *current {
             return Ok(self.log.chosen());

@@ -1,0 +1,84 @@
+//! Who holds a cluster's certificates, and which of those no longer count.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::MemberId;
+
+/// What a certificate says that its holder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Identity {
+    /// A member's log node or store.
+    Member(MemberId),
+    /// An operator.
+    Admin,
+    /// A router, which may only ask who is primary.
+    Router,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(id) => write!(f, "member {id}"),
+            Self::Admin => f.write_str("an admin"),
+            Self::Router => f.write_str("a router"),
+        }
+    }
+}
+
+/// Puts the certificates of one [`Identity`] in the order in which they were issued.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Serial {
+    /// How often a member with this number had been removed before.
+    pub generation: u32,
+    /// How often the certificate has been renewed within that generation.
+    pub renewal: u32,
+}
+
+impl Serial {
+    /// The serial of the certificate that replaces this one.
+    pub fn renewed(self) -> Self {
+        Self { renewal: self.renewal.saturating_add(1), ..self }
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.generation, self.renewal)
+    }
+}
+
+/// For each identity, the oldest certificate that still counts.
+///
+/// It names what is refused and not what is allowed, so a node that is far behind still lets in a
+/// member that it has never heard of. Its size does not grow with the number of revocations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revocations(BTreeMap<Identity, Serial>);
+
+impl Revocations {
+    /// The lowest serial with which `holder` is let in.
+    pub fn oldest_valid(&self, holder: Identity) -> Serial {
+        self.0.get(&holder).copied().unwrap_or_default()
+    }
+
+    /// Revokes every certificate of `holder` that is older than `serial`. Nothing is ever restored.
+    pub fn revoke_before(&mut self, holder: Identity, serial: Serial) {
+        if serial > self.oldest_valid(holder) {
+            self.0.insert(holder, serial);
+        }
+    }
+
+    /// Revokes every certificate that the present holder of a member's number can have.
+    pub fn revoke_generation(&mut self, member: MemberId) {
+        let holder = Identity::Member(member);
+        let generation = self.oldest_valid(holder).generation.saturating_add(1);
+        self.revoke_before(holder, Serial { generation, renewal: 0 });
+    }
+
+    /// The identities that have had a certificate revoked, each with its oldest valid serial.
+    pub fn iter(&self) -> impl Iterator<Item = (Identity, Serial)> + '_ {
+        self.0.iter().map(|(&holder, &serial)| (holder, serial))
+    }
+}
