@@ -55,9 +55,11 @@ macro_rules! errors {
 
 // What a client must act on.
 errors! {
-    not_primary(primary: &str) = 1290 "HY000" "This member is not the primary, so nothing was committed; {primary}";
+    not_primary(primary: &str) = 1290 "HY000" "This member is not the primary, so the transaction was not committed; {primary}";
     outcome_unknown(id: TxnId) = 1180 "HY000"
         "The outcome of transaction {id} is unknown; ask any member: SELECT synod_txn_status('{id}')";
+    failed_after_commit(id: TxnId, statement: usize, cause: &Error) = 1180 "HY000"
+        "Do not repeat this request: it committed transaction {id} before its statement {statement} failed with {cause}";
     deadlock() = 1213 "40001" "Deadlock found when trying to get lock; try restarting transaction";
     conflict() = 1020 "HY000" "Record has changed since last read; try restarting transaction";
     lock_timeout() = 1205 "HY000" "Lock wait timeout exceeded; try restarting transaction";

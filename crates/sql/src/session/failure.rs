@@ -4,6 +4,11 @@
 //! tell the client to run its transaction again, so they must leave nothing of it. Otherwise the
 //! `BEGIN` of the retry would commit the first half of a payment, or statements that were already
 //! on their way would commit the second.
+//!
+//! For the same reason, such an error is never the end of a request that has committed something.
+//! Many drivers show only the error, so the client would pay again. It gets 1180 instead.
+
+use synod_types::TxnId;
 
 use super::Session;
 use super::transaction::State;
@@ -24,6 +29,27 @@ pub(super) enum Stake {
     Snapshot,
     /// An open transaction that has locked rows, or is about to.
     Locks,
+}
+
+/// How far the current request, a query or a prepared statement's execution, has got.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// How many of its statements have succeeded.
+    pub statements: usize,
+    /// The last transaction that it committed, explicitly or not.
+    pub committed: Option<TxnId>,
+}
+
+impl Progress {
+    /// The error that the request ends in, when one of its statements fails with `error`.
+    pub fn ending(&self, error: Error) -> Error {
+        match self.committed {
+            Some(id) if error.ends_transaction() => {
+                Error::failed_after_commit(id, self.statements + 1, &error)
+            }
+            _ => error,
+        }
+    }
 }
 
 impl Error {

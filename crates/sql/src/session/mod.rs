@@ -19,6 +19,7 @@ use synod_replica::{Replica, Seat};
 use synod_store::{Catalog, Reservation};
 use synod_types::Position;
 
+use failure::Progress;
 pub use prepared::Prepared;
 use transaction::State;
 use variables::Variables;
@@ -55,6 +56,7 @@ pub struct Session {
     /// The ID of the current or next transaction, once the client has asked for it.
     reservation: Option<Reservation>,
     last_commit: Position,
+    progress: Progress,
     /// Whether its last transaction had to wait for a lock.
     met_contention: bool,
     /// What `SHOW WARNINGS` shows.
@@ -84,6 +86,7 @@ impl Session {
             state: State::Idle,
             reservation: None,
             last_commit: Position(0),
+            progress: Progress::default(),
             met_contention: false,
             last_error: None,
             killed: None,
@@ -92,9 +95,8 @@ impl Session {
 
     /// Runs a text query, one statement after another, up to the first error.
     pub async fn query(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) {
-        if let Err(error) = self.run_all(sql, multi_statements, sink).await {
-            sink.error(&self.report(error));
-        }
+        let result = self.run_all(sql, multi_statements, sink).await;
+        self.end_request(result, sink);
     }
 
     async fn run_all(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) -> Result<()> {
@@ -124,6 +126,7 @@ impl Session {
             let more_results = more_follow || statements.len() > 0;
             let statement = statement?;
             self.run(&statement, Call { parameters: &[], sink, more_results }).await?;
+            self.progress.statements += 1;
             if self.met_contention && matches!(statement, Statement::Begin { .. }) {
                 Box::pin(self.read_ahead(statements.as_slice())).await;
             }
@@ -187,8 +190,10 @@ impl Session {
         }
     }
 
-    /// Notes an error on its way to the client, and adds what only the session knows.
-    fn report(&mut self, mut error: Error) -> Error {
+    /// Sends the request's error, if it has one, with what only the session knows.
+    fn end_request(&mut self, result: Result<()>, sink: &mut impl Sink) {
+        let progress = std::mem::take(&mut self.progress);
+        let Err(mut error) = result else { return };
         if error.code == Error::NOT_PRIMARY {
             let primary = self.replica.primary().filter(|primary| primary.member != self.replica.member());
             if let Some(primary) = primary {
@@ -198,8 +203,7 @@ impl Session {
                 ));
             }
         }
-        self.last_error = Some(error.clone());
-        error
+        sink.error(self.last_error.insert(progress.ending(error)));
     }
 
     /// Makes `name` the default database: `COM_INIT_DB`, or the database named at login.

@@ -84,9 +84,7 @@ impl Session {
         } else {
             Err(Error::bad_arguments("mysqld_stmt_execute"))
         };
-        if let Err(error) = result {
-            sink.error(&self.report(error));
-        }
+        self.end_request(result, sink);
     }
 
     /// The columns of a table in the default database, for `COM_FIELD_LIST`.

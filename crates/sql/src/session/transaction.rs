@@ -137,7 +137,7 @@ impl Session {
     pub(super) async fn acknowledge(&mut self, commit: &Commit) -> Result<()> {
         match (commit.chosen().await, commit.id) {
             (Ok(()), None) => {}
-            (Ok(()), Some(_)) => self.last_commit = commit.position,
+            (Ok(()), Some(id)) => (self.last_commit, self.progress.committed) = (commit.position, Some(id)),
             (Err(error @ StoreError::NotPrimary), _) | (Err(error), None) => return Err(error.into()),
             // Whatever else went wrong, a sequenced transaction may yet be chosen.
             (Err(_), Some(id)) => return Err(Error::outcome_unknown(id)),

@@ -46,3 +46,63 @@ async fn a_transaction_that_has_only_read_outlasts_a_wait_that_ran_out() {
     reader.ok(&format!("BEGIN; {TOTAL}; {UNREACHABLE}")).await;
     reader.expect(&[(TOTAL, "error 1205"), ("SET synod_min_position = 0", OK), (TOTAL, "300")]).await;
 }
+
+#[tokio::test]
+async fn a_request_that_has_committed_never_ends_in_an_error_that_invites_a_retry() {
+    let server = Server::start().await;
+    let mut holder = server.client().await;
+    holder.ok(&format!("BEGIN; {LOCKING_READ}")).await;
+    let commits = [
+        DEBIT.to_owned(),
+        format!("BEGIN; {DEBIT}; COMMIT"),
+        format!("BEGIN; {DEBIT}; BEGIN"),
+        format!("SET autocommit = 0; {DEBIT}; SET autocommit = 1"),
+        format!("BEGIN; {DEBIT}; DROP TABLE IF EXISTS nothing"),
+        "CREATE TABLE notes (id INT PRIMARY KEY)".to_owned(),
+    ];
+    for commit in commits {
+        let mut payer = server.client().await;
+        let id = payer.ok("SET synod_wait_ms = 1; SELECT synod_txn_id()").await;
+        assert_eq!(payer.ask(&format!("{commit}; {LOCKING_READ}")).await, "error 1180", "{commit}");
+        let message = payer.answers.message.clone();
+        assert!(message.contains(&id) && message.contains("1205"), "{message}");
+        assert_eq!(payer.ask(LOCKING_READ).await, "error 1205", "the next request has committed nothing");
+    }
+}
+
+#[tokio::test]
+async fn a_prepared_statement_that_commits_and_then_fails_says_so() {
+    let server = Server::start().await;
+    let mut payer = server.client().await;
+    let begin = payer.session.prepare(b"START TRANSACTION WITH CONSISTENT SNAPSHOT").await.unwrap();
+    payer.ok(&format!("{UNREACHABLE}; BEGIN; {DEBIT}")).await;
+    for wanted in ["error 1180", "error 1205"] {
+        payer.session.execute(&begin, &[], &mut payer.answers).await;
+        assert_eq!(payer.answers.last, wanted);
+    }
+    assert_eq!(server.client().await.ok(TOTAL).await, "295");
+}
+
+#[tokio::test]
+async fn a_primary_that_is_deposed_just_after_a_commit_does_not_call_it_uncommitted() {
+    let server = Server::start().await;
+    let mut payer = server.client().await;
+    let request = "SET synod_min_position = 1000; DELETE FROM accounts; SELECT * FROM accounts";
+    let answer = payer.held(request).await;
+    let mut reader = server.client().await;
+    while reader.ok(TOTAL).await != "NULL" {
+        tokio::task::yield_now().await;
+    }
+    server.depose().await;
+    assert_eq!(answer.await, "error 1180");
+}
+
+#[tokio::test]
+async fn errors_keep_their_numbers_if_nothing_was_committed_or_they_invite_no_retry() {
+    let server = Server::start().await;
+    let script = [
+        ("INSERT INTO accounts VALUES (4, 0); INSERT INTO accounts VALUES (4, 0)", "error 1062"),
+        (&format!("BEGIN; {TOTAL}; COMMIT; {UNREACHABLE}; {TOTAL}"), "error 1205"),
+    ];
+    server.client().await.expect(&script).await;
+}

@@ -7,8 +7,8 @@ const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clients")
 const TRANSFER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/peers/transfer.lua");
 
 /// Debian's own, which sees Debian's Python packages whatever else is on the path.
-const PYTHON: &str = "/usr/bin/python3";
-const CONNECTOR_J: &str = "/usr/share/java/mariadb-java-client.jar";
+pub const PYTHON: &str = "/usr/bin/python3";
+pub const CONNECTOR_J: &str = "/usr/share/java/mariadb-java-client.jar";
 
 fn authority(cluster: &Cluster) -> String {
     cluster.config(1).tls.unwrap().ca.display().to_string()
