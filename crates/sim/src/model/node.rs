@@ -7,6 +7,8 @@ use std::time::Duration;
 use synod_paxos::{Config, Core, StoreReport, Time, WriteId};
 use synod_types::{Durable, Epoch, Recovered, Tip, Write};
 
+use crate::ideal_disk;
+
 pub(super) const NOW: Time = Duration::ZERO;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,15 +37,8 @@ impl Node {
 
     /// Makes the oldest `count` unsynced writes durable, and returns the last of them.
     pub fn persist(&mut self, count: usize) -> Option<WriteId> {
-        let Recovered { durable, entries } = &mut self.disk;
         let persist = |(id, write)| {
-            match write {
-                Write::Append(more) => entries.extend(more),
-                Write::Cut { after } => entries.retain(|entry| entry.slot <= after),
-                Write::Save(saved) => *durable = *saved,
-                Write::Skip { durable: saved, .. } => (*durable, *entries) = (*saved, Vec::new()),
-            }
-            entries.retain(|entry| entry.slot > durable.base.slot);
+            ideal_disk::write(&mut self.disk, write);
             id
         };
         self.unsynced.drain(..count).map(persist).fold(None, |_, id| Some(id))

@@ -1,0 +1,10 @@
+//! Races and rules of the Paxos core, spelled out message by message.
+//!
+//! Each script is named for the rule it protects. Where breaking the rule loses a commit, the script
+//! goes on to the step that would lose it, so that it also shows why the rule is there.
+
+mod disks;
+mod elections;
+mod members;
+mod reads;
+mod replication;
