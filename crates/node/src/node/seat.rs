@@ -165,3 +165,6 @@ impl Seat {
         is_heard
     }
 }
+
+#[cfg(test)]
+mod tests;
