@@ -1,5 +1,6 @@
 //! `synod init` and `synod hash-password`.
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
@@ -36,6 +37,7 @@ pub fn run(args: Args) -> Result<()> {
     let plan = Plan { hosts: args.hosts, aliases: args.aliases, ..Plan::local(0, args.port) };
     let plan = args.options.apply_to(plan);
     folder.lay_out(&plan)?;
+    warn_of_shared_hosts(&plan.hosts);
 
     say!("Wrote the configuration and certificates. Copy each member's folder to its machine:");
     for (member, host) in folder.members().into_iter().zip(&plan.hosts) {
@@ -53,6 +55,23 @@ pub fn run(args: Args) -> Result<()> {
         say!("The password is in {}.", folder.password_file().display());
     }
     Ok(())
+}
+
+/// Sharing a machine is allowed, since it suits a trial, but it is never what a deployment wants.
+fn warn_of_shared_hosts(hosts: &[Host]) {
+    let mut members_on = BTreeMap::<String, usize>::new();
+    for host in hosts {
+        *members_on.entry(host.to_string().to_ascii_lowercase()).or_default() += 1;
+    }
+    for (host, members) in members_on.into_iter().filter(|&(_, members)| members > 1) {
+        let consequence = match members > hosts.len() / 2 {
+            true => "losing it can lose acknowledged commits",
+            false => "they fail together",
+        };
+        eprintln!(
+            "warning: {members} members share {host}, so {consequence}; give each a machine of its own"
+        );
+    }
 }
 
 pub fn hash_password() -> Result<()> {

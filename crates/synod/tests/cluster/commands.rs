@@ -100,6 +100,18 @@ async fn mistakes_get_the_right_exit_status_and_a_remedy() {
 }
 
 #[tokio::test]
+async fn init_warns_of_members_that_share_a_machine() {
+    let warnings = async |hosts| {
+        let run = synod(&format!("init --dir {} --hosts {hosts}", Home::new(1))).await;
+        assert_eq!(run.code, Some(0), "{run:?}");
+        run.stderr
+    };
+    assert_eq!(warnings("a,b,c").await, "");
+    assert!(warnings("a,A,a").await.contains("3 members share a, so losing it can lose acknowledged"));
+    assert!(warnings("a,b,c,b,d").await.contains("2 members share b, so they fail together"));
+}
+
+#[tokio::test]
 async fn every_server_names_a_bad_configuration_file_and_its_fault() {
     let cluster = Cluster::of(1).create();
     for (server, file) in [("log", "m1/synod.toml"), ("store", "m1/synod.toml"), ("router", "router.toml")] {
