@@ -1,6 +1,10 @@
 //! The connections on which this node sends to its peers.
 //!
 //! Each peer has two, so that beats and votes never wait behind entries. They are kept dialled.
+//! While one is down, messages go on the connection that the peer has opened, if there is one: a
+//! node that is far behind may have no address for its leader, or that of a former member with the
+//! same number, and it learns the right one only by catching up.
+//!
 //! A message for a link that is down or full is dropped, since the core sends again what matters.
 
 use std::cell::RefCell;
@@ -50,8 +54,16 @@ struct Peer {
 
 #[derive(Default)]
 struct Lane {
-    sender: RefCell<Weak<Sender>>,
+    dialled: RefCell<Weak<Sender>>,
+    /// The newest connection that the peer has opened.
+    accepted: RefCell<Weak<Sender>>,
     redial: Notify,
+}
+
+impl Lane {
+    fn sender(&self) -> Option<Rc<Sender>> {
+        self.dialled.borrow().upgrade().or_else(|| self.accepted.borrow().upgrade())
+    }
 }
 
 impl Links {
@@ -80,22 +92,18 @@ impl Links {
         }
     }
 
-    /// A peer has called. If its address is unknown, as a new leader's may be to a node that is
-    /// far behind, it is answered on that very connection for as long as the caller keeps `sender`.
+    /// A peer has called. It can be answered on that connection for as long as the caller keeps `sender`.
     pub fn greet(&mut self, member: MemberId, bulk: bool, sender: &Rc<Sender>) {
-        let peer = self.peers.entry(member).or_default();
-        let lane = &peer.lanes[usize::from(bulk)];
-        match peer.address {
-            Some(_) => lane.redial.notify_one(),
-            None => *lane.sender.borrow_mut() = Rc::downgrade(sender),
-        }
+        let lane = &self.peers.entry(member).or_default().lanes[usize::from(bulk)];
+        *lane.accepted.borrow_mut() = Rc::downgrade(sender);
+        lane.redial.notify_one();
     }
 
     /// Adds a message to the next flush. False if it was dropped.
     pub fn queue(&self, to: MemberId, envelope: Envelope) -> bool {
         let bytes = entry_bytes(&envelope.message);
         let lane = usize::from(envelope.message.is_bulk());
-        let sender = self.peers.get(&to).and_then(|peer| peer.lanes[lane].sender.borrow().upgrade());
+        let sender = self.peers.get(&to).and_then(|peer| peer.lanes[lane].sender());
         sender
             .filter(|sender| sender.backlog() < MAX_BACKLOG[lane])
             .map(|sender| sender.queue_sized(envelope, bytes))
@@ -104,7 +112,7 @@ impl Links {
 
     pub fn flush(&self) {
         for lane in 0..2 {
-            let senders = self.peers.values().filter_map(|peer| peer.lanes[lane].sender.borrow().upgrade());
+            let senders = self.peers.values().filter_map(|peer| peer.lanes[lane].sender());
             senders.for_each(|sender| sender.flush());
         }
     }
@@ -142,7 +150,7 @@ impl Dialer {
                             info!("connected to member {member}");
                         }
                         let sender = Rc::new(sender);
-                        *self.lane.sender.borrow_mut() = Rc::downgrade(&sender);
+                        *self.lane.dialled.borrow_mut() = Rc::downgrade(&sender);
                         pause = FIRST_PAUSE;
                         inbox.receive(*member, receiver).await
                     }

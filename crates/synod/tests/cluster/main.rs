@@ -5,6 +5,7 @@
 
 pub mod support;
 
+mod addresses;
 mod catch_up;
 mod clients;
 mod commands;
