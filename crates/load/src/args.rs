@@ -11,8 +11,9 @@ use serde::Serialize;
 /// Where the payments go.
 #[derive(Clone)]
 pub struct Target {
-    /// One `host:port`, or several, of which the one that takes writes is used.
-    pub addresses: Vec<String>,
+    /// One `host:port`, or several, of which the one that takes writes is used. More may be added
+    /// at the end during a run, as members join the cluster.
+    pub addresses: tokio::sync::watch::Receiver<Vec<String>>,
     /// Who logs in.
     pub user: String,
     /// That user's password.

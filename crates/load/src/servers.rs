@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use synod_wire::ServerError;
 use synod_wire::client::{Connection, Error, Options, Reply, Tls};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -39,7 +40,11 @@ pub mod code {
 /// The servers that might take writes.
 #[derive(Clone)]
 pub struct Servers {
-    pub all: Vec<Options>,
+    addresses: watch::Receiver<Vec<String>>,
+    /// The same for every server, apart from the address.
+    login: Options,
+    /// The index of the one that took writes at the start.
+    pub first: usize,
     /// How long any one answer may take.
     pub timeout: Duration,
 }
@@ -49,26 +54,34 @@ impl Servers {
     pub async fn find(args: &Args, target: &Target) -> anyhow::Result<Self> {
         let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
         let tls = args.tls_ca.as_ref().map(trust).transpose().context("cannot use the file in --tls-ca")?;
-        let options =
-            |address| Options { tls: tls.clone(), ..Options::new(address, &target.user, &target.password) };
-        let mut servers = Self { all: target.addresses.iter().map(options).collect(), timeout: args.timeout };
+        let login = Options { tls, ..Options::new("", &target.user, &target.password) };
+        let mut servers =
+            Self { addresses: target.addresses.clone(), login, first: 0, timeout: args.timeout };
         let (first, connection) = servers.primary(FIRST_PATIENCE).await.with_context(|| {
-            let addresses = target.addresses.join(" or ");
+            let addresses = target.addresses.borrow().join(" or ");
             format!("cannot write at {addresses}; is the cluster up, and the login right?")
         })?;
-        servers.all.swap(0, first);
+        servers.first = first;
 
         let database = target.database.as_deref().unwrap_or(OWN_DATABASE);
         let create = format!("CREATE DATABASE IF NOT EXISTS `{}`", database.replace('`', "``"));
         Errand { servers: &servers, connection: Some(connection) }.query(&create).await?;
-        servers.all.iter_mut().for_each(|options| options.database = Some(database.into()));
+        servers.login.database = Some(database.into());
         Ok(servers)
+    }
+
+    /// Waits until there is a server with this index, which may be never.
+    pub async fn wait_for(&self, index: usize) {
+        if self.addresses.clone().wait_for(|addresses| index < addresses.len()).await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Connects to the server with this index, if it takes writes.
     pub async fn connect(&self, index: usize) -> Result<Connection, Error> {
+        let options = Options { address: self.addresses.borrow()[index].clone(), ..self.login.clone() };
         within(self.timeout, async {
-            let mut connection = Connection::open(&self.all[index]).await?;
+            let mut connection = Connection::open(&options).await?;
             match connection.scalar("SELECT @@read_only").await?.as_i64() {
                 Some(0) => Ok(connection),
                 _ => Err(ServerError::new(code::NOT_PRIMARY, "HY000", "this server is read-only").into()),
@@ -80,25 +93,32 @@ impl Servers {
     /// Tries all at once, so that a frozen server delays nothing.
     async fn primary(&self, patience: Duration) -> anyhow::Result<(usize, Connection)> {
         let (deadline, mut attempts) = (Instant::now() + patience, JoinSet::new());
-        for index in 0..self.all.len() {
+        let attempt = |index| {
             let servers = self.clone();
-            attempts.spawn(async move {
+            async move {
                 loop {
                     match servers.connect(index).await {
                         Err(error) if may_pass(&error) && Instant::now() < deadline => sleep(RETRY).await,
                         outcome => return outcome.map(|connection| (index, connection)),
                     }
                 }
-            });
-        }
-        let mut last_error = anyhow!("no address was given");
-        while let Some(outcome) = attempts.join_next().await {
-            match outcome? {
-                Ok(found) => return Ok(found),
-                Err(error) => last_error = error.into(),
+            }
+        };
+        let (mut tried, mut last_error) = (0, anyhow!("no address was given"));
+        loop {
+            tokio::select! {
+                biased;
+                () = self.wait_for(tried) => {
+                    attempts.spawn(attempt(tried));
+                    tried += 1;
+                }
+                outcome = attempts.join_next() => match outcome.transpose()? {
+                    Some(Ok(found)) => return Ok(found),
+                    Some(Err(error)) => last_error = error.into(),
+                    None => return Err(last_error),
+                },
             }
         }
-        Err(last_error)
     }
 
     /// Cuts `all` into pieces of `step`, and has several errands do `work` on them.

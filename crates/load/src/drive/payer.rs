@@ -61,6 +61,7 @@ impl Payer {
             Err(error) => {
                 *run.last_refusal.lock() = error.to_string();
                 sleep(Duration::from_millis(rand::random_range(REDIAL_MILLISECONDS))).await;
+                self.worker.wait_for_server().await;
             }
         }
     }

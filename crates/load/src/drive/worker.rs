@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +30,11 @@ const SETTLE_PATIENCE: Duration = Duration::from_secs(30);
 /// When nothing has been acknowledged for this long, the other servers are asked if they take writes.
 const SUSPICIOUS: Duration = Duration::from_millis(30);
 
+/// A silence this long is an outage and no failover, so the servers are asked less often. Each time
+/// takes a connection, and a closed connection holds one of this machine's ports for a minute.
+const OUTAGE: Duration = Duration::from_secs(2);
+const ASK_IN_OUTAGE_EVERY: Duration = Duration::from_millis(100);
+
 /// An overloaded run's unsent payments go into the histogram in about this many groups.
 const UNSENT_GROUPS: u64 = 10_000;
 
@@ -39,6 +44,9 @@ pub struct Worker {
     pub fates: RefCell<Fates>,
     /// The index of the server to use.
     pub server: watch::Sender<usize>,
+    /// Whether a connection waits to hear that this server takes writes again.
+    is_awaited: Cell<bool>,
+    reopened: Notify,
     /// One permit for each payment that is due and not yet taken. Closed at the end.
     backlog: Semaphore,
     taken: Cell<u64>,
@@ -54,11 +62,17 @@ pub struct Due {
 /// Returns the fates of this thread's payments, and how many were due but never sent.
 pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Fates, u64)> {
     let alarm = Alarm::new()?;
-    let (fates, server, taken) = (RefCell::default(), watch::Sender::new(0), Cell::new(0));
-    let worker = Rc::new(Worker { run, share, fates, server, backlog: Semaphore::new(0), taken });
-    for server in 0..worker.run.servers.all.len() {
-        spawn_local(worker.clone().scout(server));
-    }
+    let worker = Rc::new(Worker {
+        server: watch::Sender::new(run.servers.first),
+        run,
+        share,
+        fates: RefCell::default(),
+        is_awaited: Cell::new(false),
+        reopened: Notify::new(),
+        backlog: Semaphore::new(0),
+        taken: Cell::new(0),
+    });
+    spawn_local(worker.clone().send_scouts());
     let mut payers = JoinSet::new();
     for _ in (share.thread..worker.run.args.connections.into()).step_by(share.threads as usize) {
         payers.spawn_local(Payer::new(worker.clone()).run());
@@ -83,6 +97,17 @@ impl Worker {
 
     pub fn is_finished(&self) -> bool {
         self.backlog.is_closed()
+    }
+
+    /// Waits until the server that refused a connection takes writes, or the run ends. One scout
+    /// asks for all connections, which between them would use up this machine's ports in seconds.
+    pub async fn wait_for_server(&self) {
+        self.is_awaited.set(true);
+        while timeout(ASK_IN_OUTAGE_EVERY, self.reopened.notified()).await.is_err() && self.is_awaited.get() {
+            if self.is_finished() {
+                return;
+            }
+        }
     }
 
     /// The oldest payment that is due, or `None` after the end. Safe to cancel.
@@ -158,15 +183,27 @@ impl Worker {
         0
     }
 
+    async fn send_scouts(self: Rc<Self>) {
+        for server in 0.. {
+            self.run.servers.wait_for(server).await;
+            spawn_local(self.clone().scout(server));
+        }
+    }
+
     /// Moves all connections to `server` if it takes writes while the current one is silent. That
     /// is how a frozen primary is left long before any request to it times out.
     async fn scout(self: Rc<Self>, server: usize) {
         loop {
-            sleep(GLANCE).await;
-            let silent =
-                self.run.start.get().is_none() || self.run.now() > self.run.last_acknowledged() + SUSPICIOUS;
-            if silent && *self.server.borrow() != server && self.run.servers.connect(server).await.is_ok() {
-                self.server.send_replace(server);
+            let silence = || self.run.now().saturating_sub(self.run.last_acknowledged());
+            sleep(if silence() > OUTAGE { ASK_IN_OUTAGE_EVERY } else { GLANCE }).await;
+            let is_worth_asking = match *self.server.borrow() == server {
+                true => self.is_awaited.get(),
+                false => self.run.start.get().is_none() || silence() > SUSPICIOUS,
+            };
+            if is_worth_asking && self.run.servers.connect(server).await.is_ok() {
+                self.server.send_if_modified(|current| std::mem::replace(current, server) != server);
+                self.is_awaited.set(false);
+                self.reopened.notify_waiters();
             }
         }
     }

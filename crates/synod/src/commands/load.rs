@@ -1,12 +1,20 @@
 //! `synod load`: finds the servers and the login, and leaves the rest to the benchmark's own crate.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
+use synod_client::Status;
 use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::Usage;
 use crate::layout::Folder;
+use crate::remote::{ANSWER_WITHIN, Remote};
+use crate::system;
+
+const SURVEY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("servers").args(["dir", "config", "address"]).required(true).multiple(true))]
@@ -38,14 +46,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let folder = args.dir.map(Folder::open).transpose()?;
-    let (peers, login) = match folder.as_ref().map(Folder::admin_file).or(args.config) {
+    let file = folder.as_ref().map(Folder::admin_file).or(args.config);
+    let (peers, login) = match file.clone() {
         Some(file) => read(file)?,
         None => (Vec::new(), None),
     };
-    let addresses = match folder {
-        _ if !args.address.is_empty() => args.address,
-        Some(folder) if args.router => vec![folder.ports()?.router().to_string()],
-        _ => peers.into_iter().map(|peer| peer.sql).collect(),
+    let addresses = match (folder, file) {
+        (Some(folder), _) if args.router => watch::channel(vec![folder.ports()?.router().to_string()]).1,
+        (_, Some(file)) if args.address.is_empty() => follow_members(Remote::load(&file)?, peers),
+        _ => watch::channel(args.address).1,
     };
     let database = args.database.or(login.as_ref().map(|login| login.database.clone()));
     let (user, password) = match (args.user, login) {
@@ -55,6 +64,33 @@ pub fn run(args: Args) -> Result<()> {
         (None, None) => anyhow::bail!(Usage("say who logs in, with --user and --password".into())),
     };
     synod_load::run(&args.load, &synod_load::Target { addresses, user, password, database })
+}
+
+/// The SQL addresses of `peers`, and of every other member that the cluster has or gets.
+fn follow_members(remote: Remote, peers: Vec<Peer>) -> watch::Receiver<Vec<String>> {
+    let (publish, addresses) = watch::channel(peers.into_iter().map(|peer| peer.sql).collect::<Vec<_>>());
+    let follow = async move {
+        loop {
+            let survey = remote.survey(ANSWER_WITHIN).await;
+            for (_, seen) in survey.members() {
+                if !publish.borrow().contains(&seen.addresses.sql) {
+                    publish.send_modify(|known| known.push(seen.addresses.sql.clone()));
+                }
+            }
+            // A survey costs every member two handshakes, so the next waits until something changes.
+            if let Ok((leader, Status { view: known, .. })) = survey.best_log_node()
+                && known.primary.is_some()
+            {
+                let mut views = leader.watch();
+                if timeout(ANSWER_WITHIN, views.changed()).await.is_ok() {
+                    views.wait_for(|view| view.as_ref() != Some(known)).await.ok();
+                }
+            }
+            sleep(SURVEY_PAUSE).await;
+        }
+    };
+    std::thread::spawn(|| system::run(1, follow));
+    addresses
 }
 
 fn read(file: PathBuf) -> Result<(Vec<Peer>, Option<Login>)> {
