@@ -17,9 +17,6 @@ pub trait Host: Send + Sync + 'static {
     /// A reading of the monotonic clock, from any origin.
     fn now(&self) -> Duration;
 
-    /// The time since 1970.
-    fn wall_clock(&self) -> Duration;
-
     /// Waits for so long.
     fn sleep(&self, time: Duration) -> impl Future<Output = ()> + Send;
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_segments::{Seek, Span};
-use synod_storage::{Adoption, Read};
+use synod_storage::{Import, Read};
 use synod_types::Slot;
 
 use crate::host::blocking_with;
@@ -52,7 +52,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
 
 /// Blocks.
 pub fn save(shared: &Shared<impl Host>) -> io::Result<()> {
-    shared.outcomes.save(shared.host.wall_clock(), shared.settings.outcome_retention)
+    shared.outcomes.save(shared.host.now(), shared.settings.outcome_retention)
 }
 
 /// Closes some of the gap. Returns whether it could.
@@ -95,16 +95,19 @@ async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
 }
 
 async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Result<bool> {
-    let mut adoption = shared.outcomes.adoption();
+    let adoption = shared.outcomes.adoption();
+    let request = Request::Outcomes { after: adoption.after() };
+    let Some(Response::Preface(preface)) = peer.ask(request).await else { return Ok(false) };
+    let mut import = adoption.import(preface);
     loop {
-        match peer.ask(Request::Outcomes { after: adoption.after() }).await {
+        match peer.ask(request).await {
             Some(Response::Page(page)) => {
-                let now = shared.host.wall_clock();
-                let add = move |adoption: &mut Adoption| adoption.add_page(page, now);
-                (adoption, ()) = blocking_with(&shared.host, adoption, add).await?;
+                let now = shared.host.now();
+                let add = move |import: &mut Import| import.add_page(page, now);
+                (import, ()) = blocking_with(&shared.host, import, add).await?;
             }
             Some(Response::Summary(summary)) => {
-                adoption.finish(summary);
+                import.finish(summary);
                 return Ok(true);
             }
             _ => return Ok(false),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{Point, Seek, Span};
-use synod_storage::{HistoryReader, Outcomes, Page, Read, Snapshot, Summary};
+use synod_storage::{HistoryReader, Outcomes, Page, Preface, Read, Snapshot, Summary};
 use synod_types::Slot;
 
 use crate::READ_BYTES;
@@ -18,7 +18,7 @@ pub enum Request {
     Inventory,
     /// Send about a megabyte of entries, and none beyond `last`.
     Entries { from: Seek, last: Slot },
-    /// Send the next page of your outcomes beyond `after`. It is repeated until the summary comes.
+    /// Send the next part of your outcomes beyond `after`. It is repeated until the summary comes.
     Outcomes { after: Point },
 }
 
@@ -29,6 +29,8 @@ pub enum Response {
     Inventory(Vec<Span>),
     /// The entries, or why there are none.
     Entries(Read),
+    /// The first part of the outcomes.
+    Preface(Preface),
     /// One page of outcomes.
     Page(Page),
     /// Every page has been sent, and this is how complete they are.
@@ -56,13 +58,16 @@ impl Session {
             Request::Entries { from, last } => {
                 Response::Entries(self.reader.read_through(from, last, READ_BYTES)?)
             }
-            Request::Outcomes { after } => self.next_page(after)?,
+            Request::Outcomes { after } => self.next_part(after)?,
         })
     }
 
-    fn next_page(&mut self, after: Point) -> io::Result<Response> {
+    fn next_part(&mut self, after: Point) -> io::Result<Response> {
         let begun = self.sending.take().filter(|(from, _)| *from == after);
-        let mut snapshot = begun.map_or_else(|| self.outcomes.snapshot(after), |(_, snapshot)| snapshot);
+        let Some((_, mut snapshot)) = begun else {
+            let (_, snapshot) = self.sending.insert((after, self.outcomes.snapshot(after)));
+            return Ok(Response::Preface(snapshot.preface()));
+        };
         // A peer that has got no further has nothing to give, however often it is asked.
         if snapshot.summary().through > after
             && let Some(page) = snapshot.next_page()?

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use synod_client::protocol::Call;
 use synod_config::Config;
@@ -106,10 +106,6 @@ impl synod_history::Host for Host {
 
     fn now(&self) -> Duration {
         self.origin.elapsed()
-    }
-
-    fn wall_clock(&self) -> Duration {
-        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
     async fn sleep(&self, time: Duration) {

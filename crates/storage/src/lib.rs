@@ -19,7 +19,7 @@ mod storage;
 
 pub use error::Error;
 pub use history::{Filler, History, HistoryReader, Read, Scrubber};
-pub use outcomes::{Adoption, Lookup, Outcomes, Page, Snapshot, Summary};
+pub use outcomes::{Adoption, Import, Lookup, Outcomes, Page, Preface, Snapshot, Summary};
 pub use point::{FOUNDING, span_of};
 pub use recover::{Opened, Renewal};
 pub use storage::{Options, Storage};

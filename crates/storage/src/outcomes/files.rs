@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use super::{Page, Summary};
 const INDEX: &str = "outcomes";
 const DRAFT: &str = "outcomes.new";
 const PAGE_PREFIX: &str = "outcomes-";
-const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 1 };
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 2 };
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Index {
@@ -22,6 +23,10 @@ pub struct Index {
     pub outlines: Vec<Outline>,
     pub open: Option<Page>,
     pub last_number: u64,
+    /// The reading of the folder's clock.
+    pub clock: Duration,
+    /// When a save first saw the open page, in seconds on that clock.
+    pub open_since: Option<u64>,
 }
 
 pub struct Files {

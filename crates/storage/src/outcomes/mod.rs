@@ -8,6 +8,7 @@
 //! memory does not grow with the rate. A page that turns out damaged moves the point back to before
 //! it, and the IDs are gathered again, from history or from a peer.
 
+mod clock;
 mod files;
 mod page;
 mod transfer;
@@ -22,10 +23,11 @@ use synod_segments::{Folder, Point, Span};
 use synod_types::{ClusterId, Entry, Position, TxnId};
 
 use crate::{FOUNDING, span_of};
+use clock::Clock;
 use files::{Files, Index};
 use page::Outline;
 pub use page::Page;
-pub use transfer::{Adoption, Snapshot};
+pub use transfer::{Adoption, Import, Preface, Snapshot};
 
 /// A lookup reads a page or two, of about 128 KiB at worst. A day at 30,000/s is 2,500 pages.
 const PAGE_IDS: u64 = 1 << 20;
@@ -83,10 +85,13 @@ struct State {
     saved: Point,
     /// How many pages have proved damaged.
     losses: u64,
+    /// The reading of the clock at the last save.
+    clock: Duration,
     changed: bool,
 }
 
 struct Saving {
+    clock: Clock,
     last_number: u64,
     /// When a save first saw the open page.
     open_since: Option<u64>,
@@ -97,10 +102,11 @@ impl Outcomes {
         let files = Files { folder, cluster };
         // The last process may have died between renaming the index and making that durable.
         files.folder.sync()?;
-        let Index { summary, outlines, open, last_number } = files.read_index()?;
+        let Index { summary, outlines, open, last_number, clock, open_since } = files.read_index()?;
         files.keep_only(&outlines)?;
-        let state = State { summary, open, outlines, saved: summary.through, ..State::default() };
-        Ok(Self { files, state: state.into(), saving: Saving { last_number, open_since: None }.into() })
+        let state = State { summary, open, outlines, clock, saved: summary.through, ..State::default() };
+        let saving = Saving { clock: Clock::resume(clock), last_number, open_since };
+        Ok(Self { files, state: state.into(), saving: saving.into() })
     }
 
     /// How far they are complete.
@@ -154,19 +160,23 @@ impl Outcomes {
         })
     }
 
-    /// Lets pages older than `retention` expire, and makes the rest durable. `now` is the time
-    /// since 1970; if it jumps, outcomes are forgotten early or late, but are never wrong.
+    /// Lets pages older than `retention` expire, and makes the rest durable. `now` is this
+    /// process's monotonic time, from any origin: only the time between two calls counts.
     pub fn save(&self, now: Duration, retention: Duration) -> io::Result<()> {
-        let (now, retention, saving) = (now.as_secs(), retention.as_secs(), &mut *self.saving.lock());
+        let saving = &mut *self.saving.lock();
+        let clock = saving.clock.advance(now);
+        let (now, retention) = (clock.as_secs(), retention.as_secs());
         self.close_if_due(saving, now, retention / PAGES_PER_RETENTION)?;
         let (mut index, expired) = {
             let mut state = self.state.lock();
+            state.set_clock(clock);
             let expired = state.expire(now.saturating_sub(retention));
             if !std::mem::take(&mut state.changed) {
                 return Ok(());
             }
             let (summary, outlines, open) = (state.summary, state.outlines.clone(), state.open.clone());
-            (Index { summary, outlines, open, last_number: saving.last_number }, expired)
+            let Saving { last_number, open_since, .. } = *saving;
+            (Index { summary, outlines, open, last_number, clock, open_since }, expired)
         };
         index.open.iter_mut().for_each(Page::compress);
         self.files.write_index(&index)?;
@@ -181,7 +191,7 @@ impl Outcomes {
     fn close_if_due(&self, saving: &mut Saving, now: u64, max_age: u64) -> io::Result<()> {
         let closing = {
             let state = &mut *self.state.lock();
-            let mut is_old = || now.abs_diff(*saving.open_since.get_or_insert(now)) > max_age;
+            let mut is_old = || now - *saving.open_since.get_or_insert(now) > max_age;
             let due = state.open.take_if(|page| page.count() >= PAGE_IDS || is_old());
             let Some(page) = due else { return Ok(()) };
             state.closing.insert(Arc::new(page)).clone()
@@ -192,10 +202,8 @@ impl Outcomes {
         Ok(())
     }
 
-    fn add_page(&self, saving: &mut Saving, mut page: Page, now: u64) -> io::Result<()> {
-        if page.closed_at == 0 {
-            page.closed_at = now;
-        }
+    fn add_page(&self, saving: &mut Saving, mut page: Page, closed_at: u64) -> io::Result<()> {
+        page.closed_at = closed_at;
         page.compress();
         saving.last_number += 1;
         self.files.write_page(saving.last_number, &page)?;
@@ -233,6 +241,12 @@ impl State {
             *through = ahead.through.max(*through);
         }
         self.changed = true;
+    }
+
+    /// While there are pages the clock is saved too, or an idle node's restarts would keep them young.
+    fn set_clock(&mut self, clock: Duration) {
+        self.changed |= clock > self.clock && (self.open.is_some() || !self.outlines.is_empty());
+        self.clock = clock;
     }
 
     /// Returns whether any page was closed before `deadline`.

@@ -28,7 +28,7 @@ pub struct Page {
     ids: Ids,
     /// From the lowest to the highest of its entries. It need not hold all those in between.
     pub(super) span: Span,
-    /// When it was last added to, in seconds since 1970; zero while it still is.
+    /// When it was last added to, in seconds on its folder's clock; zero while it still is.
     pub(super) closed_at: u64,
 }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use synod_segments::{Point, Span};
 use synod_types::{Epoch, TxnId};
 
@@ -16,6 +17,7 @@ impl Outcomes {
         let state = self.state.lock();
         Snapshot {
             outcomes: self.clone(),
+            preface: Preface { clock: state.clock },
             summary: state.summary,
             on_disk: state
                 .outlines
@@ -35,15 +37,28 @@ impl Outcomes {
     }
 }
 
+/// What the receiver of a [`Snapshot`] must know before its pages.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Preface {
+    /// The sender's clock, which gives each page's age.
+    clock: Duration,
+}
+
 /// The outcomes at one moment, to be read a page at a time.
 pub struct Snapshot {
     outcomes: Arc<Outcomes>,
+    preface: Preface,
     summary: Summary,
     on_disk: Vec<Outline>,
     in_memory: Vec<Page>,
 }
 
 impl Snapshot {
+    /// To be sent first.
+    pub fn preface(&self) -> Preface {
+        self.preface
+    }
+
     /// How complete the pages are. It holds only once all are read, since one may prove damaged.
     pub fn summary(&self) -> Summary {
         self.summary
@@ -61,7 +76,7 @@ impl Snapshot {
     }
 }
 
-/// The receiving end of a [`Snapshot`]. Abandoning it midway is harmless.
+/// An attempt to close a gap with what peers have.
 pub struct Adoption {
     outcomes: Arc<Outcomes>,
     after: Point,
@@ -74,23 +89,48 @@ impl Adoption {
         self.after
     }
 
-    /// Adds one of the snapshot's pages.
-    pub fn add_page(&self, page: Page, now: Duration) -> io::Result<()> {
-        self.outcomes.add_page(&mut self.outcomes.saving.lock(), page, now.as_secs())
-    }
-
-    /// Takes over the snapshot's summary, after all its pages, unless a page was lost meanwhile.
-    pub fn finish(self, summary: Summary) {
-        let mut state = self.outcomes.state.lock();
-        if state.losses == self.losses && summary.through > self.after {
-            state.summary.forgotten = state.summary.forgotten.max(summary.forgotten);
-            state.cover(Span { after: self.after, through: summary.through });
-        }
+    /// Starts to receive the snapshot that begins with `preface`.
+    pub fn import(self, preface: Preface) -> Import {
+        Import { adoption: self, preface }
     }
 
     /// Goes on to `through` without the IDs in between, which nobody can supply and whose epochs are
     /// at most `epoch`. From then on no ID of those epochs is called absent.
     pub fn give_up(self, through: Point, epoch: Epoch) {
         self.finish(Summary { through, forgotten: Some(TxnId { epoch, number: u64::MAX }) });
+    }
+
+    fn finish(self, summary: Summary) {
+        let mut state = self.outcomes.state.lock();
+        if state.losses == self.losses && summary.through > self.after {
+            state.summary.forgotten = state.summary.forgotten.max(summary.forgotten);
+            state.cover(Span { after: self.after, through: summary.through });
+        }
+    }
+}
+
+/// The receiving end of a [`Snapshot`]. Abandoning it midway is harmless.
+pub struct Import {
+    adoption: Adoption,
+    preface: Preface,
+}
+
+impl Import {
+    /// Adds one of the snapshot's pages, which keeps its age. `now` is as for [`Outcomes::save`].
+    pub fn add_page(&self, page: Page, now: Duration) -> io::Result<()> {
+        let outcomes = &self.adoption.outcomes;
+        let saving = &mut *outcomes.saving.lock();
+        // Each of the two clocks is rounded down to a second, and the page must not seem older than it is.
+        let age = match page.closed_at {
+            0 => 0,
+            closed_at => self.preface.clock.as_secs().saturating_sub(closed_at).saturating_sub(2),
+        };
+        let closed_at = saving.clock.advance(now).as_secs().saturating_sub(age).max(1);
+        outcomes.add_page(saving, page, closed_at)
+    }
+
+    /// Takes over the snapshot's summary, after all its pages, unless a page was lost meanwhile.
+    pub fn finish(self, summary: Summary) {
+        self.adoption.finish(summary);
     }
 }

@@ -22,6 +22,21 @@ fn outcomes_of(disk: &SimDisk) -> Arc<Outcomes> {
     Arc::new(open(disk).storage.history().open_outcomes().unwrap())
 }
 
+/// The outcomes of a folder that holds all of `chain`, with none recorded yet.
+fn beside(chain: &Chain) -> (SimDisk, Arc<Outcomes>) {
+    let disk = chain.on_disk(chain.end());
+    let outcomes = outcomes_of(&disk);
+    (disk, outcomes)
+}
+
+/// Records an entry an hour, from hour 2 on.
+fn record_hourly(outcomes: &Outcomes, chain: &Chain) {
+    for entry in &chain.0 {
+        outcomes.record(entry);
+        outcomes.save(hour(entry.slot.0), DAY).unwrap();
+    }
+}
+
 fn lookup(outcomes: &Outcomes, number: u64) -> Lookup {
     outcomes.lookup(TxnId { epoch: Epoch(11), number }).unwrap()
 }
@@ -33,10 +48,11 @@ fn absent(through: u64) -> Lookup {
 fn transfer(from: &Arc<Outcomes>, to: &Arc<Outcomes>, now: Duration) -> std::io::Result<()> {
     let adoption = to.adoption();
     let mut snapshot = from.snapshot(adoption.after());
+    let import = adoption.import(snapshot.preface());
     while let Some(page) = snapshot.next_page()? {
-        adoption.add_page(page, now)?;
+        import.add_page(page, now)?;
     }
-    adoption.finish(snapshot.summary());
+    import.finish(snapshot.summary());
     Ok(())
 }
 
@@ -142,5 +158,49 @@ fn no_mix_of_gaps_crashes_damage_and_snapshots_makes_a_chosen_id_absent() {
         }
         chain.0.iter().for_each(|entry| nodes[0].record(entry));
         assert_eq!(nodes[0].through(), span_of(&chain.0[58]).through);
+    }
+}
+
+#[test]
+fn a_clock_that_reads_differently_after_a_restart_forgets_nothing() {
+    let chain = Chain::through(10);
+    let (disk, outcomes) = beside(&chain);
+    record_hourly(&outcomes, &chain);
+    disk.crash();
+    let outcomes = outcomes_of(&disk);
+    (1000..1010).for_each(|now| outcomes.save(hour(now), DAY).unwrap());
+    assert_eq!(lookup(&outcomes, 6), Lookup::Committed);
+}
+
+#[test]
+fn restarts_do_not_keep_outcomes_for_ever() {
+    let chain = Chain::through(10);
+    let (disk, mut outcomes) = beside(&chain);
+    chain.0.iter().for_each(|entry| outcomes.record(entry));
+    // Each process runs for half an hour, and finds the clock where the last one did.
+    for life in 1..=54 {
+        for now in [hour(0), hour(0) + DAY / 48] {
+            outcomes.save(now, DAY).unwrap();
+        }
+        disk.crash();
+        outcomes = outcomes_of(&disk);
+        assert!(life > 48 || lookup(&outcomes, 6) == Lookup::Committed, "forgotten in life {life}");
+    }
+    assert_eq!(lookup(&outcomes, 6), Lookup::Forgotten);
+}
+
+#[test]
+fn pages_from_a_peer_keep_their_age_whatever_the_two_clocks_read() {
+    let chain = Chain::through(20);
+    let (_, theirs) = beside(&chain);
+    record_hourly(&theirs, &chain);
+    for now in [0, 1000] {
+        let (_, ours) = beside(&chain);
+        transfer(&theirs, &ours, hour(now)).unwrap();
+        // The first page was closed 15 hours before the transfer.
+        ours.save(hour(now + 8), DAY).unwrap();
+        assert_eq!(lookup(&ours, 6), Lookup::Committed);
+        ours.save(hour(now + 10), DAY).unwrap();
+        assert_eq!([6, 30].map(|number| lookup(&ours, number)), [Lookup::Forgotten, Lookup::Committed]);
     }
 }
