@@ -98,7 +98,12 @@ async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Resul
     let adoption = shared.outcomes.adoption();
     let request = Request::Outcomes { after: adoption.after() };
     let Some(Response::Preface(preface)) = peer.ask(request).await else { return Ok(false) };
-    let mut import = adoption.import(preface);
+    // Under load a peer is often a moment ahead of this node's files.
+    let deadline = shared.host.now() + 5 * TICK;
+    while !adoption.can_import(preface) && shared.host.now() < deadline {
+        shared.host.sleep(TICK / 10).await;
+    }
+    let Some(mut import) = adoption.import(preface) else { return Ok(false) };
     loop {
         match peer.ask(request).await {
             Some(Response::Page(page)) => {

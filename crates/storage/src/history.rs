@@ -37,8 +37,12 @@ struct Epochs(Vec<(Slot, Epoch)>);
 impl Epochs {
     /// Whether `entry` is the chosen one in its slot, which must be chosen.
     fn fits(&self, entry: &Entry) -> bool {
-        let started = self.0.partition_point(|&(slot, _)| slot <= entry.slot);
-        entry.epoch == self.0[..started].last().map_or(Epoch(0), |&(_, epoch)| epoch)
+        entry.epoch == self.at(entry.slot)
+    }
+
+    fn at(&self, slot: Slot) -> Epoch {
+        let started = self.0.partition_point(|&(start, _)| start <= slot);
+        self.0[..started].last().map_or(Epoch(0), |&(_, epoch)| epoch)
     }
 }
 
@@ -76,7 +80,17 @@ impl History {
 
     /// Opens the outcomes that are kept in the same folder. Call it once.
     pub fn open_outcomes(&self) -> io::Result<Outcomes> {
-        Outcomes::open(self.0.folder.clone(), self.0.cluster)
+        Outcomes::open(self.0.folder.clone(), self.0.cluster, self.clone())
+    }
+
+    /// Whether the entry that `epoch` wrote in `slot` is part of history, be it here or in a hole.
+    pub(crate) fn includes(&self, slot: Slot, epoch: Epoch) -> bool {
+        slot <= self.chosen() && self.epochs().at(slot) == epoch
+    }
+
+    /// The last slot that is still history after a crash.
+    pub(crate) fn saved(&self) -> Slot {
+        Slot(self.0.saved.load(Ordering::Acquire))
     }
 
     /// The last slot of history.

@@ -21,6 +21,8 @@ pub enum Bug {
     CountInherited,
     /// Restart without the last promise.
     ForgetPromise,
+    /// Let the outcomes run ahead of the node's own log, on disk and when they come from a peer.
+    OutcomesAhead,
 }
 
 #[cfg(feature = "planted")]

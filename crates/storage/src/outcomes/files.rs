@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Wrapper};
 use synod_types::ClusterId;
 
+use super::anchor::Anchor;
 use super::page::Outline;
 use super::{Page, Summary};
 
@@ -19,6 +20,7 @@ const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 2 };
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Index {
+    pub anchor: Anchor,
     pub summary: Summary,
     pub outlines: Vec<Outline>,
     pub open: Option<Page>,
@@ -57,11 +59,12 @@ impl Files {
         self.folder.sync()
     }
 
-    /// Removes every page but these, which are in order of number.
-    pub fn keep_only(&self, outlines: &[Outline]) -> io::Result<()> {
+    /// Removes every page up to number `last` but these, which are in order of number.
+    pub fn keep_only(&self, outlines: &[Outline], last: u64) -> io::Result<()> {
         for (name, _) in self.folder.list()? {
             let number = name.strip_prefix(PAGE_PREFIX).and_then(|number| number.parse::<u64>().ok());
             if number
+                .filter(|&number| number <= last)
                 .is_some_and(|number| outlines.binary_search_by_key(&number, |kept| kept.number).is_err())
             {
                 self.folder.remove(&name)?;

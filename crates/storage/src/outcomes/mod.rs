@@ -1,6 +1,7 @@
 //! Which transactions were chosen, kept long after their entries are trimmed.
 //!
-//! Every ID in here was chosen, so sets from any source and in any order can simply be added up.
+//! Every ID in here is chosen in this node's own log (see [`anchor`]), so sets from any source and in
+//! any order can simply be added up.
 //! What needs care is saying that an ID is *absent*, and one [`Summary`] carries all of that: every
 //! ID up to its point is in some page, unless it is no higher than the highest that has expired.
 //!
@@ -8,6 +9,7 @@
 //! memory does not grow with the rate. A page that turns out damaged moves the point back to before
 //! it, and the IDs are gathered again, from history or from a peer.
 
+mod anchor;
 mod clock;
 mod files;
 mod page;
@@ -22,7 +24,8 @@ use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Point, Span};
 use synod_types::{ClusterId, Entry, Position, TxnId};
 
-use crate::{FOUNDING, span_of};
+use crate::{FOUNDING, History, span_of};
+use anchor::Anchor;
 use clock::Clock;
 use files::{Files, Index};
 use page::Outline;
@@ -67,6 +70,7 @@ impl Default for Summary {
 /// The outcomes of one log node. Only [`record`](Self::record) and the getters never touch the disk.
 pub struct Outcomes {
     files: Files,
+    history: History,
     /// Never held across I/O: the commit path takes it.
     state: Mutex<State>,
     /// Held while pages are written or removed.
@@ -75,6 +79,7 @@ pub struct Outcomes {
 
 #[derive(Default)]
 struct State {
+    anchor: Anchor,
     summary: Summary,
     /// A run recorded beyond a gap. The summary jumps over it once the gap has closed.
     ahead: Option<Span>,
@@ -87,6 +92,8 @@ struct State {
     losses: u64,
     /// The reading of the clock at the last save.
     clock: Duration,
+    /// How often pages have expired.
+    expiries: u64,
     changed: bool,
 }
 
@@ -95,18 +102,35 @@ struct Saving {
     last_number: u64,
     /// When a save first saw the open page.
     open_since: Option<u64>,
+    /// What was to be saved last time, but had to wait for the log.
+    waiting: Option<Draft>,
+    /// The number of expiries whose files have been removed.
+    swept: u64,
+}
+
+/// An index that is ready to be written, with the counters as they stood when it was made.
+struct Draft {
+    index: Index,
+    losses: u64,
+    expiries: u64,
 }
 
 impl Outcomes {
-    pub(crate) fn open(folder: Arc<dyn Folder>, cluster: ClusterId) -> io::Result<Self> {
+    pub(crate) fn open(folder: Arc<dyn Folder>, cluster: ClusterId, history: History) -> io::Result<Self> {
         let files = Files { folder, cluster };
         // The last process may have died between renaming the index and making that durable.
         files.folder.sync()?;
-        let Index { summary, outlines, open, last_number, clock, open_since } = files.read_index()?;
-        files.keep_only(&outlines)?;
-        let state = State { summary, open, outlines, clock, saved: summary.through, ..State::default() };
-        let saving = Saving { clock: Clock::resume(clock), last_number, open_since };
-        Ok(Self { files, state: state.into(), saving: saving.into() })
+        let mut index = files.read_index()?;
+        if !index.anchor.is_chosen_in(&history) {
+            index = Index::default();
+            files.write_index(&index)?;
+        }
+        let Index { anchor, summary, outlines, open, last_number, clock, open_since } = index;
+        files.keep_only(&outlines, u64::MAX)?;
+        let state =
+            State { anchor, summary, open, outlines, clock, saved: summary.through, ..State::default() };
+        let saving = Saving { clock: Clock::resume(clock), last_number, open_since, waiting: None, swept: 0 };
+        Ok(Self { files, history, state: state.into(), saving: saving.into() })
     }
 
     /// How far they are complete.
@@ -133,6 +157,7 @@ impl Outcomes {
         if entry.batch().is_some() {
             state.open.get_or_insert_with(|| Page::new(span)).add(entry);
         }
+        state.anchor = state.anchor.max(Anchor { slot: entry.slot, epoch: entry.epoch });
         state.cover(span);
     }
 
@@ -160,28 +185,40 @@ impl Outcomes {
         })
     }
 
-    /// Lets pages older than `retention` expire, and makes the rest durable. `now` is this
-    /// process's monotonic time, from any origin: only the time between two calls counts.
+    /// Lets pages older than `retention` expire, and makes the rest durable, as far as the log is.
+    /// `now` is this process's monotonic time, from any origin: only the time between two calls counts.
     pub fn save(&self, now: Duration, retention: Duration) -> io::Result<()> {
         let saving = &mut *self.saving.lock();
         let clock = saving.clock.advance(now);
         let (now, retention) = (clock.as_secs(), retention.as_secs());
         self.close_if_due(saving, now, retention / PAGES_PER_RETENTION)?;
-        let (mut index, expired) = {
+        let (fresh, losses) = {
             let mut state = self.state.lock();
             state.set_clock(clock);
-            let expired = state.expire(now.saturating_sub(retention));
-            if !std::mem::take(&mut state.changed) {
+            state.expire(now.saturating_sub(retention));
+            if !std::mem::take(&mut state.changed) && saving.waiting.is_none() {
                 return Ok(());
             }
-            let (summary, outlines, open) = (state.summary, state.outlines.clone(), state.open.clone());
-            let Saving { last_number, open_since, .. } = *saving;
-            (Index { summary, outlines, open, last_number, clock, open_since }, expired)
+            (state.draft(saving), state.losses)
         };
+        // Under load the log's saved base is always a little behind, so each call writes the draft
+        // that the call before it made.
+        let is_ready = |draft: &Draft| draft.index.anchor.is_saved_in(&self.history);
+        let earlier = saving.waiting.take().filter(|draft| draft.losses == losses);
+        let ready;
+        (ready, saving.waiting) = match earlier {
+            _ if is_ready(&fresh) => (Some(fresh), None),
+            Some(earlier) if is_ready(&earlier) => (Some(earlier), Some(fresh)),
+            earlier => (None, earlier.or(Some(fresh))),
+        };
+        ready.map_or(Ok(()), |draft| self.write(saving, draft))
+    }
+
+    fn write(&self, saving: &mut Saving, Draft { mut index, expiries, .. }: Draft) -> io::Result<()> {
         index.open.iter_mut().for_each(Page::compress);
         self.files.write_index(&index)?;
-        if expired {
-            self.files.keep_only(&index.outlines)?;
+        if std::mem::replace(&mut saving.swept, expiries) != expiries {
+            self.files.keep_only(&index.outlines, index.last_number)?;
         }
         let mut state = self.state.lock();
         state.saved = index.summary.through.min(state.summary.through);
@@ -249,13 +286,21 @@ impl State {
         self.clock = clock;
     }
 
-    /// Returns whether any page was closed before `deadline`.
-    fn expire(&mut self, deadline: u64) -> bool {
+    fn draft(&self, saving: &Saving) -> Draft {
+        let Self { anchor, summary, clock, losses, expiries, .. } = *self;
+        let Saving { last_number, open_since, .. } = *saving;
+        let (outlines, open) = (self.outlines.clone(), self.open.clone());
+        let index = Index { anchor, summary, outlines, open, last_number, clock, open_since };
+        Draft { index, losses, expiries }
+    }
+
+    /// Forgets the pages that were closed before `deadline`.
+    fn expire(&mut self, deadline: u64) {
         let expired = self.outlines.extract_if(.., |outline| outline.closed_at < deadline);
         let highest = expired.map(|outline| outline.highest).max();
         self.summary.forgotten = self.summary.forgotten.max(highest);
         self.changed |= highest.is_some();
-        highest.is_some()
+        self.expiries += u64::from(highest.is_some());
     }
 
     /// A page that has merely expired since it was looked up is no loss.

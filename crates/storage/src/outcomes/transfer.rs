@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{Point, Span};
-use synod_types::{Epoch, TxnId};
+use synod_types::{Epoch, Slot, TxnId};
 
+use super::anchor::Anchor;
 use super::page::Outline;
 use super::{Outcomes, Page, Summary};
 
@@ -17,7 +18,7 @@ impl Outcomes {
         let state = self.state.lock();
         Snapshot {
             outcomes: self.clone(),
-            preface: Preface { clock: state.clock },
+            preface: Preface { anchor: state.anchor, clock: state.clock },
             summary: state.summary,
             on_disk: state
                 .outlines
@@ -40,6 +41,7 @@ impl Outcomes {
 /// What the receiver of a [`Snapshot`] must know before its pages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Preface {
+    anchor: Anchor,
     /// The sender's clock, which gives each page's age.
     clock: Duration,
 }
@@ -89,15 +91,30 @@ impl Adoption {
         self.after
     }
 
-    /// Starts to receive the snapshot that begins with `preface`.
-    pub fn import(self, preface: Preface) -> Import {
-        Import { adoption: self, preface }
+    /// Whether this node's log has every entry that a snapshot draws on. It soon will if the peer is
+    /// a little ahead, and never if the peer holds entries that a forced recovery gave up.
+    pub fn can_import(&self, preface: Preface) -> bool {
+        preface.anchor.is_chosen_in(&self.outcomes.history)
+    }
+
+    /// Starts to receive the snapshot that begins with `preface`, if it [can](Self::can_import).
+    pub fn import(self, preface: Preface) -> Option<Import> {
+        self.can_import(preface).then(|| {
+            self.draw_on(preface.anchor);
+            Import { adoption: self, preface }
+        })
     }
 
     /// Goes on to `through` without the IDs in between, which nobody can supply and whose epochs are
-    /// at most `epoch`. From then on no ID of those epochs is called absent.
+    /// at most `epoch`, the epoch of that slot. From then on no ID of those epochs is called absent.
     pub fn give_up(self, through: Point, epoch: Epoch) {
+        self.draw_on(Anchor { slot: Slot(through.index), epoch });
         self.finish(Summary { through, forgotten: Some(TxnId { epoch, number: u64::MAX }) });
+    }
+
+    fn draw_on(&self, anchor: Anchor) {
+        let mut state = self.outcomes.state.lock();
+        state.anchor = state.anchor.max(anchor);
     }
 
     fn finish(self, summary: Summary) {

@@ -48,7 +48,7 @@ fn absent(through: u64) -> Lookup {
 fn transfer(from: &Arc<Outcomes>, to: &Arc<Outcomes>, now: Duration) -> std::io::Result<()> {
     let adoption = to.adoption();
     let mut snapshot = from.snapshot(adoption.after());
-    let import = adoption.import(snapshot.preface());
+    let Some(import) = adoption.import(snapshot.preface()) else { return Ok(()) };
     while let Some(page) = snapshot.next_page()? {
         import.add_page(page, now)?;
     }
@@ -70,8 +70,8 @@ fn a_gap_limits_what_is_called_absent_until_it_is_closed() {
 
 #[test]
 fn outcomes_last_for_the_retention_and_then_leave_the_disk() {
-    let (chain, disk) = (Chain::through(100), created(0));
-    let outcomes = outcomes_of(&disk);
+    let chain = Chain::through(100);
+    let (disk, outcomes) = beside(&chain);
     for entry in &chain.0 {
         outcomes.record(entry);
         outcomes.save(hour(entry.slot.0), DAY).unwrap();
@@ -89,14 +89,19 @@ fn outcomes_last_for_the_retention_and_then_leave_the_disk() {
 fn ten_million_ids_take_a_few_kilobytes_in_a_row_and_about_a_bit_each_with_gaps() {
     for (gaps, limit) in [(0.0, 10_000), (0.3, 1_400_000)] {
         let (disk, mut random) = (created(0), SmallRng::seed_from_u64(0));
-        let (outcomes, mut end) = (outcomes_of(&disk), Chain::through(2).base_at(2));
+        let (mut storage, mut end) = (open(&disk).storage, Chain::through(2).base_at(2));
+        let outcomes = storage.history().open_outcomes().unwrap();
         for first in (0..10_000_000).step_by(100_000) {
             let entry = batch(&end, (first..first + 100_000).filter(|_| !random.random_bool(gaps)), b"");
             end.advance(&entry);
+            let durable = Durable::new(MEMBER, Incarnation::FOUNDING, end.clone()).into();
+            storage.write(&Write::Skip { keep: Base::FOUNDING_SLOT, durable }).unwrap();
             outcomes.record(&entry);
             outcomes.save(hour(0), DAY).unwrap();
         }
-        let bytes: u64 = disk.files().iter().map(|(_, size)| size).sum();
+        assert_eq!(outcomes.saved(), outcomes.through());
+        let files = disk.files().into_iter().filter(|(name, _)| name.starts_with("outcomes"));
+        let bytes: u64 = files.map(|(_, size)| size).sum();
         println!("{bytes} bytes with {gaps} of the numbers missing");
         assert!(bytes < limit);
     }
@@ -104,8 +109,8 @@ fn ten_million_ids_take_a_few_kilobytes_in_a_row_and_about_a_bit_each_with_gaps(
 
 #[test]
 fn a_damaged_page_is_fetched_again_from_a_peer() {
-    let (chain, disk) = (Chain::through(20), created(0));
-    let (ours, theirs) = (outcomes_of(&disk), outcomes_of(&created(1)));
+    let chain = Chain::through(20);
+    let ((disk, ours), (_, theirs)) = (beside(&chain), beside(&chain));
     for entry in &chain.0 {
         for outcomes in [&ours, &theirs] {
             outcomes.record(entry);
@@ -125,6 +130,11 @@ fn no_mix_of_gaps_crashes_damage_and_snapshots_makes_a_chosen_id_absent() {
     let positions: BTreeMap<_, _> = txns.map(|txn| (txn.id.number, txn.position)).collect();
     for seed in 0..500 {
         let (mut random, disks) = (SmallRng::seed_from_u64(seed), [created(seed), created(!seed)]);
+        for disk in &disks {
+            let mut storage = open(disk).storage;
+            storage.write(&Write::Append(chain.0.clone())).unwrap();
+            storage.write(&Write::Save(chain.durable_at(60))).unwrap();
+        }
         let mut nodes = disks.each_ref().map(outcomes_of);
         for now in (0..100).map(hour) {
             let at = random.random_range(0..2);
@@ -202,5 +212,48 @@ fn pages_from_a_peer_keep_their_age_whatever_the_two_clocks_read() {
         assert_eq!(lookup(&ours, 6), Lookup::Committed);
         ours.save(hour(now + 10), DAY).unwrap();
         assert_eq!([6, 30].map(|number| lookup(&ours, number)), [Lookup::Forgotten, Lookup::Committed]);
+    }
+}
+
+#[test]
+fn outcomes_are_saved_no_further_than_the_log_and_yet_keep_up_with_it() {
+    let (chain, disk) = (Chain::through(20), created(0));
+    let mut storage = open(&disk).storage;
+    let outcomes = storage.history().open_outcomes().unwrap();
+    for entry in &chain.0 {
+        storage.write(&Write::Save(chain.durable_at(entry.slot.0 - 1))).unwrap();
+        storage.write(&Write::Append(vec![entry.clone()])).unwrap();
+        outcomes.record(entry);
+        outcomes.save(hour(entry.slot.0), DAY).unwrap();
+    }
+    drop(storage);
+    disk.crash();
+    assert_eq!([38, 40].map(|number| lookup(&outcomes_of(&disk), number)), [Lookup::Committed, absent(34)]);
+}
+
+#[test]
+fn outcomes_that_have_outlived_their_log_are_discarded() {
+    let chain = Chain::through(20);
+    let (disk, outcomes) = beside(&chain);
+    record_hourly(&outcomes, &chain);
+    ["state-a", "state-b"].iter().for_each(|name| disk.delete(name));
+    assert_eq!(lookup(&outcomes_of(&disk), 6), absent(0));
+}
+
+#[test]
+fn a_peer_s_outcomes_are_taken_only_if_this_log_has_their_entries() {
+    let chain = Chain::through(20);
+    let (_, theirs) = beside(&chain);
+    record_hourly(&theirs, &chain);
+    // The second log was forced to go on from slot 10, and has since grown longer than the peer's.
+    let (mut forced, mut end) = (Chain::through(10), chain.base_at(10));
+    for round in 2..20 {
+        forced.0.push(epoch_record(&end, Epoch(10 * round + 1)));
+        end.advance(forced.0.last().unwrap());
+    }
+    for log in [Chain::through(10), forced] {
+        let (_, ours) = beside(&log);
+        transfer(&theirs, &ours, hour(0)).unwrap();
+        assert_eq!(lookup(&ours, 30), absent(0));
     }
 }
