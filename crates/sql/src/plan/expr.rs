@@ -119,9 +119,10 @@ impl Expr<'_> {
     }
 }
 
-/// The order of two numbers or of two strings, which cannot fail.
+/// The order of two exact numbers or of two strings, with `NULL` first. It is total, as a sort needs.
 pub fn order_of_like(left: &Value<'_>, right: &Value<'_>) -> Ordering {
-    left.compare(right, Strictness::Lenient).ok().flatten().unwrap_or(Ordering::Equal)
+    let known = left.compare(right, Strictness::Lenient).ok().flatten();
+    known.unwrap_or_else(|| right.is_null().cmp(&left.is_null()))
 }
 
 /// `OR` if `decisive` is true, `AND` if it is false.

@@ -82,7 +82,9 @@ pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Res
         if mixed {
             return Err(Error::mixed_aggregate());
         }
-        rows.order = extreme(&binder.slots).into_iter().collect();
+        // Only the key can give an order without a sort, and a locking read visits every row anyway.
+        let is_free = |(column, _): &_| !select.for_update && table.is_some_and(|it| it.key.contains(column));
+        rows.order = extreme(&binder.slots).filter(is_free).into_iter().collect();
     }
     let Binder { slots, width, .. } = binder;
     Ok(Select { table: table.cloned(), rows, columns, outputs, slots, width, aggregated })

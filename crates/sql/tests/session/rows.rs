@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use synod_sql::Value;
 
+use rand::prelude::*;
+
 use crate::support::{Answers, Client, Server};
 
 async fn fill(client: &mut Client, rows: u32) {
@@ -150,4 +152,23 @@ async fn the_deepest_expression_that_parses_also_runs() {
     let sql = format!("SELECT {deep} FROM accounts WHERE {deep} = 2");
     // On a thread with the stack of the server's own.
     assert_eq!(client.ok(&sql).await, "2.0");
+}
+
+#[tokio::test]
+async fn the_extremes_of_a_column_with_nulls_are_found_with_and_without_locks() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    client.ok("CREATE TABLE invoices (id INT PRIMARY KEY, settled INT)").await;
+    // A sort notices an order that is not total only on some data.
+    for mut rng in (0..20).map(StdRng::seed_from_u64) {
+        let mut values: Vec<_> = (1..=80).map(|n| n.to_string()).chain(vec!["NULL".into(); 20]).collect();
+        values.shuffle(&mut rng);
+        let rows: Vec<_> = values.iter().enumerate().map(|(id, value)| format!("({id}, {value})")).collect();
+        client.ok(&format!("DELETE FROM invoices; INSERT INTO invoices VALUES {}", rows.join(", "))).await;
+        for (aggregate, wanted) in [("MAX(settled)", "80"), ("MIN(settled)", "1"), ("MAX(id)", "99")] {
+            for lock in ["", "FOR UPDATE"] {
+                assert_eq!(client.ok(&format!("SELECT {aggregate} FROM invoices {lock}")).await, wanted);
+            }
+        }
+    }
 }

@@ -69,6 +69,7 @@ impl<'w> Writer<'w> {
             Sql::tuple(columns.iter().map(|column| match this.below(150) {
                 0 => "DEFAULT".into(),
                 1 => this.wrong_value(column.kind),
+                2..32 if column.nullable => Value::Null.into(),
                 _ => column.kind.value(this.rng),
             }))
         });
@@ -87,7 +88,7 @@ impl<'w> Writer<'w> {
 
     fn update(&mut self) -> Sql {
         let assignments = self.several(2, |this| {
-            let Column { name, kind } = this.any_column();
+            let Column { name, kind, .. } = this.any_column();
             let value = match this.below(8) {
                 0..3 => kind.value(this.rng),
                 3 | 4 if kind.is_number() => sql!(&**name, this.pick(&["+", "-", "*"]), this.exact_number(0)),
@@ -116,15 +117,18 @@ impl<'w> Writer<'w> {
         });
         let items = if self.below(3) == 0 { "*".into() } else { Sql::join(items, ", ") };
         let filter = (self.below(6) > 0).then(|| sql!("WHERE", self.condition(3)));
-        let lock = self.maybe(6, |_| "FOR UPDATE".into());
+        let lock = self.maybe(3, |_| "FOR UPDATE".into());
         sql!("SELECT", items, "FROM", &*self.table.name, filter, self.order_and_limit(true), lock)
     }
 
     fn aggregate(&mut self) -> Sql {
-        let items = self.several(3, |this| match this.below(6) {
+        // A lone MIN or MAX is planned differently.
+        let most = self.pick(&[1, 3]);
+        let items = self.several(most, |this| match this.below(7) {
             0 => "COUNT(*)".into(),
             1 => sql!("SUM(", this.exact_number(1), ")"),
             2 => sql!("COALESCE( SUM(", this.exact_number(0), "), 0) + COUNT(*)"),
+            3 => sql!(this.pick(&["COUNT(", "MIN(", "MAX("]), this.exact_number(0), ")"),
             _ => sql!(this.pick(&["COUNT(", "MIN(", "MAX("]), &*this.any_column().name, ")"),
         });
         let filter = self.maybe(2, |this| sql!("WHERE", this.condition(2)));
@@ -135,7 +139,9 @@ impl<'w> Writer<'w> {
             "FROM",
             &*self.table.name,
             "/*M! IGNORE INDEX (PRIMARY) */",
-            filter
+            filter,
+            self.maybe(5, |this| sql!("LIMIT", Value::Int(this.below(3).into()))),
+            self.maybe(2, |_| "FOR UPDATE".into())
         )
     }
 
@@ -189,7 +195,7 @@ impl<'w> Writer<'w> {
         }
     }
 
-    fn predicate(&mut self, Column { name, kind }: &Column) -> Sql {
+    fn predicate(&mut self, Column { name, kind, .. }: &Column) -> Sql {
         let (name, not) = (&**name, self.pick(&["", "", "", "NOT"]));
         let comparison = self.pick(&["=", "=", "<", "<=", ">", ">=", "<>", "!=", "<=>"]);
         match self.below(12) {

@@ -124,6 +124,7 @@ pub fn string(rng: &mut StdRng, longest: usize) -> Value {
 pub struct Column {
     pub name: String,
     pub kind: Kind,
+    pub nullable: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -137,12 +138,17 @@ impl Table {
     /// A table, and the statement that creates it. The statement may have a default that does not fit.
     pub fn random(rng: &mut StdRng, name: &str) -> (Self, Sql) {
         let (keyed, others) = (rng.random_range(1..4), rng.random_range(1..5));
-        let column = |index| Column { name: format!("c{index}"), kind: Kind::random(rng, index < keyed) };
+        let column = |index| Column {
+            name: format!("c{index}"),
+            kind: Kind::random(rng, index < keyed),
+            nullable: index >= keyed && rng.random_ratio(2, 3),
+        };
         let mut columns: Vec<_> = (0..keyed + others).map(column).collect();
         let key = columns[..keyed].to_vec();
         columns.shuffle(rng);
         let definitions = columns.iter().map(|column| {
-            let null = *["", "", "NOT NULL"].choose(rng).unwrap();
+            let implied = key.iter().any(|part| part.name == column.name) && rng.random_ratio(2, 3);
+            let null = if column.nullable || implied { "" } else { "NOT NULL" };
             let default = match column.kind {
                 Kind::TinyText | Kind::TinyBlob => None,
                 // MariaDB's DESCRIBE garbles other defaults.
