@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use synod_store::{Row, Table, Transaction, Value as Stored};
+use synod_store::{Direction, Row, Scan, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::Output;
@@ -26,38 +26,62 @@ pub async fn read_rows(
     let seek = Seek::new(table, &select.rows, scope)?;
     let mut sorter = (!seek.ordered && !select.aggregated).then(|| Sorter::new(&select.rows));
     let first_decides = select.aggregated && seek.ordered && !select.rows.order.is_empty();
-    let mut values = Vec::new();
-    for span in seek.spans {
-        let (mut point, mut scan) = match span {
-            Span::Point(key) => (txn.get(table, &key).await?, None),
-            Span::Range(range) => (None, Some(txn.scan(table, range, seek.direction).await?)),
-        };
-        while !output.is_complete() {
-            consume_budget().await;
-            let row = match &mut scan {
-                Some(scan) => scan.next().await?.map(|(_, row)| row),
-                None => point.take(),
-            };
-            let Some(row) = row else { break };
-            if !matches(&row, select.width, &select.rows, scope, &mut values)? {
-                continue;
-            }
-            match &mut sorter {
-                Some(sorter) => sorter.push(std::mem::take(&mut values), ())?,
-                None => output.push(scope.at(&values)).await?,
-            }
-            if first_decides {
-                return Ok(());
-            }
+    let (mut cursor, mut values) = (Cursor::new(table, seek), Vec::new());
+    while !output.is_complete()
+        && let Some(row) = cursor.next(txn).await?
+    {
+        if !matches(&row, select.width, &select.rows, scope, &mut values)? {
+            continue;
         }
-        if output.is_complete() {
-            return Ok(());
+        match &mut sorter {
+            Some(sorter) => sorter.push(std::mem::take(&mut values), ())?,
+            None => output.push(scope.at(&values)).await?,
+        }
+        if first_decides {
+            break;
         }
     }
     for (values, ()) in sorter.map(Sorter::finish).unwrap_or_default() {
         output.push(scope.at(&values)).await?;
     }
     Ok(())
+}
+
+/// Walks the spans of a seek in the transaction's snapshot, under its own writes.
+pub(super) struct Cursor<'c> {
+    table: &'c Table,
+    spans: std::vec::IntoIter<Span>,
+    direction: Direction,
+    scan: Option<Scan>,
+}
+
+impl<'c> Cursor<'c> {
+    pub fn new(table: &'c Table, seek: Seek) -> Self {
+        Self { table, spans: seek.spans.into_iter(), direction: seek.direction, scan: None }
+    }
+
+    pub async fn next(&mut self, txn: &mut Transaction) -> Result<Option<Row>> {
+        loop {
+            consume_budget().await;
+            if let Some(scan) = &mut self.scan {
+                match scan.next().await? {
+                    Some((_, row)) => return Ok(Some(row)),
+                    None => self.scan = None,
+                }
+            }
+            match self.spans.next() {
+                Some(Span::Range(range)) => {
+                    self.scan = Some(txn.scan(self.table, range, self.direction).await?)
+                }
+                Some(Span::Point(key)) => {
+                    if let Some(row) = txn.get(self.table, &key).await? {
+                        return Ok(Some(row));
+                    }
+                }
+                None => return Ok(None),
+            }
+        }
+    }
 }
 
 /// Decodes `width` columns of `row` into `values`, and applies the filter.

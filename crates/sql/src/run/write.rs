@@ -5,6 +5,7 @@ use std::sync::Arc;
 use synod_store::{Column, Key, Lock, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
+use super::find::{Cursor, Sorter, matches};
 use super::{lock_rows, values_of};
 use crate::Value;
 use crate::error::{Error, Result, quote};
@@ -91,7 +92,45 @@ async fn targets(
     let locked = lock_rows(txn, table, rows, rows.limit, scope).await?;
     // The row that the client means may have stopped matching since its snapshot.
     locked.missed.iter().try_for_each(|&lock| txn.ensure_unchanged(lock))?;
+    if txn.snapshot_position().is_some() {
+        Box::pin(ensure_same_in_snapshot(txn, table, rows, scope, &locked.matching)).await?;
+    }
     Ok(locked.matching)
+}
+
+/// Fails with a conflict unless the snapshot gives the same `targets` as the newest rows did.
+///
+/// A row that has been deleted since the snapshot, or no longer matches, is not among the targets,
+/// so no lock notices it. The client has seen it, though, and believes that it is changing it.
+async fn ensure_same_in_snapshot(
+    txn: &mut Transaction,
+    table: &Table,
+    rows: &Rows<'_>,
+    scope: Scope<'_>,
+    targets: &[Lock],
+) -> Result<()> {
+    let seek = Seek::new(table, rows, scope)?;
+    // Keys that are named in full are locked even without a matching row, and so are checked already.
+    if seek.spans.iter().all(|span| matches!(span, Span::Point(_))) {
+        return Ok(());
+    }
+    // One row more than the targets is enough to tell that there is a difference.
+    let wanted = rows.limit.min(targets.len() as u64 + 1);
+    let mut sorter = (!seek.ordered).then(|| Sorter::new(rows).keeping(wanted));
+    let (mut cursor, mut values, mut seen) = (Cursor::new(table, seek), Vec::new(), Vec::new());
+    while (seen.len() as u64) < wanted
+        && let Some(row) = cursor.next(txn).await?
+    {
+        if matches(&row, usize::MAX, rows, scope, &mut values)? {
+            match &mut sorter {
+                Some(sorter) => sorter.push(std::mem::take(&mut values), row)?,
+                None => seen.push(row),
+            }
+        }
+    }
+    seen.extend(sorter.into_iter().flat_map(Sorter::finish).map(|(_, row)| row));
+    let same = seen.iter().map(Some).eq(targets.iter().map(|&lock| txn.row(lock)));
+    if same { Ok(()) } else { Err(Error::conflict()) }
 }
 
 /// A row with the default in each column that is not `given`.

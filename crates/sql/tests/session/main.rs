@@ -3,6 +3,7 @@
 mod connecting;
 mod failures;
 mod ids;
+mod lost_updates;
 mod ranges;
 mod rows;
 mod support;

@@ -1,58 +1,10 @@
 //! Isolation, anomaly by anomaly, under the names of Adya's thesis.
-//!
-//! Each story starts with the rows `1 10, 2 20` and three sessions, A, B and C, each after `BEGIN`.
-//! A step is a session, what it sends, and the answer. `WAITS` says that no answer may come yet; a
-//! later step with `THEN` in place of a statement takes it.
-
-use std::time::Duration;
 
 use synod_wire::client::Connection;
-use tokio::task::JoinHandle;
 
 use super::ask;
+use super::story::*;
 use crate::support::*;
-
-const A: usize = 0;
-const B: usize = 1;
-const C: usize = 2;
-const WAITS: &str = "(waits)";
-const THEN: &str = "(then)";
-const OK: &str = "changed 0";
-const ONE: &str = "changed 1";
-const ALL: &str = "SELECT * FROM t";
-
-async fn story(steps: &[(usize, &'static str, &str)]) {
-    let cluster = Cluster::start().await;
-    let mut setup = cluster.connect_primary().await;
-    setup
-        .query("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 10), (2, 20)")
-        .await
-        .unwrap();
-    let mut sessions: Vec<JoinHandle<(Connection, String)>> = Vec::new();
-    for _ in [A, B, C] {
-        let mut session = cluster.connect_primary().await;
-        // Longer than the test's patience, so no story can pass by way of a timeout.
-        session.query("SET innodb_lock_wait_timeout = 1000; BEGIN").await.unwrap();
-        sessions.push(tokio::spawn(async { (session, String::new()) }));
-    }
-    for (step, &(who, sql, wanted)) in steps.iter().enumerate() {
-        if sql != THEN {
-            let (mut session, _) = (&mut sessions[who]).await.unwrap();
-            sessions[who] = tokio::spawn(async move {
-                let answer = ask(&mut session, sql).await;
-                (session, answer)
-            });
-        }
-        let limit = if wanted == WAITS { Duration::from_millis(300) } else { PATIENCE };
-        let Ok(answered) = tokio::time::timeout(limit, &mut sessions[who]).await else {
-            assert_eq!(WAITS, wanted, "step {step}: {sql}");
-            continue;
-        };
-        let (session, answer) = answered.unwrap();
-        assert_eq!(answer, wanted, "step {step}: {sql}");
-        sessions[who] = tokio::spawn(async { (session, answer) });
-    }
-}
 
 #[tokio::test]
 async fn g0_writes_do_not_interleave() {

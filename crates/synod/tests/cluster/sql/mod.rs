@@ -1,9 +1,11 @@
 //! SQL on a real cluster: what it returns, what it isolates, and what it refuses.
 
+mod hermitage;
 mod isolation;
 mod lost_answers;
 mod oracle;
 mod refusals;
+mod story;
 
 use synod_wire::client::Connection;
 
