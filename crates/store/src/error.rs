@@ -16,7 +16,7 @@ pub enum Error {
     /// The transaction was sequenced, and the log's verdict did not arrive in time.
     #[error("the outcome of the transaction is unknown")]
     Unknown(Option<TxnId>),
-    /// Waiting for the lock would have closed a cycle. The others wait until this transaction is dropped.
+    /// It has done least of the transactions in a cycle of waits. The others wait until it is dropped.
     #[error("deadlock")]
     Deadlock,
     /// The row changed after the transaction's snapshot.

@@ -1,6 +1,7 @@
 //! Sessions on a real store, with a log that chooses commits only when the test lets it.
 
 mod connecting;
+mod deadlocks;
 mod failures;
 mod ids;
 mod lost_updates;

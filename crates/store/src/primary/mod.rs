@@ -30,7 +30,7 @@ pub(crate) use row_table::RowTable;
 use sequencer::Sequencer;
 pub(crate) use shard::Leaving;
 pub use tenure::Tenure;
-pub(crate) use waits::Owner;
+pub(crate) use waits::{Owner, Waiter};
 
 use crate::chosen::Layer;
 use crate::data::Version;

@@ -14,10 +14,9 @@ use std::time::{Duration, Instant};
 use hashbrown::DefaultHashBuilder;
 use parking_lot::Mutex;
 use synod_types::Position;
-use tokio::sync::oneshot;
 
 use super::shard::{Leaving, Shard};
-use super::waits::{Owner, Waits};
+use super::waits::{Alarm, Owner, Waiter, Waits};
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
@@ -80,7 +79,7 @@ impl Drop for Claim<'_> {
 
 enum Attempt {
     Granted { version: Option<Version>, spun: bool },
-    Asleep(oneshot::Receiver<()>),
+    Asleep(Alarm),
 }
 
 impl RowTable {
@@ -94,39 +93,35 @@ impl RowTable {
         }
     }
 
-    /// Locks a row that `owner` does not hold, waiting for at most `patience`.
-    pub async fn lock<'a>(&'a self, key: &'a Key, owner: Owner, patience: Duration) -> Result<Claim<'a>> {
-        let mut claim = Claim { table: self, key, owner, version: None, waited: true };
-        claim.version = match self.attempt(key, owner, false)? {
+    /// Locks a row that `waiter` does not hold, waiting for at most `patience`.
+    pub async fn lock<'a>(&'a self, key: &'a Key, waiter: Waiter, patience: Duration) -> Result<Claim<'a>> {
+        let mut claim = Claim { table: self, key, owner: waiter.owner, version: None, waited: true };
+        claim.version = match self.attempt(key, waiter, false)? {
             Attempt::Granted { version, spun } => {
                 claim.waited = spun;
                 version
             }
             Attempt::Asleep(woken) => {
                 // Boxed, to keep a timer that is rarely needed out of every session's future.
-                let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, owner, woken)));
+                let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, waiter, woken)));
                 granted.await.map_err(|_| Error::LockTimeout)??
             }
         };
         Ok(claim)
     }
 
-    async fn sleep(
-        &self,
-        key: &Key,
-        owner: Owner,
-        mut woken: oneshot::Receiver<()>,
-    ) -> Result<Option<Version>> {
+    async fn sleep(&self, key: &Key, waiter: Waiter, mut woken: Alarm) -> Result<Option<Version>> {
         loop {
-            woken.await.map_err(|_| Error::NotPrimary)?;
-            match self.attempt(key, owner, true)? {
+            woken.await.map_err(|_| Error::NotPrimary)??;
+            match self.attempt(key, waiter, true)? {
                 Attempt::Granted { version, .. } => return Ok(version),
                 Attempt::Asleep(again) => woken = again,
             }
         }
     }
 
-    fn attempt(&self, key: &Key, owner: Owner, has_slept: bool) -> Result<Attempt> {
+    fn attempt(&self, key: &Key, waiter: Waiter, has_slept: bool) -> Result<Attempt> {
+        let owner = waiter.owner;
         let (hash, stripe) = self.stripe(key);
         let mut spin_until = None;
         loop {
@@ -150,7 +145,7 @@ impl RowTable {
             }
             let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {
                 slot.contended = true;
-                return self.waits.lock().join(key, holder, owner, has_slept).map(Attempt::Asleep);
+                return self.waits.lock().join(key, holder, waiter, has_slept).map(Attempt::Asleep);
             };
             let seen = stripe.releases.load(Relaxed);
             drop(shard);
@@ -186,7 +181,7 @@ impl RowTable {
         stripe.releases.fetch_add(1, Relaxed);
         if let Some(sleeper) = next {
             // If it has just given up, its claim is about to come here in its turn.
-            _ = sleeper.alarm.send(());
+            _ = sleeper.alarm.send(Ok(()));
         }
     }
 
@@ -247,7 +242,7 @@ mod tests {
     /// Writes row `id` at `position`, and returns what the table held for it.
     async fn write(table: &RowTable, id: u64, position: u64, written: u64) -> Option<Version> {
         let key = Key::from_bytes(&id.to_be_bytes());
-        let mut claim = table.lock(&key, OWNER, Duration::ZERO).await.unwrap();
+        let mut claim = table.lock(&key, Waiter { owner: OWNER, work: 0 }, Duration::ZERO).await.unwrap();
         let found = claim.version.take();
         claim.keep();
         let version = Version { position: Position(position), row: Some(Row::from_bytes(&[0; 100])) };

@@ -7,6 +7,9 @@
 //! A transaction waits for at most one row and a row has one holder, so a deadlock is found by
 //! following a single chain. Only a new wait can close a cycle: whoever gets a lock is then waiting
 //! for nothing. So the chain is followed before each wait, and never again.
+//!
+//! The victim is whoever in the cycle has done least, so that a long transaction is not sent back to
+//! its start by every short one that it meets. Between equals it is the one that closes the cycle.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
@@ -20,11 +23,27 @@ use crate::{Error, Key, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Owner(pub(super) NonZeroU64);
 
+/// A transaction that wants a lock.
+#[derive(Clone, Copy)]
+pub(crate) struct Waiter {
+    pub owner: Owner,
+    /// How much would be lost by rolling it back: the rows that it has locked, plus those it has written.
+    pub work: usize,
+}
+
+/// Tells a sleeper to try again, or that it is the victim of a deadlock.
+pub(super) type Alarm = oneshot::Receiver<Result<()>>;
+
 #[derive(Default)]
 pub(super) struct Waits {
     queues: HashMap<Key, Queue>,
-    waiting_for: HashMap<Owner, Key>,
+    waiting_for: HashMap<Owner, Wait>,
     ended: bool,
+}
+
+struct Wait {
+    key: Key,
+    work: usize,
 }
 
 #[derive(Default)]
@@ -38,7 +57,7 @@ struct Queue {
 pub(super) struct Sleeper {
     owner: Owner,
     overtaken: bool,
-    pub alarm: oneshot::Sender<()>,
+    pub alarm: oneshot::Sender<Result<()>>,
 }
 
 impl Sleeper {
@@ -49,19 +68,15 @@ impl Sleeper {
 }
 
 impl Waits {
-    pub fn join(
-        &mut self,
-        key: &Key,
-        holder: Owner,
-        owner: Owner,
-        overtaken: bool,
-    ) -> Result<oneshot::Receiver<()>> {
+    pub fn join(&mut self, key: &Key, holder: Owner, waiter: Waiter, overtaken: bool) -> Result<Alarm> {
         if self.ended {
             return Err(Error::NotPrimary);
         }
-        let blocker = |owner: &Owner| self.queues[self.waiting_for.get(owner)?].holder;
-        if std::iter::successors(Some(holder), blocker).any(|blocker| blocker == owner) {
-            return Err(Error::Deadlock);
+        let Waiter { owner, work } = waiter;
+        match self.victim(holder, waiter) {
+            Some(victim) if victim == owner => return Err(Error::Deadlock),
+            Some(victim) => self.abort(victim),
+            None => {}
         }
         let (alarm, woken) = oneshot::channel();
         let queue = self.queues.entry(key.clone()).or_default();
@@ -72,8 +87,29 @@ impl Waits {
             queue.sleepers.len()
         };
         queue.sleepers.insert(place, Sleeper { owner, overtaken, alarm });
-        self.waiting_for.insert(owner, key.clone());
+        self.waiting_for.insert(owner, Wait { key: key.clone(), work });
         Ok(woken)
+    }
+
+    /// Who has to give up if `waiter` waits for `holder`. `None` if that closes no cycle.
+    fn victim(&self, mut holder: Owner, waiter: Waiter) -> Option<Owner> {
+        let mut least = waiter;
+        while holder != waiter.owner {
+            let wait = self.waiting_for.get(&holder)?;
+            if wait.work < least.work {
+                least = Waiter { owner: holder, work: wait.work };
+            }
+            holder = self.queues[&wait.key].holder?;
+        }
+        Some(least.owner)
+    }
+
+    /// Fails a sleeper's wait, which breaks its cycle. Its locks go when its transaction is dropped.
+    fn abort(&mut self, victim: Owner) {
+        let key = self.waiting_for[&victim].key.clone();
+        let sleeper = self.leave(&key, victim).expect("whoever waits for a row is in its queue");
+        // If nobody is listening, it has just given up by itself.
+        _ = sleeper.alarm.send(Err(Error::Deadlock));
     }
 
     /// Notes who has taken a free lock. Returns whether anyone sleeps on it.
@@ -90,11 +126,12 @@ impl Waits {
         Some(next)
     }
 
-    pub fn leave(&mut self, key: &Key, owner: Owner) {
-        if let Some(queue) = self.queues.get_mut(key) {
-            queue.sleepers.retain(|sleeper| sleeper.owner != owner);
-            self.stop_waiting(key, owner);
-        }
+    /// Takes `owner` out of the queue for `key`, if it is there.
+    pub fn leave(&mut self, key: &Key, owner: Owner) -> Option<Sleeper> {
+        let sleepers = &mut self.queues.get_mut(key)?.sleepers;
+        let sleeper = sleepers.remove(sleepers.iter().position(|sleeper| sleeper.owner == owner)?);
+        self.stop_waiting(key, owner);
+        sleeper
     }
 
     /// Fails every wait, now and later.

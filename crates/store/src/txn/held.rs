@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use synod_types::Position;
 
 use crate::data::Version;
-use crate::primary::{Leaving, Owner};
+use crate::primary::{Leaving, Owner, Waiter};
 use crate::record::RowsRecord;
 use crate::{Error, Key, KeyRange, Primary, Result, Row, Table};
 
@@ -149,7 +149,8 @@ impl Held {
             return Err(Error::TooLarge);
         }
         self.charge()?;
-        let mut claim = self.primary.rows().lock(&key, self.owner, timeout).await?;
+        let waiter = Waiter { owner: self.owner, work: self.rows.len() + self.size.changed_rows };
+        let mut claim = self.primary.rows().lock(&key, waiter, timeout).await?;
         self.has_waited |= claim.waited;
         let ahead = self
             .read_ahead

@@ -163,7 +163,7 @@ async fn a_range_write_finds_unchosen_inserts_and_rests_on_unchosen_deletes() {
 }
 
 #[tokio::test]
-async fn a_deadlock_of_three_fails_the_last_to_wait_and_frees_the_others() {
+async fn a_deadlock_of_three_equals_fails_the_last_to_wait_and_frees_the_others() {
     let bank = Bank::open().await;
     let (mut a, mut b, mut c) = (bank.begin(), bank.begin(), bank.begin());
     for (txn, id) in [(&mut a, 1), (&mut b, 2), (&mut c, 3)] {
@@ -241,4 +241,26 @@ async fn a_failed_statement_changes_nothing_and_a_row_passed_over_is_not_held() 
     assert!(would_wait(bank.lock(&mut bank.begin(), 1)) && !would_wait(bank.lock(&mut bank.begin(), 2)));
     bank.commit(txn).await.unwrap();
     assert_eq!(bank.balances(), [(1, 11), (2, 20)]);
+}
+
+#[tokio::test]
+async fn the_victim_of_a_deadlock_is_the_one_that_has_done_least_wherever_it_is_in_the_cycle() {
+    let bank = Bank::open().await;
+    let (mut medium, mut small, mut large) = (bank.begin(), bank.begin(), bank.begin());
+    for (txn, ids) in [(&mut medium, 10..12), (&mut small, 20..21), (&mut large, 30..33)] {
+        for id in ids {
+            bank.set(txn, id, 0).await.unwrap();
+        }
+    }
+    let mut medium_waits = Box::pin(bank.lock(&mut medium, 20));
+    let mut small_waits = Box::pin(bank.lock(&mut small, 30));
+    let mut large_waits = pin!(bank.lock(&mut large, 10));
+    assert!(is_waiting(medium_waits.as_mut()) && is_waiting(small_waits.as_mut()));
+    assert!(is_waiting(large_waits.as_mut()), "it closes the cycle, but has done most");
+
+    assert_eq!(small_waits.await, Err(Error::Deadlock));
+    drop(small);
+    assert_eq!(medium_waits.await, Ok(None));
+    drop(medium);
+    assert_eq!(large_waits.await, Ok(None));
 }
