@@ -16,11 +16,16 @@ const MAX_NAME_CHARS: usize = 64;
 /// How much of the query a syntax error quotes.
 const EXCERPT_BYTES: usize = 80;
 
+/// How much may stand between a statement's start and what is not supported, and still be quoted.
+const LEAD_BYTES: usize = 16;
+
 /// Reads the statements of one query in turn, so that each can run before the next is looked at.
 pub struct Parser<'a> {
     pub(super) text: &'a [u8],
     lexer: Lexer<'a>,
     pub(super) token: Token,
+    /// The first token of the current statement.
+    verb: Token,
     /// Where the token before `token` ended.
     pub(super) consumed: usize,
     /// The `?` seen so far; `None` where they are not allowed.
@@ -35,7 +40,8 @@ impl<'a> Parser<'a> {
     /// For a text query.
     pub fn new(text: &'a [u8]) -> Self {
         let mut lexer = Lexer::new(text);
-        Self { text, token: lexer.next(), lexer, consumed: 0, parameters: None, nesting: 0, nodes: 0 }
+        let token = lexer.next();
+        Self { text, token, verb: token, lexer, consumed: 0, parameters: None, nesting: 0, nodes: 0 }
     }
 
     /// Parses a statement to be prepared, and counts its parameters.
@@ -52,7 +58,7 @@ impl<'a> Parser<'a> {
 
     /// The next statement, with the `;` after it.
     pub fn statement(&mut self) -> Result<Statement<'a>> {
-        self.nodes = 0;
+        (self.nodes, self.verb) = (0, self.token);
         let statement = self.statement_body()?;
         if !self.eat_mark(b';') && !self.is_finished() {
             return Err(self.unexpected());
@@ -276,8 +282,17 @@ impl<'a> Parser<'a> {
         }
     }
 
+    /// Quotes the statement from its verb, leaving out the middle if the trouble is further on.
     pub(super) fn unsupported(&self) -> Error {
-        if self.is_finished() { self.syntax_error() } else { Error::unsupported(self.excerpt()) }
+        if self.is_finished() {
+            return self.syntax_error();
+        }
+        let before = &self.text[self.verb.start..self.token.start];
+        let (before, gap) = match before.len() {
+            0..=LEAD_BYTES => (before, ""),
+            _ => (&self.text[self.verb.start..self.verb.end], " ... "),
+        };
+        Error::unsupported(format_args!("{}{gap}{}", quote(before), self.excerpt()))
     }
 
     pub(super) fn syntax_error(&self) -> Error {

@@ -82,3 +82,17 @@ fn every_prefix_of_a_statement_parses_or_fails_without_a_panic() {
     assert!(Parser::new(sql).only_statement().is_ok());
     (0..sql.len()).for_each(|length| drop(Parser::new(&sql[..length]).only_statement()));
 }
+
+#[test]
+fn what_is_not_supported_is_quoted_with_the_verb_of_its_statement() {
+    let long = format!("BEGIN; SELECT {} FROM t GROUP BY a", "a, ".repeat(50) + "a");
+    for (sql, quoted) in [
+        ("SHOW CREATE TABLE p", "'SHOW CREATE TABLE p'"),
+        ("COMMIT; drop VIEW v", "'drop VIEW v'"),
+        ("ALTER TABLE t ADD a INT", "'ALTER TABLE t ADD a INT'"),
+        (&long, "'SELECT ... GROUP BY a'"),
+    ] {
+        let error = Parser::new(sql.as_bytes()).next_few().pop().unwrap().unwrap_err();
+        assert!(error.message.contains(quoted), "{error}");
+    }
+}
