@@ -114,7 +114,7 @@ impl Prefix {
                             txn.position
                         ))
                     })?;
-                    dropped.extend(next.dropped_since(&catalog));
+                    dropped.extend(catalog.dropped_by(&change));
                     catalog = Arc::new(next);
                 }
             }

@@ -1,10 +1,12 @@
 //! The databases and tables that exist at one position.
 //!
-//! A catalog never changes: a schema change makes the next one, the same way on every store.
+//! A catalog never changes: a schema change makes the next one, the same way on every store. That
+//! happens under the sequencer's lock and on the thread that renews the lease, so it must cost the
+//! same however many tables there are. The maps are persistent: the next catalog shares them.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 use serde::{Deserialize, Serialize};
 use synod_types::Position;
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,7 +15,7 @@ use super::table::validate_name;
 use super::{Schema, Table, TableId};
 use crate::{Error, Result};
 
-/// Databases and tables together. Each schema change copies the catalog and stores it whole.
+/// Databases and tables together. The engine stores the catalog whole, as one value.
 const MAX_ENTRIES: usize = 10_000;
 
 /// A transaction that changes the catalog.
@@ -33,8 +35,8 @@ pub enum SchemaChange {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     position: Position,
-    databases: BTreeMap<String, BTreeMap<String, Arc<Table>>>,
-    ids: BTreeSet<TableId>,
+    databases: Map<String, Map<String, Arc<Table>>>,
+    ids: Set<TableId>,
 }
 
 /// The stored form: the position, the databases, and the tables.
@@ -58,12 +60,12 @@ impl Catalog {
 
     /// One database's tables, in order of name.
     pub fn tables(&self, database: &str) -> impl Iterator<Item = &Arc<Table>> + use<'_> {
-        self.databases.get(database).into_iter().flat_map(BTreeMap::values)
+        self.databases.get(database).into_iter().flat_map(Map::values)
     }
 
     /// Every table, in order of database and name.
     pub fn all_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.databases.values().flat_map(BTreeMap::values)
+        self.databases.values().flat_map(Map::values)
     }
 
     /// The table of this name.
@@ -87,42 +89,49 @@ impl Catalog {
         }
     }
 
-    /// The tables that are in `earlier` and not here.
-    pub(crate) fn dropped_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = TableId> {
-        earlier.ids.difference(&self.ids).copied()
+    /// The tables of this catalog that `change` drops.
+    pub(crate) fn dropped_by(&self, change: &SchemaChange) -> Vec<TableId> {
+        match change {
+            SchemaChange::DropDatabase(name) => self.tables(name).map(|table| table.id()).collect(),
+            SchemaChange::DropTables(names) => {
+                names.iter().filter_map(|(database, name)| Some(self.table(database, name)?.id())).collect()
+            }
+            SchemaChange::CreateDatabase(_) | SchemaChange::CreateTable(_) => Vec::new(),
+        }
     }
 
     /// The catalog after the transaction at `position` has made `change`.
     pub(crate) fn with(&self, change: &SchemaChange, position: Position) -> Result<Self> {
-        let mut databases = self.databases.clone();
+        let mut next = Self { position, ..self.clone() };
         match change {
             SchemaChange::CreateDatabase(name) => {
                 validate_name(name)?;
-                if databases.insert(name.clone(), BTreeMap::new()).is_some() {
+                if self.has_database(name) {
                     return Err(Error::DatabaseExists(name.clone()));
                 }
+                next.databases.insert_mut(name.clone(), Map::default());
             }
             SchemaChange::DropDatabase(name) => {
-                databases.remove(name).ok_or_else(|| Error::NoSuchDatabase(name.clone()))?;
+                if !next.databases.remove_mut(name) {
+                    return Err(Error::NoSuchDatabase(name.clone()));
+                }
             }
             SchemaChange::CreateTable(schema) => {
                 schema.validate()?;
-                let missing = || Error::NoSuchDatabase(schema.database.clone());
-                let tables = databases.get_mut(&schema.database).ok_or_else(missing)?;
-                let table = Arc::new(Table::new(TableId(position.0), schema.clone()));
-                if tables.insert(schema.name.clone(), table).is_some() {
-                    return Err(Error::TableExists(schema.name.clone()));
-                }
+                next.add(Table::new(TableId(position.0), schema.clone()))?;
             }
             SchemaChange::DropTables(names) => {
                 for (database, name) in names {
-                    let dropped = databases.get_mut(database).and_then(|tables| tables.remove(name));
-                    dropped.ok_or_else(|| Error::NoSuchTable(format!("{database}.{name}")))?;
+                    if !next.databases.get_mut(database).is_some_and(|tables| tables.remove_mut(name)) {
+                        return Err(Error::NoSuchTable(format!("{database}.{name}")));
+                    }
                 }
             }
         }
-        let next = Self::new(position, databases);
-        if next.databases.len() + next.ids.len() > MAX_ENTRIES {
+        for id in self.dropped_by(change) {
+            next.ids.remove_mut(&id);
+        }
+        if next.databases.size() + next.ids.size() > MAX_ENTRIES {
             return Err(Error::BadSchema(format!(
                 "a store holds at most {MAX_ENTRIES} databases and tables"
             )));
@@ -130,9 +139,15 @@ impl Catalog {
         Ok(next)
     }
 
-    fn new(position: Position, databases: BTreeMap<String, BTreeMap<String, Arc<Table>>>) -> Self {
-        let ids = databases.values().flat_map(BTreeMap::values).map(|table| table.id()).collect();
-        Self { position, databases, ids }
+    fn add(&mut self, table: Table) -> Result<()> {
+        let missing = || Error::NoSuchDatabase(table.database.clone());
+        let tables = self.databases.get_mut(&table.database).ok_or_else(missing)?;
+        if tables.contains_key(&table.name) {
+            return Err(Error::TableExists(table.name.clone()));
+        }
+        self.ids.insert_mut(table.id());
+        tables.insert_mut(table.name.clone(), Arc::new(table));
+        Ok(())
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -143,12 +158,36 @@ impl Catalog {
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (position, names, tables): Stored = postcard::from_bytes(bytes).ok()?;
-        let mut databases: BTreeMap<_, _> = names.into_iter().map(|name| (name, BTreeMap::new())).collect();
+        let databases = names.into_iter().map(|name| (name, Map::default())).collect();
+        let mut catalog = Self { position, databases, ids: Set::default() };
         for (id, schema) in tables {
-            databases
-                .get_mut(&schema.database)?
-                .insert(schema.name.clone(), Arc::new(Table::new(id, schema)));
+            catalog.add(Table::new(id, schema)).ok()?;
         }
-        Some(Self::new(position, databases))
+        Some(catalog)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Column, ColumnType};
+
+    #[test]
+    fn a_schema_change_does_not_copy_the_tables_that_it_leaves_alone() {
+        let id = Column { name: "id".into(), kind: ColumnType::Int, nullable: false, default: None };
+        let table = |n| Schema {
+            database: "d".into(),
+            name: format!("t{n}"),
+            columns: vec![id.clone()],
+            key: vec![0],
+        };
+        let mut changes = vec![SchemaChange::CreateDatabase("d".into())];
+        changes.extend((0..1000).map(table).map(SchemaChange::CreateTable));
+        let mut catalogs = vec![Catalog::default()];
+        for (change, position) in changes.iter().zip(1..) {
+            catalogs.push(catalogs.last().unwrap().with(change, Position(position)).unwrap());
+        }
+        let copies: usize = catalogs.last().unwrap().all_tables().map(Arc::strong_count).sum();
+        assert!(copies < 20 * 1000, "{copies} copies of 1,000 tables");
     }
 }

@@ -1,5 +1,6 @@
 //! Tables: the only way to make a row or a key, so that each one fits its definition.
 
+use std::collections::HashSet;
 use std::ops::{Bound, Deref};
 
 use serde::{Deserialize, Serialize};
@@ -44,12 +45,11 @@ impl Schema {
                 "a primary key is made of distinct NOT NULL columns".into()
             })?;
         }
-        for (at, column) in self.columns.iter().enumerate() {
+        let mut names = HashSet::with_capacity(self.columns.len());
+        for column in &self.columns {
             let name = &column.name;
             validate_name(name)?;
-            require(self.columns[..at].iter().all(|other| other.name != *name), || {
-                format!("there are two columns named '{name}'")
-            })?;
+            require(names.insert(name), || format!("there are two columns named '{name}'"))?;
             if let ColumnType::Decimal { precision, scale } = column.kind {
                 require((1..=Decimal::MAX_PRECISION).contains(&precision) && scale <= precision, || {
                     format!("column '{name}' needs a precision from 1 to 38, and a scale within it")
