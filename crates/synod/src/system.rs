@@ -1,8 +1,12 @@
 //! What a process asks of the operating system before it does its job.
 
+use std::fs::Permissions;
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use synod_telemetry::logging;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -26,6 +30,20 @@ pub fn raise_open_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     setrlimit(Resource::Nofile, limit).ok();
+}
+
+/// Every file and folder that the process creates, RocksDB's included, is then for its owner alone.
+pub fn create_private_files() {
+    umask(Mode::RWXG | Mode::RWXO);
+}
+
+/// Closes a data folder to other users, if it exists. That covers the files in it too, whatever modes
+/// they were created or restored with.
+pub fn make_private(folder: &Path) {
+    let is_open = std::fs::metadata(folder).is_ok_and(|folder| folder.permissions().mode() & 0o077 != 0);
+    if is_open && let Err(error) = std::fs::set_permissions(folder, Permissions::from_mode(0o700)) {
+        tracing::warn!("other users may be able to read {} ({error}); chmod it to 700", folder.display());
+    }
 }
 
 /// A write beyond a file size limit then fails with a message, as on a full disk, where the signal

@@ -97,6 +97,7 @@ struct Usage(String);
 /// Runs the command that this process was started with.
 pub fn main() -> ! {
     system::abort_on_panic();
+    system::create_private_files();
     system::raise_open_file_limit();
     system::report_file_size_limit();
     let Err(error) = run(Cli::parse().command) else { system::exit(0) };

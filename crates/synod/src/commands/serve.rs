@@ -41,12 +41,14 @@ pub fn log(args: LogArgs) -> Result<()> {
         return synod_node::create(&config);
     }
     let _claim = begin(config.log.pid_file.as_deref())?;
+    system::make_private(&config.log.dir);
     system::run(LOG_WORKERS, async { synod_node::run(config, system::termination()?).await })
 }
 
 pub fn store(args: Args) -> Result<()> {
     let config = Config::load(args.config)?;
     let _claim = begin(config.store.pid_file.as_deref())?;
+    system::make_private(&config.store.dir);
     system::run(config.store.thread_count(), async {
         let (terminated, metrics) = (system::termination()?, Metrics::new());
         let server = synod_mysql::Server::bind(&config)?;

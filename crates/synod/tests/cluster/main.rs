@@ -11,6 +11,7 @@ mod clients;
 mod commands;
 mod failover;
 mod fleet;
+mod limits;
 mod log;
 mod log_disk;
 mod membership;

@@ -1,0 +1,3 @@
+//! What one client can take from the others, and what it may do to them.
+
+mod privacy;
