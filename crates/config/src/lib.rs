@@ -8,6 +8,7 @@
 //! `docs/configuration.md` describes each key.
 
 mod admin;
+mod descriptors;
 mod file;
 mod member;
 mod ports;
@@ -16,6 +17,7 @@ mod security;
 pub mod units;
 
 pub use admin::{AdminConfig, Login};
+pub use descriptors::Descriptors;
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
 pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig, check_lease};
 pub use ports::Ports;

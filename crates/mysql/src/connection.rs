@@ -31,7 +31,7 @@ struct Connection {
 
 pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, mut visit: Visit) {
     // Boxed, so that an open connection does not carry the room that a TLS handshake needs.
-    let opened = visit.lasting(Box::pin(open(shared, socket, host, id))).await;
+    let opened = visit.lasting(Box::pin(open(shared.clone(), socket, host, id))).await;
     drop(visit);
     let Some(Some(mut connection)) = opened else { return };
     let end = loop {
@@ -44,7 +44,10 @@ pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, 
     drop((client, session, statements));
     let said = link.conclude(end).await;
     drop(place);
-    if said.is_ok() {
+    // With no room to wait, the socket is just closed, and its client may miss the last answers.
+    if said.is_ok()
+        && let Ok(_room) = shared.closing.try_acquire()
+    {
         link.hang_up().await;
     }
 }

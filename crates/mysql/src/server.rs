@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_config::{Config, User};
+use synod_config::{Config, Descriptors, User};
 use synod_replica::Replica;
 use synod_telemetry::{Counter, Metrics};
 use synod_wire::Door;
@@ -18,6 +18,9 @@ use crate::{connection, tls};
 
 /// How long a server that is stopping waits for its sessions to give their last answers.
 const FAREWELL: Duration = Duration::from_secs(1);
+
+/// Sockets that may wait to be closed, even where sessions are few.
+const MANY_CLOSING: usize = 1024;
 
 /// Why the server cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +49,8 @@ pub(crate) struct Shared {
     pub default_database: Option<String>,
     /// One permit for each session that may still be opened.
     pub sessions: Arc<Semaphore>,
+    /// One permit for each ended session whose socket may wait for its client to close it.
+    pub closing: Semaphore,
     pub denied_logins: Counter,
 }
 
@@ -68,8 +73,16 @@ impl Server {
 
     /// Serves clients until `shutdown`, which should come after the replica has ended its sessions.
     pub async fn serve(self, replica: Replica, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
-        let Self { mut door, tls, config } = self;
-        let limit = config.store.max_connections.min(u32::MAX as usize);
+        let Self { door, tls, config } = self;
+        let descriptors = Descriptors::of_this_process();
+        let mut door = door.with_lobby_of(descriptors.logins);
+        let limit = config.store.max_connections.min(descriptors.sessions).min(u32::MAX as usize);
+        if limit < config.store.max_connections {
+            tracing::warn!(
+                "the limit on open files leaves room for {limit} SQL sessions, which is fewer than \
+                 `store.max_connections`; raise it with `ulimit -n` or LimitNOFILE"
+            );
+        }
         let sessions = Arc::new(Semaphore::new(limit));
         let free = sessions.clone();
         metrics.computed("synod_sql_sessions", "Clients logged in", move || {
@@ -82,6 +95,7 @@ impl Server {
             users: config.users,
             default_database: config.database,
             sessions,
+            closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
             denied_logins: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
         });
 

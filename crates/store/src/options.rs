@@ -16,6 +16,8 @@ pub struct Options {
     /// Stores that apply the same log should differ in this. Otherwise they all flush and compact
     /// at the same moments, and no majority is ever free of that.
     pub stagger: u8,
+    /// The most files that the engine keeps open.
+    pub open_files: usize,
 }
 
 impl Default for Options {
@@ -25,6 +27,7 @@ impl Default for Options {
             flush_every: Duration::from_secs(15),
             flush_log_bytes: 128 << 20,
             stagger: 0,
+            open_files: 4096,
         }
     }
 }

@@ -75,6 +75,11 @@ impl Door {
         Ok(Self { listener: socket.listen(LOBBY as u32)?, places: LOBBY, lobby: VecDeque::new() })
     }
 
+    /// Lets no more than `places` clients log in at once. The rest wait in the kernel's queue.
+    pub fn with_lobby_of(self, places: usize) -> Self {
+        Self { places: places.min(self.places), ..self }
+    }
+
     /// The address it listens on.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.listener.local_addr()
@@ -136,7 +141,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_hanging_login_gives_way_to_a_new_one() {
-        let mut door = Door { places: 1, ..Door::bind("127.0.0.1:0".parse().unwrap()).unwrap() };
+        let mut door = Door::bind("127.0.0.1:0".parse().unwrap()).unwrap().with_lobby_of(1);
         let address = door.address().unwrap();
         let _hanging = TcpStream::connect(address).await.unwrap();
         let (_socket, _, mut first) = door.accept().await;

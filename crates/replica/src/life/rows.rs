@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use synod_config::Config;
+use synod_config::{Config, Descriptors};
 use synod_store::{Fault, Options, Store};
 
 use crate::Error;
@@ -24,6 +24,7 @@ impl Rows {
             memory_bytes: config.store.memory as _,
             flush_every: config.store.flush_interval,
             stagger: config.member.get() - 1,
+            open_files: Descriptors::of_this_process().engine,
             ..Options::default()
         };
         Self { folder, options, counts }

@@ -29,7 +29,7 @@ fn start_compaction_threads() {
 
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     start_compaction_threads();
-    let mut db = common();
+    let mut db = common(options.open_files);
     db.create_if_missing(true);
     db.set_atomic_flush(true);
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
@@ -60,16 +60,15 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
 
 /// A cache too small to stand between the scrubber and the disk.
 pub(super) fn for_scrub() -> rocksdb::Options {
-    let mut db = common();
+    let mut db = common(64);
     db.set_block_based_table_factory(&tables(1 << 20));
-    db.set_max_open_files(64);
     db
 }
 
-fn common() -> rocksdb::Options {
+fn common(open_files: usize) -> rocksdb::Options {
     let mut db = rocksdb::Options::default();
     // Opening must not visit every file, or restarts would grow with the data.
-    db.set_max_open_files(4096);
+    db.set_max_open_files(open_files.try_into().unwrap_or(i32::MAX));
     db.set_skip_stats_update_on_db_open(true);
     db.set_max_file_opening_threads(2);
     db.set_max_manifest_file_size(32 << 20);
