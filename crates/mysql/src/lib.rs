@@ -9,6 +9,7 @@
 //! - A packet that makes no sense gets an error and changes nothing.
 
 mod connection;
+mod denials;
 mod errors;
 mod link;
 mod login;

@@ -80,7 +80,7 @@ impl Client {
             login.proof = link.receive().await?.payload.into();
         }
         if !self.knows_password(&login, challenge) {
-            self.shared.denied_logins.inc();
+            self.shared.denials.deny(&login.user, self.host).await;
             return Err(errors::access_denied(&login.user, self.host, !login.proof.is_empty()).into());
         }
         link.inbox.set_limit(MAX_PACKET_BYTES);

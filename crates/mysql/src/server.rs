@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use synod_config::{Config, Descriptors, User};
 use synod_replica::Replica;
-use synod_telemetry::{Counter, Metrics};
+use synod_telemetry::Metrics;
 use synod_wire::Door;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::denials::Denials;
 use crate::{connection, tls};
 
 /// How long a server that is stopping waits for its sessions to give their last answers.
@@ -51,7 +52,7 @@ pub(crate) struct Shared {
     pub sessions: Arc<Semaphore>,
     /// One permit for each ended session whose socket may wait for its client to close it.
     pub closing: Semaphore,
-    pub denied_logins: Counter,
+    pub denials: Denials,
 }
 
 impl Server {
@@ -96,7 +97,7 @@ impl Server {
             default_database: config.database,
             sessions,
             closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
-            denied_logins: metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords"),
+            denials: Denials::new(metrics),
         });
 
         let accept = async {

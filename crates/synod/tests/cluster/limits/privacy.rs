@@ -3,6 +3,9 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use synod_wire::client::{Connection, Options};
 
 use crate::support::*;
 
@@ -24,4 +27,13 @@ async fn data_is_private_even_in_a_folder_that_was_left_open() {
         cluster.wait_until_settled().await;
         assert_eq!(exposed(&cluster.data(process)), [] as [PathBuf; 0]);
     }
+}
+
+#[tokio::test]
+async fn a_wrong_password_is_slowed_and_logged() {
+    let cluster = Cluster::of(1).start().await;
+    let (guess, began) = (Options::new(cluster.options(1).address, "eve\nforged", "guess"), Instant::now());
+    assert_eq!(Connection::open(&guess).await.unwrap_err().code(), Some(1045));
+    assert!(began.elapsed() >= Duration::from_millis(500));
+    cluster.wait_for_output(store(1), r#"login denied for user "eve\nforged" from 127.0.0.1"#).await;
 }

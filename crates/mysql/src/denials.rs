@@ -1,0 +1,48 @@
+//! What a wrong name or password costs: a wait, a count and a line in the log.
+//!
+//! Only the refusal waits. Behind a router all clients have one address, so anything that also held
+//! up a right password would let a stranger keep the payments from logging in.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use synod_telemetry::{Counter, Metrics};
+
+/// Shorter than a full lobby keeps a login, so that the client gets its error.
+const DELAY: Duration = Duration::from_millis(500);
+
+/// A stranger must not be able to fill the disk, or push other lines out of the log's queue.
+const LINES_A_SECOND: u32 = 10;
+
+pub struct Denials {
+    count: Counter,
+    /// When the current second began, and the denials in it.
+    recent: Mutex<(Instant, u32)>,
+}
+
+impl Denials {
+    pub fn new(metrics: &Metrics) -> Self {
+        let count = metrics.counter("synod_sql_denied_logins_total", "Wrong names or passwords");
+        Self { count, recent: Mutex::new((Instant::now(), 0)) }
+    }
+
+    /// Returns when the client may be told.
+    pub async fn deny(&self, user: &str, host: IpAddr) {
+        self.count.inc();
+        if self.may_log() {
+            let user: String = user.chars().take(64).collect();
+            tracing::warn!("login denied for user {user:?} from {host} ({} denied so far)", self.count.get());
+        }
+        tokio::time::sleep(DELAY).await;
+    }
+
+    fn may_log(&self) -> bool {
+        let (since, denials) = &mut *self.recent.lock();
+        if since.elapsed() >= Duration::from_secs(1) {
+            (*since, *denials) = (Instant::now(), 0);
+        }
+        *denials += 1;
+        *denials <= LINES_A_SECOND
+    }
+}
