@@ -72,6 +72,7 @@ pub enum Event {
 pub struct Fence {
     question: u64,
     id: TxnId,
+    user: Option<String>,
     reporter: Reporter,
 }
 
@@ -79,6 +80,12 @@ impl Fence {
     /// The ID in question. It may be one that has not been handed out yet.
     pub fn id(&self) -> TxnId {
         self.id
+    }
+
+    /// The database's user who asks, or `None` for an administrator. If the transaction is still open
+    /// and belongs to another user, leave the fence unanswered.
+    pub fn user(&self) -> Option<&str> {
+        self.user.as_deref()
     }
 
     /// Promises that the ID either has a position of at most `sequenced_by`, or never will have
@@ -169,8 +176,8 @@ impl Attachment {
             ToStore::TurnedAway { epoch, after, through, reason } => {
                 Event::TurnedAway { epoch, after, through, reason }
             }
-            ToStore::Fence { question, id } => {
-                Event::Fence(Fence { question, id, reporter: self.reporter() })
+            ToStore::Fence { question, id, user } => {
+                Event::Fence(Fence { question, id, user, reporter: self.reporter() })
             }
             ToStore::HandOver { epoch } => Event::HandOver { epoch },
             ToStore::LeaseEnded { epoch } => Event::LeaseEnded { epoch },

@@ -87,7 +87,12 @@ impl Client {
     /// Whether the transaction committed, or [`Outcome::Pending`] if that is not settled within
     /// `wait`. Asking about one that is not yet sequenced aborts it: see [`Fence`](crate::Fence).
     pub async fn outcome(&self, id: TxnId, wait: Duration) -> Result<Outcome, Error> {
-        match self.ask(&Question::Outcome { id, wait }).await? {
+        self.outcome_for(id, None, wait).await
+    }
+
+    /// The same, on behalf of one of the database's users, who may abort no other's transaction.
+    pub async fn outcome_for(&self, id: TxnId, user: Option<&str>, wait: Duration) -> Result<Outcome, Error> {
+        match self.ask(&Question::Outcome { id, user: user.map(String::from), wait }).await? {
             Answer::Outcome(outcome) => Ok(outcome),
             _ => Err(Error::unexpected_answer()),
         }

@@ -82,7 +82,7 @@ pub enum ToStore {
     Granted { epoch: Epoch, tip: Tip },
     Chosen { epoch: Epoch, through: Position, successor: Option<Position> },
     TurnedAway { epoch: Epoch, after: Position, through: Position, reason: TurnedAway },
-    Fence { question: u64, id: TxnId },
+    Fence { question: u64, id: TxnId, user: Option<String> },
     HandOver { epoch: Epoch },
     LeaseEnded { epoch: Epoch },
     Closed { epoch: Epoch, at: Position },
@@ -116,14 +116,16 @@ pub enum Question {
     },
     Outcome {
         id: TxnId,
+        user: Option<String>,
         wait: Duration,
     },
     Status,
     Force {
         keep: Vec<MemberId>,
     },
-    /// From a peer to the primary's log node: have the primary promise never to sequence this ID.
-    Fence(TxnId),
+    /// From a peer to the primary's log node: have the primary promise never to sequence this ID,
+    /// unless another user holds it than the one who asks.
+    Fence(TxnId, Option<String>),
     /// A node that does not lead answers [`Answer::AskLeader`].
     Order(Order),
 }
@@ -133,7 +135,7 @@ impl Question {
     pub fn is_order(&self) -> bool {
         match self {
             Self::Order(_) | Self::Force { .. } => true,
-            Self::Confirm | Self::ClosedAt { .. } | Self::Outcome { .. } | Self::Status | Self::Fence(_) => {
+            Self::Confirm | Self::ClosedAt { .. } | Self::Outcome { .. } | Self::Status | Self::Fence(..) => {
                 false
             }
         }

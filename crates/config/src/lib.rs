@@ -22,7 +22,7 @@ pub use file::{ConfigError, ConfigFile, Setting, VERSION};
 pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig, check_lease};
 pub use ports::Ports;
 pub use router::RouterConfig;
-pub use security::{PasswordHash, TlsFiles, User};
+pub use security::{Access, PasswordHash, TlsFiles, User};
 
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use synod_types::{Addresses, ClusterId, MemberId, Membership};
 
 use crate::security::check_exposure;
 use crate::units::{self, GIB, KIB, MIB, format_size};
-use crate::{ConfigFile, Ports, TlsFiles, User, VERSION};
+use crate::{ConfigFile, PasswordHash, Ports, TlsFiles, User, VERSION};
 
 /// A member's configuration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -234,7 +234,7 @@ impl Config {
             if user.name.is_empty() || !names.insert(&user.name) {
                 return Err(format!("[[users]] `{}`: give each user a name of its own", user.name));
             }
-            if *user == User::new(&user.name, "") {
+            if user.password_hash == PasswordHash::of("") {
                 return Err(format!("[[users]] `{}` has an empty password: choose one", user.name));
             }
         }

@@ -39,12 +39,28 @@ pub struct User {
     pub name: String,
     /// What `synod hash-password` prints. The password itself is never configured.
     pub password_hash: PasswordHash,
+    /// What the user may do.
+    #[serde(default)]
+    pub access: Access,
+}
+
+/// What a SQL user may do. Each level includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Access {
+    /// Read rows, without locking them.
+    ReadOnly,
+    /// Lock and change rows, and change the schema.
+    #[default]
+    ReadWrite,
+    /// See, kill and abort what other users are doing.
+    Admin,
 }
 
 impl User {
     /// A user who logs in with `password`.
     pub fn new(name: &str, password: &str) -> Self {
-        Self { name: name.into(), password_hash: PasswordHash::of(password) }
+        Self { name: name.into(), password_hash: PasswordHash::of(password), access: Access::default() }
     }
 }
 

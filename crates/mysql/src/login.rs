@@ -6,6 +6,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use synod_config::Access;
 use synod_replica::Seat;
 use synod_sql::{SERVER_VERSION, Session};
 use synod_wire::{
@@ -79,13 +80,14 @@ impl Client {
             link.flush().await?;
             login.proof = link.receive().await?.payload.into();
         }
-        if !self.knows_password(&login, challenge) {
+        let Some(access) = self.authenticate(&login, challenge) else {
             self.shared.denials.deny(&login.user, self.host).await;
             return Err(errors::access_denied(&login.user, self.host, !login.proof.is_empty()).into());
-        }
+        };
         link.inbox.set_limit(MAX_PACKET_BYTES);
 
-        let who = synod_sql::Login { user: login.user, host: self.host.to_string(), connection_id: self.id };
+        let (user, host) = (login.user.into(), self.host.to_string());
+        let who = synod_sql::Login { user, access, host, connection_id: self.id };
         let mut session = Session::open(self.shared.replica.clone(), self.seat.clone(), who);
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;
@@ -99,11 +101,15 @@ impl Client {
         Ok(session)
     }
 
-    fn knows_password(&self, login: &Login, challenge: Challenge) -> bool {
+    /// What the client may do, if it knows the password.
+    fn authenticate(&self, login: &Login, challenge: Challenge) -> Option<Access> {
+        if self.shared.users.is_empty() {
+            return Some(Access::Admin);
+        }
         let user = self.shared.users.iter().find(|user| user.name == login.user);
         // An unknown name costs the same work as a known one.
         let proved =
             challenge.is_answered_by(&login.proof, user.map_or([0; 20], |user| user.password_hash.0));
-        (proved && user.is_some()) || self.shared.users.is_empty()
+        user.filter(|_| proved).map(|user| user.access)
     }
 }

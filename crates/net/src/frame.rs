@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use synod_types::MAX_BATCH_BYTES;
 
 /// The version of this format, and of the handshake.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// The size of a frame's header.
 pub const HEADER_BYTES: usize = 13;

@@ -109,12 +109,12 @@ impl Replica {
     }
 
     /// Whether the transaction committed, or `Pending` if that is not settled within `wait`.
-    /// Asking about one that is not yet sequenced aborts it.
-    pub async fn outcome(&self, id: TxnId, wait: Duration) -> Outcome {
+    /// Asking about one that is not yet sequenced aborts it; but a `user` can abort only its own.
+    pub async fn outcome(&self, id: TxnId, user: Option<&str>, wait: Duration) -> Outcome {
         let began = Instant::now();
         let settled = async {
             loop {
-                match self.log.outcome(id, wait.saturating_sub(began.elapsed())).await {
+                match self.log.outcome(id, user, wait.saturating_sub(began.elapsed())).await {
                     Ok(outcome) => return outcome,
                     Err(_) => sleep(RETRY_AFTER).await,
                 }
@@ -148,11 +148,16 @@ impl Replica {
 }
 
 impl Log {
-    async fn outcome(&self, id: TxnId, wait: Duration) -> Result<Outcome, synod_client::Error> {
+    async fn outcome(
+        &self,
+        id: TxnId,
+        user: Option<&str>,
+        wait: Duration,
+    ) -> Result<Outcome, synod_client::Error> {
         match self {
-            Self::Node(client) => client.outcome(id, wait).await,
+            Self::Node(client) => client.outcome_for(id, user, wait).await,
             #[cfg(feature = "solo")]
-            Self::Solo(log) => Ok(log.outcome(id, wait).await),
+            Self::Solo(log) => Ok(log.outcome(id, user, wait).await),
         }
     }
 }

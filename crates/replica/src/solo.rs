@@ -53,8 +53,8 @@ impl Replica {
 }
 
 impl Log {
-    pub async fn outcome(&self, id: TxnId, wait: Duration) -> Outcome {
-        let Some(position) = self.primary.fence(id) else { return Outcome::Pending };
+    pub async fn outcome(&self, id: TxnId, user: Option<&str>, wait: Duration) -> Outcome {
+        let Some(position) = self.primary.fence(id, user) else { return Outcome::Pending };
         match self.primary.wait_chosen(position, wait).await {
             _ if self.chosen.lock().contains(&id) => Outcome::Committed,
             Ok(()) => Outcome::Aborted,

@@ -146,6 +146,7 @@ errors! {
     unknown_variable(name: &str) = 1193 "HY000" "Unknown system variable '{name}'";
     bad_setting(name: &str, value: &str) = 1231 "42000" "Variable '{name}' can't be set to the value of '{value}'";
     read_only_variable(name: &str) = 1238 "HY000" "Variable '{name}' is a read only variable";
+    read_only_user(user: &str) = 1142 "42000" "Command denied to user '{user}', who may only read";
     read_only_transaction() = 1792 "25006" "Cannot execute statement in a READ ONLY transaction";
     in_transaction() = 1568 "25001" "Transaction characteristics can't be changed while a transaction is in progress";
 }

@@ -93,11 +93,11 @@ impl Seat {
     }
 
     /// Asks the store about an ID of its own epoch. The answer is dropped if there will be none.
-    pub fn fence(&mut self, id: TxnId) -> oneshot::Receiver<Position> {
+    pub fn fence(&mut self, id: TxnId, user: Option<String>) -> oneshot::Receiver<Position> {
         let (answer, answered) = oneshot::channel();
         self.fences_sent += 1;
         if self.lease() == Some(id.epoch)
-            && self.tell_if_heard(&ToStore::Fence { question: self.fences_sent, id })
+            && self.tell_if_heard(&ToStore::Fence { question: self.fences_sent, id, user })
         {
             // Askers give up, and a store need not answer. Sweeping now and then is bound enough.
             if self.fences_sent.is_multiple_of(1024) {

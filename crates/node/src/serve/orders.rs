@@ -30,12 +30,12 @@ pub struct Relay(RefCell<BTreeMap<MemberId, Client>>);
 
 impl Relay {
     /// Has `member`'s primary fence an ID, be it this node's or another's.
-    pub async fn fence(&self, node: &Shared, member: MemberId, id: TxnId) -> Answer {
+    pub async fn fence(&self, node: &Shared, member: MemberId, id: TxnId, user: Option<String>) -> Answer {
         if member == node.config.member {
-            return fence(node, id).await;
+            return fence(node, id, user).await;
         }
         let Some(client) = self.client(node, member) else { return Answer::NotYet };
-        match timeout(node.config.lease * (TRY_PERIODS + 1), client.ask(&Question::Fence(id))).await {
+        match timeout(node.config.lease * (TRY_PERIODS + 1), client.ask(&Question::Fence(id, user))).await {
             Ok(Ok(answer)) => answer,
             Ok(Err(_)) | Err(_) => Answer::NotYet,
         }
@@ -89,8 +89,8 @@ fn done(node: &Shared) -> Answer {
 }
 
 /// Asks the local store, if it is the primary of the ID's epoch.
-pub async fn fence(node: &Shared, id: TxnId) -> Answer {
-    let Some(asked) = node.update(|node, _| Some(node.seat.as_mut()?.fence(id))) else {
+pub async fn fence(node: &Shared, id: TxnId, user: Option<String>) -> Answer {
+    let Some(asked) = node.update(|node, _| Some(node.seat.as_mut()?.fence(id, user))) else {
         return Answer::NotYet;
     };
     match timeout(node.config.lease, asked).await {

@@ -18,9 +18,15 @@ use crate::node::Shared;
 /// away, and the rest a failover.
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(32)];
 
-pub async fn settle(node: &Shared, relay: &Relay, id: TxnId, wait: Duration) -> Outcome {
+pub async fn settle(
+    node: &Shared,
+    relay: &Relay,
+    id: TxnId,
+    user: Option<String>,
+    wait: Duration,
+) -> Outcome {
     let (began, mut pause) = (Instant::now(), PAUSES[0]);
-    let (mut fence, mut fenced) = (pin!(fence(node, relay, id)), None);
+    let (mut fence, mut fenced) = (pin!(fence(node, relay, id, user)), None);
     loop {
         let last_chance = node.look(|node, _| node.core.base().last_chance(id.epoch)).or(fenced);
         let outcome = node.history.outcome(id, last_chance).await;
@@ -35,11 +41,11 @@ pub async fn settle(node: &Shared, relay: &Relay, id: TxnId, wait: Duration) -> 
 }
 
 /// Asks the primary of the ID's epoch until it answers. It may never: the caller gives up.
-async fn fence(node: &Shared, relay: &Relay, id: TxnId) -> Position {
+async fn fence(node: &Shared, relay: &Relay, id: TxnId, user: Option<String>) -> Position {
     loop {
         let is_open = node.look(|node, _| node.core.base().epoch() == id.epoch);
         if let Some(primary) = id.epoch.proposer().filter(|_| is_open)
-            && let Answer::Position(position) = relay.fence(node, primary, id).await
+            && let Answer::Position(position) = relay.fence(node, primary, id, user.clone()).await
         {
             return position;
         }

@@ -48,13 +48,13 @@ async fn answer(node: &Shared, relay: &Relay, question: Question) -> Result<Answ
             let closed = node.wait_for(wait.min(MAX_WAIT), |node, _| node.core.base().closed_at(epoch));
             closed.await.map_or(Answer::NotYet, Answer::Position)
         }
-        Question::Outcome { id, wait } => {
-            Answer::Outcome(outcome::settle(node, relay, id, wait.min(MAX_WAIT)).await)
+        Question::Outcome { id, user, wait } => {
+            Answer::Outcome(outcome::settle(node, relay, id, user, wait.min(MAX_WAIT)).await)
         }
         Question::Status => Answer::Status(Box::new(node.look(|state, now| state.status(now, node)))),
         Question::Force { keep } => orders::force(node, relay, keep).await?,
         Question::Order(order) => orders::route(node, order).await?,
-        Question::Fence(id) => orders::fence(node, id).await,
+        Question::Fence(id, user) => orders::fence(node, id, user).await,
     })
 }
 

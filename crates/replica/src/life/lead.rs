@@ -206,7 +206,7 @@ impl<'a> Pump<'a> {
                 self.handle_chosen(through, successor)?;
             }
             Event::Fence(fence) => {
-                if let Some(position) = self.tenure.primary().fence(fence.id()) {
+                if let Some(position) = self.tenure.primary().fence(fence.id(), fence.user()) {
                     fence.answer(position);
                 }
             }

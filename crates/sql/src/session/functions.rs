@@ -48,9 +48,10 @@ impl Session {
     }
 
     fn txn_id(&mut self) -> Result<TxnId> {
+        self.login.check_may_write()?;
         let reservation = match self.reservation.take() {
             Some(reservation) => reservation,
-            None => self.seat.primary().ok_or(StoreError::NotPrimary)?.reserve()?,
+            None => self.seat.primary().ok_or(StoreError::NotPrimary)?.reserve(self.login.user.clone())?,
         };
         Ok(self.reservation.insert(reservation).id())
     }
@@ -62,7 +63,7 @@ impl Session {
         let id = quote(&id.text())
             .parse()
             .map_err(|why| Error::bad_arguments(&format!("synod_txn_status: {why}")))?;
-        Ok(self.replica.outcome(id, self.variables.wait).await.to_string().into())
+        Ok(self.replica.outcome(id, self.login.confined_to(), self.variables.wait).await.to_string().into())
     }
 
     /// Applies all the settings or none. Returns the position of the commit, if it caused one.

@@ -15,6 +15,7 @@ mod variables;
 
 use std::sync::Arc;
 
+use synod_config::Access;
 use synod_replica::{Replica, Seat};
 use synod_store::{Catalog, Reservation};
 use synod_types::Position;
@@ -34,11 +35,24 @@ use crate::{Done, Sink, Status, Value};
 #[derive(Clone, Debug, Default)]
 pub struct Login {
     /// The name that was authenticated.
-    pub user: String,
+    pub user: Arc<str>,
+    /// What that user may do.
+    pub access: Access,
     /// Where the client connected from.
     pub host: String,
     /// What `CONNECTION_ID()` returns.
     pub connection_id: u32,
+}
+
+impl Login {
+    /// Whose transactions and sessions this client may interfere with; `None` for everyone's.
+    fn confined_to(&self) -> Option<&str> {
+        (self.access != Access::Admin).then_some(&self.user)
+    }
+
+    fn check_may_write(&self) -> Result<()> {
+        if self.access == Access::ReadOnly { Err(Error::read_only_user(&self.user)) } else { Ok(()) }
+    }
 }
 
 /// A SQL session. Dropping it rolls back its open transaction; a sequenced commit goes on.

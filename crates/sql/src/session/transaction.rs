@@ -56,6 +56,7 @@ impl Session {
     }
 
     pub(super) fn check_writable(&self) -> Result<()> {
+        self.login.check_may_write()?;
         let read_only = match &self.state {
             State::Open(open) => open.read_only,
             _ => self.variables.next_is_read_only(),

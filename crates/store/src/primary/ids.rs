@@ -3,7 +3,9 @@
 //! A transaction that asks for no ID gets the next number as it is sequenced, so the numbers in
 //! the log are dense but for reservations that were never used.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use synod_types::TxnId;
 use tokio::sync::watch;
@@ -18,9 +20,14 @@ const MAX_BARRED: usize = 1 << 16;
 #[derive(Default)]
 pub(super) struct Ids {
     last: u64,
-    /// Each tells its reservation when it is fenced.
-    reserved: HashMap<u64, watch::Sender<bool>>,
+    reserved: HashMap<u64, Reserved>,
     barred: BTreeSet<u64>,
+}
+
+struct Reserved {
+    user: Arc<str>,
+    /// Tells the reservation when it is fenced.
+    fenced: watch::Sender<bool>,
 }
 
 impl Ids {
@@ -32,9 +39,9 @@ impl Ids {
         self.last
     }
 
-    pub fn reserve(&mut self, primary: &Primary) -> Reservation {
+    pub fn reserve(&mut self, primary: &Primary, user: Arc<str>) -> Reservation {
         let (number, (sender, fenced)) = (self.fresh(), watch::channel(false));
-        self.reserved.insert(number, sender);
+        self.reserved.insert(number, Reserved { user, fenced: sender });
         Reservation { id: TxnId { epoch: primary.epoch(), number }, fenced, primary: primary.clone() }
     }
 
@@ -46,9 +53,12 @@ impl Ids {
     }
 
     /// Returns whether `number` is now sure not to be sequenced in future.
-    pub fn fence(&mut self, number: u64) -> bool {
-        if let Some(reservation) = self.reserved.remove(&number) {
-            reservation.send_replace(true);
+    pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
+        if let Entry::Occupied(reserved) = self.reserved.entry(number) {
+            if user.is_some_and(|user| user != &*reserved.get().user) {
+                return false;
+            }
+            reserved.remove().fenced.send_replace(true);
         }
         if number > self.last && self.barred.len() < MAX_BARRED {
             self.barred.insert(number);

@@ -87,16 +87,17 @@ impl Primary {
         self.0.chosen.reach(Position(u64::MAX)).await;
     }
 
-    /// Hands out an ID before its transaction commits.
-    pub fn reserve(&self) -> Result<Reservation> {
-        Ok(self.open_sequencer()?.ids.reserve(self))
+    /// Hands out an ID to `user` before its transaction commits.
+    pub fn reserve(&self, user: Arc<str>) -> Result<Reservation> {
+        Ok(self.open_sequencer()?.ids.reserve(self, user))
     }
 
     /// Makes sure that `id` is never sequenced from now on. If it has been, then at or before the
-    /// position returned. Gives `None` if this primary cannot promise that.
-    pub fn fence(&self, id: TxnId) -> Option<Position> {
+    /// position returned. Gives `None` if this primary cannot promise that, or if a `user` asks
+    /// about an ID that another user holds.
+    pub fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
         let mut sequencer = self.0.sequencer.lock();
-        (id.epoch == self.epoch() && sequencer.ids.fence(id.number)).then(|| sequencer.position())
+        (id.epoch == self.epoch() && sequencer.ids.fence(id.number, user)).then(|| sequencer.position())
     }
 
     /// Waits until this epoch's `position` is chosen and visible.

@@ -66,7 +66,8 @@ impl Client {
         let mut txn = primary.begin();
         txn.set_lock_timeout(Duration::from_secs(60));
         txn.set_patience(Duration::from_secs(60));
-        let mut reservation = self.random.random_bool(0.3).then(|| primary.reserve()).transpose()?;
+        let mut reservation =
+            self.random.random_bool(0.3).then(|| primary.reserve("app".into())).transpose()?;
         for _ in 0..self.random.random_range(1..6) {
             self.statement(&mut txn, story).await?;
             tokio::task::yield_now().await;

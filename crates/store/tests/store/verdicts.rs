@@ -87,7 +87,7 @@ async fn a_verdict_that_contradicts_the_primary_is_a_fault() {
 #[tokio::test]
 async fn a_reserved_id_survives_a_rollback_and_names_the_next_commit() {
     let bank = Bank::open().await;
-    let mut reservation = Some(bank.lone.primary().reserve().unwrap());
+    let mut reservation = Some(bank.lone.primary().reserve("app".into()).unwrap());
     let id = reservation.as_ref().map(Reservation::id);
     assert_ne!(bank.sequence(&[(2, 21)]).await.id, id);
     assert_eq!(bank.begin().commit(&mut reservation).await.unwrap().id, None);
@@ -97,15 +97,15 @@ async fn a_reserved_id_survives_a_rollback_and_names_the_next_commit() {
     let commit = txn.commit(&mut reservation).await.unwrap();
     assert_eq!(commit.id, id, "though the write changed nothing");
     assert!(reservation.is_none());
-    assert_eq!(bank.lone.primary().fence(id.unwrap()), Some(commit.position));
+    assert_eq!(bank.lone.primary().fence(id.unwrap(), None), Some(commit.position));
 }
 
 #[tokio::test]
 async fn a_fenced_session_commits_nothing_under_any_id() {
     let bank = Bank::open().await;
-    let reservation = bank.lone.primary().reserve().unwrap();
+    let reservation = bank.lone.primary().reserve("app".into()).unwrap();
     assert!(would_wait(reservation.fenced()));
-    assert_eq!(bank.lone.primary().fence(reservation.id()), Some(bank.store().position()));
+    assert_eq!(bank.lone.primary().fence(reservation.id(), None), Some(bank.store().position()));
     reservation.fenced().await;
 
     let mut reservation = Some(reservation);
@@ -122,7 +122,7 @@ async fn an_id_fenced_before_it_was_handed_out_is_skipped() {
     let bank = Bank::open().await;
     let (primary, last) = (bank.lone.primary(), bank.store().applied().id.number);
     let id = |number| TxnId { epoch: Lone::EPOCH, number };
-    assert!(primary.fence(id(last + 1)).is_some() && primary.fence(id(u64::MAX)).is_some());
-    assert_eq!(primary.fence(TxnId { epoch: Epoch(21), number: 1 }), None);
+    assert!(primary.fence(id(last + 1), None).is_some() && primary.fence(id(u64::MAX), None).is_some());
+    assert_eq!(primary.fence(TxnId { epoch: Epoch(21), number: 1 }, None), None);
     assert_eq!(bank.sequence(&[(1, 11)]).await.id, Some(id(last + 2)));
 }

@@ -9,7 +9,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use synod_config::{
-    AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, TlsFiles, User, VERSION,
+    Access, AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, TlsFiles, User,
+    VERSION,
 };
 use synod_net::{Authority, Identity};
 use synod_types::{ClusterId, MemberId};
@@ -120,7 +121,7 @@ impl Plan {
         let mut config = Config::local(ClusterId(rand::random()), MemberId::new(1), 0, self.ports);
         config.database = Some(self.database.clone());
         config.users.extend(self.password.iter().map(|password| User::new(&self.user, password)));
-        config.users.push(User::new(&login.user, &login.password));
+        config.users.push(User { access: Access::Admin, ..User::new(&login.user, &login.password) });
         config.tls = self.tls.then(|| TlsFiles::in_folder("tls"));
         config.log.pid_file = Some("log.pid".into());
         config.store.pid_file = Some("store.pid".into());

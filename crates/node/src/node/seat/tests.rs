@@ -148,8 +148,8 @@ async fn a_store_stands_only_while_it_holds_no_lease() {
 async fn a_fence_is_answered_by_the_holder_of_its_epoch_or_not_at_all() {
     let mut story = Story::granted().await;
     let (epoch, other) = (story.epoch, story.epoch.next_for(A));
-    let mut foreign = story.seat.fence(TxnId { epoch: other, number: 1 });
-    let [mut first, mut second] = [1, 2].map(|number| story.seat.fence(TxnId { epoch, number }));
+    let mut foreign = story.seat.fence(TxnId { epoch: other, number: 1 }, None);
+    let [mut first, mut second] = [1, 2].map(|number| story.seat.fence(TxnId { epoch, number }, None));
     let [ToStore::Fence { question, .. }, ToStore::Fence { .. }] = story.told().await[..] else {
         panic!("the store is asked about its own epoch's two IDs");
     };

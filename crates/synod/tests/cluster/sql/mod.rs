@@ -10,7 +10,7 @@ mod story;
 use synod_wire::client::Connection;
 
 /// The last statement's rows, as `1 10, 2 20`, or its count as `changed 1`; or else `error 1062`.
-async fn ask(session: &mut Connection, sql: &str) -> String {
+pub async fn ask(session: &mut Connection, sql: &str) -> String {
     match session.query(sql).await {
         Ok(reply) if reply.columns.is_empty() => format!("changed {}", reply.affected_rows),
         Ok(reply) => reply.text().iter().map(|row| row.join(" ")).collect::<Vec<_>>().join(", "),

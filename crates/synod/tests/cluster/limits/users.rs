@@ -1,0 +1,41 @@
+//! What each kind of user may do, and to whom.
+
+use super::{ask, log_in, start};
+use crate::support::*;
+
+#[tokio::test]
+async fn a_read_only_user_can_neither_change_nor_lock_anything() {
+    let cluster = start(Cluster::of(1)).await;
+    let mut report = log_in(&cluster, 1, "report").await;
+    for sql in [
+        "INSERT INTO t VALUES (3, 0)",
+        "UPDATE t SET n = 1",
+        "SET transaction_read_only = 0; START TRANSACTION READ WRITE; DELETE FROM t",
+        "SELECT * FROM t FOR UPDATE",
+        "SELECT synod_txn_id()",
+        "CREATE TABLE u (id INT PRIMARY KEY)",
+        "DROP DATABASE synod",
+    ] {
+        assert_eq!(ask(&mut report, sql).await, "error 1142", "{sql}");
+    }
+    assert_eq!(ask(&mut report, "ROLLBACK; SELECT * FROM t").await, "1 0, 2 0");
+}
+
+#[tokio::test]
+async fn only_its_own_user_or_an_administrator_aborts_a_transaction_by_looking_it_up() {
+    let cluster = start(Cluster::of(3)).await;
+    let primary = cluster.primary().await;
+    let replica = cluster.others(primary)[0];
+    for (user, aborts) in [("other", false), ("report", false), ("app", true), ("dba", true)] {
+        let (mut payer, mut asker) =
+            (log_in(&cluster, primary, "app").await, log_in(&cluster, replica, user).await);
+        let id = ask(&mut payer, "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; SELECT synod_txn_id()").await;
+        let status = |wait| format!("SET synod_wait_ms = {wait}; SELECT synod_txn_status('{id}')");
+        if !aborts {
+            assert_eq!(ask(&mut asker, &status(300)).await, "pending", "{user}");
+            payer.query("COMMIT").await.unwrap();
+        }
+        let outcome = if aborts { "aborted" } else { "committed" };
+        assert_eq!(ask(&mut asker, &status(60_000)).await, outcome, "{user}");
+    }
+}
