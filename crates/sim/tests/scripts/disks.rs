@@ -1,7 +1,8 @@
 //! Members that come back with an empty or an old disk.
 
-use synod_paxos::Role;
+use synod_paxos::{Config, Core, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
+use synod_types::Write;
 
 /// The former disk still has its vote, and may turn up again without the entry.
 #[test]
@@ -38,4 +39,98 @@ fn a_promise_stops_counting_once_its_disk_is_exposed_as_old() {
     cluster.round_trip(E, B);
     cluster.round_trip(E, C);
     assert_eq!(cluster.role(E), Role::Candidate);
+}
+
+/// A boot that peers had seen and the disk had not would look like a disk that has gone back.
+#[test]
+fn a_node_neither_hears_nor_speaks_until_its_boot_is_saved() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    let disk = cluster.machine(B).disk.clone();
+    let mut core = Core::new(Cluster::config(), disk, 99, cluster.now);
+    let before = core.status(cluster.now);
+    cluster.intercept(A, B).into_iter().for_each(|sent| core.handle_message(cluster.now, sent));
+    core.campaign(cluster.now);
+
+    let mut outputs = Vec::new();
+    core.poll(cluster.now + 10 * LEASE, &mut outputs);
+    assert!(matches!(outputs[..], [Output::Write { write: Write::Save(_), .. }]), "{outputs:?}");
+    assert_eq!(core.status(cluster.now), before);
+}
+
+/// It is either a late message or an old disk, and nobody can tell which.
+#[test]
+fn an_acknowledgement_from_an_earlier_boot_is_not_counted() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let backup = cluster.machine(B).disk.clone();
+    let payment = cluster.append(A);
+    cluster.deliver(A, B);
+    let forgotten = cluster.intercept(B, A);
+
+    cluster.start_on(B, backup);
+    cluster.read(A);
+    cluster.round_trip(A, B);
+    cluster.receive(A, forgotten);
+    assert!(cluster.committed() < payment);
+}
+
+/// It has no vote, so that it is not among the witnesses which every heartbeat carries.
+#[test]
+fn a_learner_whose_disk_has_gone_back_is_told_so_and_takes_a_new_identity() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.start_empty(B);
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    let (backup, identity) = (cluster.machine(B).disk.clone(), cluster.core(B).node());
+    cluster.append(A);
+    cluster.settle(&[A, B, C]);
+
+    cluster.start_on(B, backup);
+    cluster.step(B, Core::campaign);
+    cluster.round_trip(B, A);
+    assert_ne!(cluster.core(B).node(), identity);
+}
+
+/// Otherwise a member that is replaced often enough would wipe out what is known of the others.
+#[test]
+fn a_voter_is_remembered_however_many_other_disks_come_and_go() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    let (backup, identity) = (cluster.machine(B).disk.clone(), cluster.core(B).node());
+    cluster.append(A);
+    cluster.settle(&[A, B, C]);
+    for _ in 0..50 {
+        cluster.start_empty(E);
+        cluster.read(A);
+        cluster.settle(&[A, C, D, E]);
+    }
+
+    cluster.start_on(B, backup);
+    cluster.step(B, Core::campaign);
+    cluster.round_trip(B, A);
+    assert_ne!(cluster.core(B).node(), identity);
+}
+
+/// What a node has seen of its peers must outlive its own restart, though the log stands still.
+#[test]
+fn what_is_seen_of_a_peer_is_saved_within_a_lease_period() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.run_for(3 * LEASE, &[A, B, C]);
+    cluster.restart(B);
+    cluster.run_for(LEASE * 11 / 10, &[A, B, C]);
+    assert!(
+        cluster.machine(A).disk.durable.witnesses.iter().any(|seen| (seen.node.member, seen.boot) == (B, 2))
+    );
+}
+
+/// Two of the other four may both have missed a commit that this member helped to choose.
+#[test]
+fn after_a_strict_restart_a_member_neither_votes_nor_stands_until_most_others_have_answered() {
+    let mut cluster = Cluster::led_by_a(5, Config { strict_rejoin: true, ..Cluster::config() });
+    cluster.restart(B);
+    cluster.round_trip(B, D);
+    cluster.round_trip(B, E);
+    cluster.step(B, Core::campaign);
+    assert_eq!(cluster.role(B), Role::Surveying);
+
+    cluster.round_trip(B, C);
+    assert_eq!(cluster.role(B), Role::Follower);
 }

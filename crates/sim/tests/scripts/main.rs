@@ -3,8 +3,12 @@
 //! Each script is named for the rule it protects. Where breaking the rule loses a commit, the script
 //! goes on to the step that would lose it, so that it also shows why the rule is there.
 
+mod appends;
+mod bad_messages;
 mod disks;
 mod elections;
+mod leases;
 mod members;
 mod reads;
 mod replication;
+mod turns;

@@ -1,8 +1,8 @@
 //! Accepting entries, and calling them chosen.
 
-use synod_paxos::{Config, Message, Role};
-use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
-use synod_types::Position;
+use synod_paxos::{Config, Message, Output, Role};
+use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
+use synod_types::{MemberId, Position};
 
 #[test]
 fn the_leader_counts_its_own_copy_only_once_it_is_durable() {
@@ -74,7 +74,87 @@ fn a_skip_keeps_the_accepted_entries_that_the_base_bears_out() {
     cluster.run_for(LEASE / 10, &[A, C, D, E]);
     cluster.elect(C, &[B, C, D]);
     assert_eq!(cluster.core(B).base().tip.position, missed);
-    let kept =
-        |output: &_| matches!(output, synod_paxos::Output::Chosen(entry) if entry.position == accepted);
+    let kept = |output: &_| matches!(output, Output::Chosen(entry) if entry.position == accepted);
     assert!(cluster.machine(B).outputs.iter().any(kept));
+}
+
+fn is_live(cluster: &Cluster, follower: MemberId) -> bool {
+    cluster.core(A).status(cluster.now).peers.iter().any(|peer| peer.member == follower && peer.live)
+}
+
+/// Entries travel on a connection of their own, which may be the only one that is stuck.
+#[test]
+fn a_follower_is_live_only_while_entries_reach_it_however_slowly() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    (0..20).for_each(|_| _ = cluster.append(A));
+    let mut entries = cluster.intercept(A, C).into_iter();
+    let mut pass_a_period = |cluster: &mut Cluster, entries_a_step| {
+        for _ in 0..10 {
+            cluster.run_for(LEASE / 20, &[A, B]);
+            cluster.now += LEASE / 20;
+            cluster.read(A);
+            cluster.in_flight.retain(|(_, sent)| !sent.message.is_bulk());
+            cluster.receive(C, entries.by_ref().take(entries_a_step));
+            cluster.settle(&[A, B, C]);
+        }
+    };
+    pass_a_period(&mut cluster, 1);
+    assert!(is_live(&cluster, C));
+    pass_a_period(&mut cluster, 0);
+    assert!(!is_live(&cluster, C));
+}
+
+#[test]
+fn a_follower_is_given_longer_for_a_large_entry() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    // C has the small one, though it has not synced it.
+    cluster.stall_disk(C, true);
+    cluster.append(A);
+    cluster.run_for(LEASE / 10, &[A, B, C]);
+    let large = cluster.sequence(A, &vec![0; 10 << 20]);
+    cluster.step(A, |core, now| core.append(now, large)).unwrap();
+
+    cluster.run_for(LEASE * 6 / 10, &[A, B]);
+    assert!(is_live(&cluster, C));
+    cluster.run_for(LEASE * 3 / 10, &[A, B]);
+    assert!(!is_live(&cluster, C));
+}
+
+#[test]
+fn followers_hear_of_a_choice_with_the_next_entry_or_else_soon_and_once() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.round_trip(A, B);
+    assert_eq!(cluster.intercept(A, B), [], "the news waits for an entry to ride on");
+    let last = cluster.append(A);
+    cluster.deliver(A, B);
+    cluster.now += 5 * TICK;
+    cluster.poll(A);
+    assert_eq!(cluster.intercept(A, B), []);
+
+    cluster.deliver(B, A);
+    cluster.run_for(5 * TICK, &[A, B]);
+    assert_eq!(cluster.core(B).base().tip.position, last);
+}
+
+#[test]
+fn an_idle_leader_sends_nothing_but_ten_heartbeats_a_period() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.run_for(LEASE, &[A, B, C]);
+    cluster.machine(A).outputs.clear();
+    cluster.run_for(LEASE, &[A, B, C]);
+    let is_to_b = |output: &&Output| matches!(output, Output::Send { to: B, .. });
+    assert_eq!(cluster.machine(A).outputs.iter().filter(is_to_b).count(), 10);
+}
+
+/// A base would leave a hole that has to be filled from files.
+#[test]
+fn a_follower_that_lacks_only_what_is_in_memory_does_not_skip() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.run_for(3 * LEASE, &[A, B, C]);
+    let payment = cluster.append(A);
+    cluster.settle(&[A, B]);
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    assert_eq!(cluster.core(C).base().tip.position, payment);
+    assert!(!cluster.machine(C).outputs.iter().any(|output| matches!(output, Output::Skipped { .. })));
 }

@@ -1,0 +1,139 @@
+//! Messages that are late, meant for another boot, or wrong. Each is a real one with one field altered.
+
+use synod_paxos::{Config, Envelope, Message, Role};
+use synod_sim::script::{A, B, C, Cluster, LEASE};
+use synod_types::{Entry, Epoch, MemberId, Position, Slot};
+
+/// Delivers altered copies of what is on its way. The originals stay on their way.
+fn deliver_altered(cluster: &mut Cluster, from: MemberId, to: MemberId, alter: impl Fn(&mut Envelope)) {
+    let originals = cluster.intercept(from, to);
+    let mut copies = originals.clone();
+    copies.iter_mut().for_each(alter);
+    assert_ne!(copies, originals, "nothing was altered");
+    cluster.receive(to, copies);
+    cluster.in_flight.extend(originals.into_iter().map(|sent| (to, sent)));
+}
+
+fn for_another_boot(sent: &mut Envelope) {
+    if let Message::Promise { nonce, .. }
+    | Message::Fetched { nonce, .. }
+    | Message::Surveyed { nonce, .. }
+    | Message::Confirmed { nonce, .. } = &mut sent.message
+    {
+        *nonce += 1;
+    }
+}
+
+fn end_of(cluster: &Cluster, member: MemberId) -> Slot {
+    cluster.core(member).status(cluster.now).end
+}
+
+#[test]
+fn a_promise_to_another_boot_is_not_counted() {
+    let mut cluster = Cluster::new(3, Cluster::config());
+    cluster.campaign(A);
+    cluster.deliver(A, B);
+    deliver_altered(&mut cluster, B, A, for_another_boot);
+    assert_eq!(cluster.role(A), Role::Candidate);
+}
+
+#[test]
+fn a_survey_answered_to_another_boot_is_not_counted() {
+    let mut cluster = Cluster::led_by_a(3, Config { strict_rejoin: true, ..Cluster::config() });
+    cluster.restart(C);
+    cluster.round_trip(C, A);
+    cluster.deliver(C, B);
+    deliver_altered(&mut cluster, B, C, for_another_boot);
+    assert_eq!(cluster.role(C), Role::Surveying);
+}
+
+#[test]
+fn a_read_is_not_confirmed_by_an_answer_to_another_boot() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.read(B);
+    cluster.deliver(B, A);
+    cluster.round_trip(A, C);
+    deliver_altered(&mut cluster, A, B, for_another_boot);
+    assert!(cluster.oracle.is_reading(B));
+}
+
+#[test]
+fn a_candidate_adopts_only_the_piece_that_it_asked_for() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.settle(&[A, B]);
+    cluster.campaign(C);
+    cluster.round_trip(C, B);
+    cluster.deliver(C, B);
+
+    let before = end_of(&cluster, C);
+    deliver_altered(&mut cluster, B, C, for_another_boot);
+    deliver_altered(&mut cluster, B, C, |sent| {
+        if let Message::Fetched { epoch, .. } = &mut sent.message {
+            *epoch = Epoch(13);
+        }
+    });
+    assert_eq!(end_of(&cluster, C), before);
+    cluster.deliver(B, C);
+    assert_eq!(cluster.role(C), Role::Leader);
+}
+
+#[test]
+fn a_follower_takes_no_entry_that_does_not_continue_its_log() {
+    let alterations: [fn(&mut Entry); 2] =
+        [|entry| entry.slot = entry.slot.next(), |entry| entry.position = Position(9)];
+    for alter in alterations {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        let before = end_of(&cluster, B);
+        cluster.append(A);
+        deliver_altered(&mut cluster, A, B, |sent| {
+            if let Message::Accept(accept) = &mut sent.message {
+                accept.piece.entries.iter_mut().for_each(alter);
+            }
+        });
+        assert_eq!(end_of(&cluster, B), before);
+    }
+}
+
+#[test]
+fn a_follower_takes_no_entry_of_an_epoch_above_its_promise() {
+    let mut cluster = Cluster::new(3, Cluster::config());
+    cluster.campaign(A);
+    cluster.round_trip(A, B);
+    let before = end_of(&cluster, B);
+    deliver_altered(&mut cluster, A, B, |sent| {
+        if let Message::Accept(accept) = &mut sent.message {
+            accept.piece.entries.iter_mut().for_each(|entry| entry.epoch = Epoch(91));
+        }
+    });
+    assert_eq!(end_of(&cluster, B), before);
+}
+
+#[test]
+fn an_acknowledgement_of_another_epoch_or_of_more_than_was_written_is_not_counted() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let payment = cluster.append(A);
+    cluster.deliver(A, B);
+    for (epoch, accepted) in [(Some(Epoch(1)), None), (None, Some(Slot(99)))] {
+        deliver_altered(&mut cluster, B, A, |sent| {
+            if let Message::Ack(ack) = &mut sent.message {
+                (ack.epoch, ack.accepted) = (epoch.unwrap_or(ack.epoch), accepted.unwrap_or(ack.accepted));
+            }
+        });
+    }
+    assert!(cluster.committed() < payment);
+}
+
+#[test]
+fn an_epoch_is_promised_only_to_its_proposer() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let promised = cluster.core(B).promised();
+    cluster.now += LEASE;
+    cluster.campaign(C);
+    deliver_altered(&mut cluster, C, B, |sent| {
+        if let Message::Prepare { epoch, .. } = &mut sent.message {
+            *epoch = epoch.next_for(A);
+        }
+    });
+    assert_eq!(cluster.core(B).promised(), promised);
+}
