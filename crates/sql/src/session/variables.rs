@@ -22,8 +22,8 @@ const MAX_KEPT_BYTES: usize = 1024;
 const SQL_MODE: &str = "ONLY_FULL_GROUP_BY,STRICT_ALL_TABLES,STRICT_TRANS_TABLES,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
 
 /// Modes that concern only what the subset does not have.
-const IDLE_MODES: &str =
-    "TRADITIONAL,NO_ZERO_DATE,NO_ZERO_IN_DATE,NO_AUTO_CREATE_USER,NO_AUTO_VALUE_ON_ZERO,IGNORE_SPACE";
+const IDLE_MODES: &str = "TRADITIONAL,NO_ZERO_DATE,NO_ZERO_IN_DATE,NO_AUTO_CREATE_USER,NO_AUTO_VALUE_ON_ZERO,\
+                          IGNORE_SPACE,PIPES_AS_CONCAT";
 
 /// Character sets whose text is UTF-8 as it stands; nothing is ever converted.
 const CHARSETS: [&str; 5] = ["utf8mb4", "utf8mb3", "utf8", "ascii", "binary"];

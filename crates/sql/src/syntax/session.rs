@@ -109,6 +109,15 @@ impl<'a> Parser<'a> {
         let value = if alone && (self.at_name() || self.at(ON) || self.at(BINARY)) {
             let (start, word) = (self.token.start, self.any_word()?);
             self.node(start, ExprKind::Literal(Value::from(word.into_owned())))?
+        } else if self.at_mark(b'(') && self.ahead() == [Kind::Keyword(SELECT)] {
+            // `(SELECT expression)` is how sqlx sets `sql_mode`. There are no other subqueries.
+            self.advance();
+            self.advance();
+            let value = self.expr()?;
+            if !self.eat_mark(b')') {
+                return Err(self.unsupported());
+            }
+            value
         } else {
             self.expr_or_default()?
         };

@@ -31,6 +31,8 @@ async fn settings_that_ask_for_anything_else_fail_and_take_the_others_with_them(
     let script = [
         ("SET synod_wait_ms = 1, sql_mode = 'ANSI_QUOTES'", "error 1235"),
         ("SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", "error 1235"),
+        ("SET sql_mode = (SELECT '' FROM accounts)", "error 1235"),
+        ("SET sql_mode = (SELECT 'PIPES_AS_CONCAT'); SELECT 'a' || 'b'", "error 1235"),
         ("SET NAMES latin1", "error 1235"),
         ("SET GLOBAL autocommit = 0", "error 1235"),
         ("SET read_only = 1", "error 1238"),

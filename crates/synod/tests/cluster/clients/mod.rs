@@ -1,5 +1,5 @@
-//! Stock clients, unchanged, through the router: the `mariadb` command, sysbench, PyMySQL and
-//! MariaDB Connector/J.
+//! Stock clients, unchanged, through the router: the `mariadb` command, sysbench, PyMySQL,
+//! MariaDB Connector/J and sqlx.
 
 use crate::support::*;
 
@@ -113,4 +113,34 @@ async fn stock_clients_show_the_whole_of_an_error_in_place_of_the_greeting() {
 #[tokio::test]
 async fn connector_j() {
     program(&["java", "-cp", CONNECTOR_J, &format!("{HERE}/WithConnectorJ.java")]).await;
+}
+
+#[tokio::test]
+async fn sqlx_with_its_default_options() -> sqlx::Result<()> {
+    let cluster = Cluster::start().await;
+    let url = format!("mysql://{USER}:{PASSWORD}@{}/{DATABASE}", cluster.ports.router());
+    let pool = sqlx::MySqlPool::connect(&url).await?;
+    sqlx::raw_sql("CREATE TABLE accounts (id BIGINT PRIMARY KEY, name VARCHAR(20), note TEXT)")
+        .execute(&pool)
+        .await?;
+    let insert = |id: i64| {
+        sqlx::query("INSERT INTO accounts VALUES (?, ?, ?)").bind(id).bind("Ada").bind(None::<&str>)
+    };
+
+    let mut kept = pool.begin().await?;
+    let id: String = sqlx::query_scalar("SELECT synod_txn_id()").fetch_one(&mut *kept).await?;
+    insert(1).execute(&mut *kept).await?;
+    kept.commit().await?;
+    let mut undone = pool.begin().await?;
+    insert(2).execute(&mut *undone).await?;
+    undone.rollback().await?;
+
+    let duplicate = insert(1).execute(&pool).await.unwrap_err();
+    assert!(duplicate.as_database_error().is_some_and(|error| error.is_unique_violation()), "{duplicate}");
+    let rows: Vec<(i64, String, Option<String>)> =
+        sqlx::query_as("SELECT * FROM accounts").fetch_all(&pool).await?;
+    assert_eq!(rows, [(1, "Ada".into(), None)]);
+    let status: String = sqlx::query_scalar("SELECT synod_txn_status(?)").bind(id).fetch_one(&pool).await?;
+    assert_eq!(status, "committed");
+    Ok(())
 }
