@@ -32,3 +32,25 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, severity: page}
             exp_annotations: {summary: "One more failure stops writes in a."}
+
+  - name: a filling disk slows writes and then stops them, and replicas have no headroom to report
+    interval: 15s
+    input_series:
+      - {series: 'synod_store_throttled_seconds_total{cluster="a", instance="1"}', values: "0x8 5 20 30x8"}
+      - {series: 'synod_store_write_headroom_bytes{cluster="a", instance="1"}', values: "9000000x10 0x8"}
+      - {series: 'synod_store_write_headroom_bytes{cluster="a", instance="2"}', values: "NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN"}
+    alert_rule_test:
+      - {alertname: SynodWritesThrottled, eval_time: 2m, exp_alerts: []}
+      - {alertname: SynodWritesRefused, eval_time: 2m30s, exp_alerts: []}
+      - alertname: SynodWritesThrottled
+        eval_time: 2m30s
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations:
+              summary: "a is slowing writes for a disk that is nearly full. `synod status` says which."
+      - alertname: SynodWritesRefused
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations:
+              summary: "a refuses writes until a full disk has room. `synod status` says which."

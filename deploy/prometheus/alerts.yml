@@ -30,7 +30,19 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has under 15% of its disk left, and will stop when it is full."
+          summary: "{{ $labels.instance }} has under 15% of its disk left, and writes stop when it is full."
+
+      - alert: SynodWritesThrottled
+        expr: sum by (cluster) (rate(synod_store_throttled_seconds_total[1m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster }} is slowing writes for a disk that is nearly full. `synod status` says which."
+
+      - alert: SynodWritesRefused
+        expr: min by (cluster) (synod_store_write_headroom_bytes) == 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster }} refuses writes until a full disk has room. `synod status` says which."
 
       - alert: SynodProcessDown
         expr: up{job="synod"} == 0

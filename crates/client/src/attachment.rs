@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use synod_net::{Receiver, Sender};
-use synod_types::{Epoch, Position, TurnedAway, TxnId};
+use synod_types::{Epoch, Headroom, Position, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
 use crate::{Client, Error, Lease, Report};
@@ -103,6 +103,7 @@ pub struct Attachment {
     events: Receiver,
     links: Arc<Links>,
     period: Duration,
+    headroom: Headroom,
 }
 
 pub(crate) struct Links {
@@ -125,7 +126,7 @@ impl Client {
         };
         let appends = self.0.endpoint.dial(Call::Append { attachment }, None).await?;
         let links = Arc::new(Links { control: control.sender, appends: appends.sender });
-        Ok(Attachment { events: control.receiver, links, period })
+        Ok(Attachment { events: control.receiver, links, period, headroom: Headroom::UNLIMITED })
     }
 }
 
@@ -133,6 +134,12 @@ impl Attachment {
     /// The lease period.
     pub fn period(&self) -> Duration {
         self.period
+    }
+
+    /// How much more the log's disks can take, as of the last event read. A primary should slow
+    /// down as this shrinks and refuse writes once it is used up, or the log nodes will stop.
+    pub fn headroom(&self) -> Headroom {
+        self.headroom
     }
 
     /// A handle for reporting and standing.
@@ -160,17 +167,30 @@ impl Attachment {
 
     /// The next event, read straight from the socket. Keep calling it. Safe to cancel.
     pub async fn next(&mut self) -> Result<Event, Error> {
-        let message = self.events.recv().await?;
-        self.event_of(message)
+        loop {
+            let message = self.events.recv().await?;
+            if let Some(event) = self.event_of(message)? {
+                return Ok(event);
+            }
+        }
     }
 
     /// The next event, if it has arrived already.
     pub fn try_next(&mut self) -> Result<Option<Event>, Error> {
-        self.events.try_recv()?.map(|message| self.event_of(message)).transpose()
+        while let Some(message) = self.events.try_recv()? {
+            if let Some(event) = self.event_of(message)? {
+                return Ok(Some(event));
+            }
+        }
+        Ok(None)
     }
 
-    fn event_of(&self, message: ToStore) -> Result<Event, Error> {
-        Ok(match message {
+    fn event_of(&mut self, message: ToStore) -> Result<Option<Event>, Error> {
+        Ok(Some(match message {
+            ToStore::Headroom(headroom) => {
+                self.headroom = headroom;
+                return Ok(None);
+            }
             ToStore::Granted { epoch, tip } => Event::Granted(Lease::new(self.reporter(), epoch, tip)),
             ToStore::Chosen { epoch, through, successor } => Event::Chosen { epoch, through, successor },
             ToStore::TurnedAway { epoch, after, through, reason } => {
@@ -184,7 +204,7 @@ impl Attachment {
             ToStore::Closed { epoch, at } => Event::Closed { epoch, at },
             ToStore::Refused(reason) => return Err(Error::Refused(reason)),
             ToStore::Attached { .. } => return Err(Error::unexpected_answer()),
-        })
+        }))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
-use synod_types::{Addresses, Batch, Epoch, MemberId, Outcome, Position, Tip, TurnedAway, TxnId};
+use synod_types::{Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Tip, TurnedAway, TxnId};
 
 use crate::{Report, Status, View};
 
@@ -72,8 +72,7 @@ pub enum FromStore {
     Fenced { question: u64, sequenced_by: Position },
 }
 
-/// From a log node to its store. After the first, each stands for the [`Event`](crate::Event) of
-/// the same name.
+/// From a log node to its store. Most stand for the [`Event`](crate::Event) of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum ToStore {
@@ -86,6 +85,7 @@ pub enum ToStore {
     HandOver { epoch: Epoch },
     LeaseEnded { epoch: Epoch },
     Closed { epoch: Epoch, at: Position },
+    Headroom(Headroom),
 }
 
 /// What a subscription brings.

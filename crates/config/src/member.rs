@@ -91,6 +91,9 @@ pub struct LogConfig {
     /// Bytes of log kept even when nobody needs them.
     #[serde(default = "default::retention_minimum", with = "units::size")]
     pub retention_minimum: u64,
+    /// Bytes of the disk that transactions may not use, up to an eighth of it.
+    #[serde(default = "default::disk_reserve", with = "units::size")]
+    pub disk_reserve: u64,
     /// Bytes in one file of the log, which is the unit of trimming.
     #[serde(default = "default::segment_size", with = "units::size")]
     pub segment_size: u64,
@@ -121,6 +124,9 @@ pub struct StoreConfig {
     /// Bytes of memory for rows: caches and write buffers together.
     #[serde(default = "default::memory", with = "units::size")]
     pub memory: u64,
+    /// Bytes of the disk that transactions may not use, up to an eighth of it.
+    #[serde(default = "default::disk_reserve", with = "units::size")]
+    pub disk_reserve: u64,
     /// Threads that serve SQL; 0 leaves it to [`StoreConfig::thread_count`].
     #[serde(default)]
     pub threads: usize,
@@ -150,6 +156,10 @@ pub(crate) mod default {
     }
     pub fn retention_minimum() -> u64 {
         256 * MIB
+    }
+    /// Holds the write buffers of a store with default settings, and a small compaction beside them.
+    pub fn disk_reserve() -> u64 {
+        GIB
     }
     pub fn segment_size() -> u64 {
         64 * MIB
@@ -187,6 +197,7 @@ impl Config {
                 rejoin: Rejoin::Normal,
                 retention_budget: default::retention_budget(),
                 retention_minimum: default::retention_minimum(),
+                disk_reserve: default::disk_reserve(),
                 segment_size: default::segment_size(),
                 outcome_retention: default::day(),
                 scrub_interval: default::day(),
@@ -199,6 +210,7 @@ impl Config {
                 sql: ports.sql(member),
                 metrics: Some(ports.store_metrics(member)),
                 memory: default::memory(),
+                disk_reserve: default::disk_reserve(),
                 threads: 0,
                 max_connections: default::max_connections(),
                 require_tls: false,

@@ -47,7 +47,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
 
 fn wanted_holes(shared: &Shared<impl Host>, policy: &Policy) -> Vec<Span> {
     let mut holes = shared.files.holes();
-    holes.retain(|&hole| is_wanted(shared, policy, hole));
+    holes.retain(|&hole| policy.has_room_to_fill() && is_wanted(shared, policy, hole));
     holes
 }
 

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use synod_paxos::{Core, Retention};
 use synod_storage::{Lookup, Outcomes};
-use synod_types::{Base, Entry, HistoryStatus, MemberId, Outcome, Position, Slot, TxnId};
+use synod_types::{Base, DiskSpace, Entry, HistoryStatus, MemberId, Outcome, Position, Slot, TxnId};
 use tokio::sync::watch;
 
 pub use host::{Host, Link};
@@ -51,6 +51,8 @@ pub struct Settings {
     pub retention_minimum: u64,
     /// The most bytes that are kept for the sake of a member that lags.
     pub retention_budget: u64,
+    /// Bytes of the disk that are kept free. See [`DiskSpace`].
+    pub disk_reserve: u64,
     /// How long a transaction's outcome can be looked up.
     pub outcome_retention: Duration,
     /// How often the files at rest are read and checked, at the least.
@@ -193,7 +195,9 @@ impl<H: Host> Shared<H> {
     fn policy(&self) -> Policy {
         let retention = self.facts.borrow().retention;
         self.flushed.fetch_max(retention.flushed.0, Relaxed);
-        Policy::new(&self.settings, retention, self.files.files(), self.files.space().ok())
+        let disk = self.files.space().ok();
+        let disk = disk.map(|disk| DiskSpace::new(disk.total, disk.free, self.settings.disk_reserve));
+        Policy::new(&self.settings, retention, self.files.files(), disk)
     }
 
     /// Whether a majority's stores have had `position`, so that the cluster can do without its entry.
@@ -226,6 +230,7 @@ impl<H: Host> Shared<H> {
             trimmed,
             missing: wanted.map(|hole| hole.through.key.saturating_sub(hole.after.key.max(needed))).sum(),
             bytes: policy.bytes(),
+            disk: policy.disk,
             profile: policy.profile(trimmed),
         };
         let whole = as_of >= Base::FOUNDING_SLOT

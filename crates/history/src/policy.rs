@@ -2,13 +2,14 @@
 //! neither undoes the other's work.
 
 use synod_paxos::Retention;
-use synod_segments::{Point, SegmentInfo, Space};
-use synod_types::Position;
+use synod_segments::{Point, SegmentInfo};
+use synod_types::{DiskSpace, Position};
 
 use crate::Settings;
 
 pub struct Policy {
     pub retention: Retention,
+    pub disk: Option<DiskSpace>,
     minimum: u64,
     budget: u64,
     /// Where each file ends, in order, with the bytes in it and in all later ones.
@@ -20,7 +21,7 @@ impl Policy {
         settings: &Settings,
         retention: Retention,
         files: Vec<SegmentInfo>,
-        disk: Option<Space>,
+        disk: Option<DiskSpace>,
     ) -> Self {
         let mut ends: Vec<_> = files.iter().map(|file| (file.span.through, file.bytes)).collect();
         ends.sort();
@@ -29,10 +30,11 @@ impl Policy {
             bytes += *from_here;
             *from_here = bytes;
         }
-        // By choice the log never takes more than it leaves free, whoever else shares the disk.
-        let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free) / 2);
+        // By choice the log never takes more than it leaves for writes, whoever else shares the disk.
+        let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free).saturating_sub(disk.reserve) / 2);
         Self {
             retention,
+            disk,
             minimum: settings.retention_minimum,
             budget: settings.retention_budget.min(room),
             ends,
@@ -55,6 +57,11 @@ impl Policy {
 
     pub fn is_over_budget(&self) -> bool {
         self.bytes() > self.budget
+    }
+
+    /// Filling goes on while writes are refused, but leaves half of the reserve to consensus.
+    pub fn has_room_to_fill(&self) -> bool {
+        self.disk.is_none_or(|disk| disk.free >= disk.reserve / 2)
     }
 
     /// Whether to hold a file, or fill a hole, that ends at `end`.
@@ -86,6 +93,7 @@ mod tests {
         let settings = Settings {
             retention_minimum: 200,
             retention_budget: 600,
+            disk_reserve: 0,
             outcome_retention: Duration::MAX,
             scrub_interval: Duration::MAX,
         };
@@ -93,7 +101,7 @@ mod tests {
         let file =
             |file| SegmentInfo { span: Span { after: point(file), through: point(file + 1) }, bytes: 100 };
         let retention = Retention { flushed: Position(flushed), needed: Position(needed) };
-        Policy::new(&settings, retention, (0..10).map(file).collect(), Some(Space { total: 0, free }))
+        Policy::new(&settings, retention, (0..10).map(file).collect(), Some(DiskSpace { free, reserve: 0 }))
     }
 
     /// The last file that may go.

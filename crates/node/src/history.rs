@@ -51,6 +51,7 @@ impl History {
         let settings = Settings {
             retention_minimum: config.log.retention_minimum,
             retention_budget: config.log.retention_budget,
+            disk_reserve: config.log.disk_reserve,
             outcome_retention: config.log.outcome_retention,
             scrub_interval: config.log.scrub_interval,
         };

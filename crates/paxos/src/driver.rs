@@ -1,7 +1,7 @@
 //! The core's state, and the calls that drive it.
 
 use synod_types::planted::{self, Bug};
-use synod_types::{Durable, Epoch, Mark, MemberId, Recovered, Slot, Witness, Write};
+use synod_types::{Durable, Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness, Write};
 
 use crate::confirm::Asking;
 use crate::disk::Disk;
@@ -60,6 +60,7 @@ pub struct Core {
     pub(crate) store: LocalStore,
     pub(crate) asking: Asking,
     pub(crate) retention: Retention,
+    pub(crate) headroom: Headroom,
     pub(crate) history_whole: bool,
     pub(crate) out: Vec<Output>,
 }
@@ -92,6 +93,7 @@ impl Core {
             store: LocalStore::default(),
             asking: Asking::default(),
             retention: Retention::default(),
+            headroom: Headroom::UNLIMITED,
             history_whole: false,
             out: Vec::new(),
             config,

@@ -172,6 +172,7 @@ impl Core {
                 matched: self.following.matched,
                 accepted,
                 whole: self.history_whole,
+                headroom: self.headroom,
                 store: self.store.progress(now),
             };
             let send = if self.config.strict_rejoin { Core::send_with_witnesses } else { Core::send };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Base, Entry, Epoch, MemberId, Membership, Position, Slot, Witness};
+use synod_types::{Base, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Witness};
 
 use crate::{Retention, StoreProgress, Ticket};
 
@@ -168,6 +168,8 @@ pub struct Ack {
     pub accepted: Slot,
     /// Its history has no hole left to fill.
     pub whole: bool,
+    /// How much more its disk can take.
+    pub headroom: Headroom,
     /// How its store is doing.
     pub store: StoreProgress,
 }

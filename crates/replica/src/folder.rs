@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use synod_segments::{Folder as _, Lock, RealFolder};
-use synod_types::ClusterId;
+use synod_types::{ClusterId, DiskSpace};
 
 use crate::Error;
 
@@ -28,17 +28,19 @@ const VERSION: u32 = 1;
 /// The folder, which no other process can take while this lives.
 pub(crate) struct Folder {
     path: PathBuf,
+    handle: RealFolder,
     _lock: Lock,
 }
 
 impl Folder {
     /// Takes the folder at `path`, creating it if need be.
     pub fn take(path: &Path, cluster: ClusterId) -> Result<Self, Error> {
-        let lock = RealFolder::open(path)?.lock().map_err(|error| match error.kind() {
+        let handle = RealFolder::open(path)?;
+        let lock = handle.lock().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => Error::InUse(path.into()),
             _ => error.into(),
         })?;
-        let folder = Self { path: path.into(), _lock: lock };
+        let folder = Self { path: path.into(), handle, _lock: lock };
         folder.claim(cluster)?;
         Ok(folder)
     }
@@ -55,6 +57,11 @@ impl Folder {
             }
             None => Ok(save(&path, &(VERSION, expected))?),
         }
+    }
+
+    /// The file system that it lies on, of which `reserve` bytes are to be kept free.
+    pub fn disk(&self, reserve: u64) -> Option<DiskSpace> {
+        self.handle.space().ok().map(|space| DiskSpace::new(space.total, space.free, reserve))
     }
 
     pub fn engine(&self) -> PathBuf {

@@ -54,6 +54,17 @@ pub(crate) fn endpoints(metrics: Metrics, state: &Arc<State>) -> Endpoints {
     show("rebuild_bytes_left", "What remains of a checkpoint being fetched", |state| {
         state.rebuild.lock().as_ref().map_or(0, |rebuild| rebuild.meter.left())
     });
+    let (of_primary, in_all) = (state.clone(), state.clone());
+    metrics.computed(
+        "synod_store_write_headroom_bytes",
+        "On the primary: what its disk and the log's disks can still take; at 0 writes are refused",
+        move || of_primary.pressure.lock().headroom.map_or(f64::NAN, |headroom| headroom.bytes() as f64),
+    );
+    metrics.computed(
+        "synod_store_throttled_seconds_total",
+        "Time for which commits were held back because a disk is nearly full",
+        move || in_all.pressure.lock().slowed_for.as_secs_f64(),
+    );
 
     let on_state = |check: fn(&State) -> Health| {
         let state = state.clone();

@@ -13,6 +13,7 @@ use synod_types::Position;
 use tokio::sync::{Notify, watch};
 
 use crate::Error;
+use crate::pressure::Pressure;
 use crate::progress::Meter;
 
 /// What a store is to its clients.
@@ -103,6 +104,7 @@ pub(crate) struct State {
     /// The local log node's view; `None` while it is silent.
     pub view: watch::Receiver<Option<View>>,
     pub lag: Mutex<Lag>,
+    pub pressure: Mutex<Pressure>,
     pub rebuild: Mutex<Option<Rebuild>>,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
@@ -118,6 +120,7 @@ impl State {
             role: watch::Sender::new(Role::Recovering),
             view,
             lag: Mutex::default(),
+            pressure: Mutex::default(),
             rebuild: Mutex::default(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),

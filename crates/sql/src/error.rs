@@ -65,6 +65,7 @@ errors! {
     lock_timeout() = 1205 "HY000" "Lock wait timeout exceeded; try restarting transaction";
     wait_timeout(what: impl Display) = 1205 "HY000" "Wait timeout exceeded: {what}";
     overloaded() = 1040 "08004" "The primary is overloaded, so nothing was done; try again shortly";
+    disk_full() = 1040 "08004" "A disk is full, or nearly, so nothing was done; `synod status` says which";
     recovering() = 1040 "08004" "This member is still recovering; try again shortly, or try another";
     fenced() = 1927 "70100" "Connection was killed: a lookup of its transaction ID has aborted the transaction";
     disconnected() = 1158 "08S01" "The client has disconnected";

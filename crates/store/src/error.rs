@@ -28,6 +28,9 @@ pub enum Error {
     /// Too much is waiting for the log or the disk, or open transactions hold too much memory.
     #[error("overloaded; nothing was done, so try again")]
     Overloaded,
+    /// A disk that the transaction would have to be written to has too little room.
+    #[error("a disk is full, or nearly; nothing was done")]
+    DiskFull,
     /// Someone was told that the reserved ID is aborted, so its session may commit nothing more.
     #[error("this session's transaction ID was looked up and is now aborted; reconnect")]
     Fenced,

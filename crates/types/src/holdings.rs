@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{DiskSpace, Position};
 
 /// The chosen transactions that one member would still have after a power cut.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub struct HistoryStatus {
     pub missing: u64,
     /// The size of the files.
     pub bytes: u64,
+    /// The disk that they lie on, if it could be measured.
+    pub disk: Option<DiskSpace>,
     /// Some positions from the first held to the last, each with the bytes that follow it.
     pub profile: [(Position, u64); 32],
 }

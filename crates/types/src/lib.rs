@@ -19,6 +19,7 @@ mod ids;
 mod membership;
 mod outcome;
 pub mod planted;
+mod space;
 mod state;
 
 pub use access::{Identity, Revocations, Serial};
@@ -29,4 +30,5 @@ pub use holdings::{HistoryStatus, Holdings};
 pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, Position, Slot, TxnId};
 pub use membership::{Addresses, Member, Membership};
 pub use outcome::{Outcome, TurnedAway};
+pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use synod_paxos::{Event, Halt, Output, Time};
+use synod_types::Headroom;
 use tracing::{info, warn};
 
 use super::{Node, Shared, view_of};
@@ -119,6 +120,10 @@ impl Node {
         meters.has_primary.set(self.core.primary(now).is_some().into());
 
         let history = shared.history.state();
+        self.core.set_headroom(Headroom::of(history.status.disk));
+        if let Some(seat) = &mut self.seat {
+            seat.tell_headroom(self.core.headroom(now));
+        }
         self.core.set_history_whole(history.whole && history.as_of >= self.skipped_to);
     }
 }

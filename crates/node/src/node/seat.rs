@@ -9,7 +9,7 @@ use synod_client::Report;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::Sender;
 use synod_paxos::{Core, StoreReport, Time};
-use synod_types::{Batch, Epoch, Position, Tip, TurnedAway, TxnId};
+use synod_types::{Batch, Epoch, Headroom, Position, Tip, TurnedAway, TxnId};
 use tokio::sync::oneshot;
 
 /// Beyond this much unread, the store is frozen. It then misses notices that a later one replaces,
@@ -34,6 +34,8 @@ struct Tenure {
     has_ended: bool,
     /// The chosen position and the successor's, as last told.
     told: (Position, Option<Position>),
+    /// The headroom, as last told.
+    headroom: Option<Headroom>,
 }
 
 impl Seat {
@@ -117,10 +119,19 @@ impl Seat {
     pub(super) fn grant(&mut self, core: &mut Core, now: Time, epoch: Epoch, tip: Tip) {
         // An earlier tenure is closed by this very epoch's record, and must be told so first.
         self.bring_up_to_date(core, now);
-        self.tenure = Some(Tenure { epoch, has_ended: false, told: (tip.position, None) });
+        self.tenure = Some(Tenure { epoch, has_ended: false, told: (tip.position, None), headroom: None });
         self.stands = false;
         self.tell_core(core, now);
+        self.tell_headroom(core.headroom(now));
         self.sender.queue(&ToStore::Granted { epoch, tip });
+    }
+
+    /// Tells a primary how much more the log's disks can take, if that has changed.
+    pub(super) fn tell_headroom(&mut self, headroom: Headroom) {
+        let is_news = self.tenure.as_ref().is_some_and(|tenure| tenure.headroom != Some(headroom));
+        if is_news && self.tell_if_heard(&ToStore::Headroom(headroom)) {
+            self.tenure.iter_mut().for_each(|tenure| tenure.headroom = Some(headroom));
+        }
     }
 
     pub(super) fn end_lease(&mut self, epoch: Epoch) {

@@ -92,6 +92,7 @@ impl Core {
         let peers = if let State::Leader(leader) = &self.state { &leader.peers[..] } else { &[] };
         peers.iter().filter(move |peer| {
             peer.is_live(now)
+                && !peer.is_paused
                 && peer.store.is_ready(self.log.base().tip.position, self.config.ready_lag)
                 && peer.node().is_some_and(|node| self.log.membership().is_voter(node))
         })

@@ -1,6 +1,7 @@
 //! Leading an epoch, from its epoch record to resignation.
 
 mod append;
+mod headroom;
 mod lease;
 mod membership;
 mod progress;
@@ -159,6 +160,7 @@ impl Core {
         self.retention = Retention { flushed, needed };
         self.beat(now, Core::send_with_witnesses);
         self.probe_for_loss();
+        self.spare_full_disks(now);
     }
 
     /// Starts a new round, and takes the beat to heart as a follower would.

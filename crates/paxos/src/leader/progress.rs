@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use synod_types::{MemberId, NodeId, Slot, Witness};
+use synod_types::{Headroom, MemberId, NodeId, Slot, Witness};
 
 use crate::{Ack, Config, PeerStatus, StoreProgress, Time};
 
@@ -21,6 +21,9 @@ pub(crate) struct Progress {
     pub round: u64,
     pub whole: bool,
     pub store: StoreProgress,
+    pub headroom: Headroom,
+    /// It is sent no entries, because its disk is full.
+    pub is_paused: bool,
     /// The last slot and the size of each piece that is sent and not yet accepted.
     in_flight: VecDeque<(Slot, usize)>,
     in_flight_bytes: usize,
@@ -41,6 +44,8 @@ impl Progress {
             round: 0,
             whole: false,
             store: StoreProgress::default(),
+            headroom: Headroom::UNLIMITED,
+            is_paused: false,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             live_until,
@@ -84,7 +89,7 @@ impl Progress {
     }
 
     pub fn has_room(&self, config: &Config) -> bool {
-        self.in_flight_bytes < config.in_flight_bytes
+        self.in_flight_bytes < config.in_flight_bytes && !self.is_paused
     }
 
     pub fn record_sent(&mut self, end: Slot, bytes: usize) {
@@ -103,6 +108,7 @@ impl Progress {
         self.accepted = self.accepted.max(ack.accepted);
         self.sent = self.sent.max(self.matched);
         self.round = self.round.max(ack.round);
+        self.headroom = ack.headroom;
         (self.whole, self.store) = (ack.whole, ack.store);
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= self.accepted) {
             self.in_flight_bytes -= bytes;

@@ -104,6 +104,7 @@ struct Pump<'a> {
     chosen: Position,
     pacer: Pacer,
     is_paced: bool,
+    throttled_at: Instant,
     vitals: Vitals,
 }
 
@@ -121,6 +122,7 @@ impl<'a> Pump<'a> {
             chosen: start,
             pacer: Pacer::new(period, start),
             is_paced: false,
+            throttled_at: Instant::now(),
             vitals: Vitals::new(period, life.sessions.clone()),
         }
     }
@@ -190,6 +192,7 @@ impl<'a> Pump<'a> {
             None => {}
         }
         self.pace(pulse.at);
+        self.throttle(pulse.at);
         // This takes the store's commit lock, which is the proof of life that a renewal stands for.
         self.tenure.sequenced();
         self.lease.renew();
@@ -247,6 +250,14 @@ impl<'a> Pump<'a> {
         }
     }
 
+    /// Holds commits to what the store's disk and the log's disks can take.
+    fn throttle(&mut self, now: Instant) {
+        let headroom = self.life.headroom().min(self.attachment.headroom());
+        let elapsed = now - std::mem::replace(&mut self.throttled_at, now);
+        let was_slowed = self.tenure.throttle(headroom.bytes(), elapsed);
+        self.life.state.pressure.lock().observe(headroom, was_slowed.then_some(elapsed));
+    }
+
     /// Sequences nothing more, and waits until all that was sequenced is chosen. If that takes
     /// half a period the log is in trouble anyway, and the epoch's closing decides as usual.
     async fn drain(&mut self) {
@@ -280,5 +291,6 @@ impl<'a> Pump<'a> {
     fn depose(&self) {
         self.tenure.depose();
         self.life.state.withdraw();
+        self.life.state.pressure.lock().headroom = None;
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use synod_client::{Attachment, Client, Credentials};
 use synod_config::Config;
 use synod_store::Fault;
-use synod_types::{Addresses, MemberId, Membership, Position};
+use synod_types::{Addresses, Headroom, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -201,6 +201,13 @@ impl Life {
         *self.state.rebuild.lock() = None;
         self.rows.tidy();
         Ok(())
+    }
+
+    /// Measures the store's own disk.
+    fn headroom(&self) -> Headroom {
+        let disk = self.rows.folder().disk(self.config.store.disk_reserve);
+        self.state.pressure.lock().disk = disk;
+        Headroom::of(disk)
     }
 
     /// Starts serving reads, unless it does already.

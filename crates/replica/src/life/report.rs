@@ -44,7 +44,7 @@ fn current(state: &State, lender: &Lender) -> Report {
     Report { applied: store.position(), flushed, needed: lender.oldest().map_or(own, |lent| lent.min(own)) }
 }
 
-/// Compares the store with its log node once a lease period, for status and health.
+/// Compares the store with its log node and measures its disk, once a lease period, for status and health.
 pub(super) async fn watch_lag(life: &Life) -> Infallible {
     let period = life.config.lease;
     let mut chosen_before = Position(0);
@@ -63,6 +63,7 @@ pub(super) async fn watch_lag(life: &Life) -> Infallible {
                 chosen_before = status.chosen;
             }
         }
+        life.headroom();
         sleep(period).await;
     }
 }

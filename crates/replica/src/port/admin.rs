@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use synod_net::{Credentials, Error, dial};
-use synod_types::{MemberId, Position};
+use synod_types::{DiskSpace, MemberId, Position};
 
 use super::protocol::Call;
-use crate::{Progress, Role};
+use crate::{Progress, Role, Throttling};
 
 /// One store's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,10 @@ pub struct StoreStatus {
     pub regained: u64,
     /// In bytes, while it fetches a checkpoint.
     pub rebuild: Option<Progress>,
+    /// Its disk, if that could be measured.
+    pub disk: Option<DiskSpace>,
+    /// Set while it is a primary that holds writes back for want of room.
+    pub throttling: Option<Throttling>,
 }
 
 /// Asks `member`'s store, at `address`. Give it a timeout: the store may be frozen.

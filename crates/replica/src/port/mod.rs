@@ -48,7 +48,7 @@ async fn answer(connection: Connection, call: Call, state: Arc<State>, lender: A
 }
 
 fn status(state: &State) -> StoreStatus {
-    let (store, lag) = (state.store(), state.lag.lock());
+    let (store, lag, pressure) = (state.store(), state.lag.lock(), state.pressure.lock());
     StoreStatus {
         role: state.role(),
         applied: store.position(),
@@ -57,5 +57,7 @@ fn status(state: &State) -> StoreStatus {
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         regained: lag.regained,
         rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
+        disk: pressure.disk,
+        throttling: pressure.throttling(),
     }
 }

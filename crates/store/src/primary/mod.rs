@@ -12,6 +12,7 @@ mod row_table;
 mod sequencer;
 mod shard;
 mod tenure;
+mod throttle;
 mod waits;
 
 use std::num::NonZeroU64;
@@ -166,17 +167,23 @@ impl Primary {
     pub(crate) async fn wait_for_room(&self, deadline: Instant) -> Result<()> {
         loop {
             let room = self.store().room().notified();
-            if self.store().has_room(self.open_sequencer()?.unchosen_bytes()) {
-                return Ok(());
-            }
-            timeout_at(deadline, room).await.map_err(|_| Error::Overloaded)?;
+            let Some(obstacle) = self.obstacle(&*self.open_sequencer()?) else { return Ok(()) };
+            timeout_at(deadline, room).await.map_err(|_| obstacle)?;
         }
     }
 
     /// Locks the sequencer for one commit, or gives `None` if the backlog has no room for it.
     pub(crate) fn try_turn(&self) -> Result<Option<Turn<'_>>> {
         let sequencer = self.open_sequencer()?;
-        Ok(self.store().has_room(sequencer.unchosen_bytes()).then_some(Turn { primary: self, sequencer }))
+        Ok(self.obstacle(&sequencer).is_none().then_some(Turn { primary: self, sequencer }))
+    }
+
+    /// Why a commit has to wait, as the error that it gets if it waits too long.
+    fn obstacle(&self, sequencer: &Sequencer) -> Option<Error> {
+        if sequencer.throttle.is_holding_back() {
+            return Some(Error::DiskFull);
+        }
+        (!self.store().has_room(sequencer.unchosen_bytes())).then_some(Error::Overloaded)
     }
 
     fn open_sequencer(&self) -> Result<MutexGuard<'_, Sequencer>> {
@@ -200,6 +207,7 @@ impl Turn<'_> {
         reservation: Option<&Reservation>,
     ) -> Result<(TxnId, Position)> {
         tables.iter().try_for_each(|table| self.sequencer.catalog.require(table))?;
+        self.sequencer.throttle.admit(payload.len())?;
         let sequenced = self.push(payload, reservation)?;
         self.finish();
         Ok(sequenced)
@@ -213,7 +221,12 @@ impl Turn<'_> {
     ) -> Result<(TxnId, Position)> {
         let shared = &self.primary.0;
         let catalog = Arc::new(self.sequencer.catalog.with(change, self.sequencer.position().next())?);
-        let (id, position) = self.push(&record::encode_schema_change(change), reservation)?;
+        let payload = record::encode_schema_change(change);
+        // Dropping tables is one way to make room, so a full disk must not prevent it.
+        if !matches!(change, SchemaChange::DropDatabase(_) | SchemaChange::DropTables(_)) {
+            self.sequencer.throttle.admit(payload.len())?;
+        }
+        let (id, position) = self.push(&payload, reservation)?;
         self.sequencer.catalog = catalog.clone();
         *shared.catalog.write() = catalog;
         shared.catalog_position.store(position.0, SeqCst);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip};
 
 use super::ids::Ids;
+use super::throttle::Throttle;
 use crate::Catalog;
 use crate::chosen::Layer;
 
@@ -14,6 +15,7 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 
 pub(super) struct Sequencer {
     pub ids: Ids,
+    pub throttle: Throttle,
     /// The catalog after all that is sequenced.
     pub catalog: Arc<Catalog>,
     /// Whether the last attempt to take a batch found none, so that the taker needs waking.
@@ -31,6 +33,7 @@ impl Sequencer {
         Self {
             catalog,
             ids: Ids::default(),
+            throttle: Throttle::default(),
             awaited: false,
             open: BatchBuilder::new(epoch, after),
             closed: VecDeque::new(),

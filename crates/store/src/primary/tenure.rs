@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use synod_types::{Batch, Epoch, Position};
@@ -70,6 +71,19 @@ impl Tenure {
                 batch => return batch,
             }
         }
+    }
+
+    /// Limits commits to what the disks can take, which is `headroom` bytes. Call it several times a
+    /// second, with the time since the last call. Returns whether commits were being held back.
+    pub fn throttle(&self, headroom: u64, elapsed: Duration) -> bool {
+        let mut sequencer = self.shared().sequencer.lock();
+        let was_holding_back = sequencer.throttle.is_holding_back();
+        sequencer.throttle.refill(headroom, elapsed);
+        drop(sequencer);
+        if was_holding_back {
+            self.shared().store.room().notify_waiters();
+        }
+        was_holding_back
     }
 
     /// Shows this epoch's transactions up to `position`, which the log has chosen, and then wakes

@@ -96,9 +96,13 @@ impl Transaction {
                     patience: self.patience,
                 })
             }
-            Err(error @ (Error::NotPrimary | Error::Overloaded | Error::Fenced | Error::TooLarge)) => {
-                Err(error)
-            }
+            Err(
+                error @ (Error::NotPrimary
+                | Error::Overloaded
+                | Error::DiskFull
+                | Error::Fenced
+                | Error::TooLarge),
+            ) => Err(error),
             Err(error) => {
                 // The complaint is about the catalog, whose last change may not be chosen yet.
                 self.rests_on = self.rests_on.max(held.primary().catalog_position());

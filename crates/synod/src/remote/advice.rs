@@ -70,6 +70,7 @@ mod tests {
             lag: None,
             in_touch: is_up,
             log_bytes: None,
+            disks: Default::default(),
             log_error: error.clone(),
             store_error: error,
             progress: None,

@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use synod_client::Status;
+use synod_replica::admin;
 use synod_types::Member;
 use tokio::time::{Instant, timeout};
 
 use super::report::BEHIND;
-use super::{Health, MemberReport, Remote, Report, Role};
+use super::{Disks, Health, MemberReport, Remote, Report, Role};
 
 impl Remote {
     /// The leader's word that the cluster is healthy, or else a survey. Takes at most `patience`.
@@ -18,7 +19,11 @@ impl Remote {
     /// A leader may need half a lease period to notice that a member has fallen silent.
     pub async fn glance(&self, patience: Duration) -> Report {
         let began = Instant::now();
-        let leader = timeout(patience / 2, self.ask_leader()).await.ok().flatten();
+        let ask = async {
+            let leader = self.ask_leader().await?;
+            self.takes_writes_freely(&leader).await?.then_some(leader)
+        };
+        let leader = timeout(patience / 2, ask).await.ok().flatten();
         match leader.and_then(|leader| self.vouched_by(&leader)) {
             Some(report) => report,
             None => Report::of(&self.survey(patience.saturating_sub(began.elapsed())).await),
@@ -29,6 +34,13 @@ impl Remote {
         let ask = async |id| self.client(id, self.peers.get(&id)?).status().await.ok();
         let first = ask(*self.peers.keys().next()?).await?;
         if first.leader? == first.node.member { Some(first) } else { ask(first.leader?).await }
+    }
+
+    /// Only the primary's store knows whether its own disk holds writes back.
+    async fn takes_writes_freely(&self, leader: &Status) -> Option<bool> {
+        let id = leader.node.member;
+        let store = admin::status(&self.credentials, &self.peers.get(&id)?.store, id).await.ok()?;
+        Some(store.throttling.is_none())
     }
 
     fn vouched_by(&self, leader: &Status) -> Option<Report> {
@@ -47,6 +59,7 @@ impl Remote {
                 lag: Some(lag),
                 in_touch: true,
                 log_bytes: is_primary.then_some(leader.history.bytes),
+                disks: Disks::default(),
                 log_error: None,
                 store_error: None,
                 progress: None,

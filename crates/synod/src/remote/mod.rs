@@ -3,6 +3,7 @@
 //! Nothing here waits without a limit, since the members in question may well be frozen.
 
 mod advice;
+mod disks;
 mod glance;
 mod report;
 mod survey;
@@ -17,6 +18,7 @@ use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, T
 use synod_types::{Addresses, ClusterId, MemberId};
 use tokio::time::{sleep, timeout};
 
+pub use self::disks::Disks;
 pub use self::report::{Health, MemberReport, Progress, Report, Role};
 pub use self::survey::{Sighting, Survey};
 

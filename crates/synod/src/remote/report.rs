@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use synod_replica::Throttling;
 use synod_types::{Epoch, MemberId, Position};
 
-use super::{ANSWER_WITHIN, Remote, Sighting, Survey, advice};
+use super::{ANSWER_WITHIN, Disks, Remote, Sighting, Survey, advice, disks};
 
 /// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
 const SECOND_LOOK: Duration = Duration::from_millis(600);
@@ -35,7 +36,7 @@ pub struct Report {
 pub enum Health {
     /// It takes no writes.
     Unavailable,
-    /// It takes writes, but some member is down, behind or without its vote.
+    /// It takes writes, but some member is down, behind, short of disk or without its vote.
     Degraded,
     /// Every member votes and is up to date.
     Healthy,
@@ -62,6 +63,8 @@ pub struct MemberReport {
     pub in_touch: bool,
     /// The size of its log's files.
     pub log_bytes: Option<u64>,
+    /// How full its disks are.
+    pub disks: Disks,
     /// Why its log node gave no answer.
     pub log_error: Option<String>,
     /// Why its store gave no answer.
@@ -129,13 +132,16 @@ impl Report {
         let votes = survey.membership().map_or(members.len(), |membership| membership.voters().count());
         let health = match primary {
             None => Health::Unavailable,
+            Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
+                Health::Unavailable
+            }
             Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
             Some(_) => Health::Degraded,
         };
         Self {
             epoch: best.map(|status| status.view.epoch).unwrap_or_default(),
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
-            advice: advice::on(primary, votes, &members),
+            advice: [disks::advice(&members), advice::on(primary, votes, &members)].concat(),
             primary,
             health,
             members,
@@ -167,6 +173,7 @@ impl MemberReport {
             lag: head.zip(store).map(|(head, store)| head.since(store.applied)),
             in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some()),
             log_bytes: log.map(|log| log.history.bytes),
+            disks: Disks::of(seen),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
             progress: head.and_then(|head| Progress::of(seen, survey, head)),
@@ -179,6 +186,8 @@ impl MemberReport {
             && self.voter
             && self.in_touch
             && self.progress.is_none()
+            && !self.disks.is_full()
+            && self.disks.throttling.is_none()
     }
 }
 

@@ -10,6 +10,7 @@ mod catch_up;
 mod clients;
 mod commands;
 mod failover;
+mod filling_disks;
 mod fleet;
 mod limits;
 mod log;

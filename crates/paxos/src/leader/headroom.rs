@@ -1,0 +1,48 @@
+//! Keeping the members' disks from filling.
+//!
+//! Each log node tells the leader how much more its disk can take. The leader tells its primary
+//! what holds for itself and for a majority, and the primary slows down and then refuses writes. The
+//! log never refuses an entry for want of room: one that is sequenced has to be settled, and reads
+//! and elections wait for that.
+//!
+//! A follower that has no room, and that the majority can do without, is sent no entries until it
+//! has. It stays up, and so goes on trimming, answering heartbeats and voting. None of this bears on
+//! safety: to the protocol it is only a slow follower.
+
+use synod_types::Headroom;
+
+use super::Leader;
+use crate::driver::State;
+use crate::{Core, Time, quorum};
+
+impl Core {
+    /// Says how much more this node's disk can take.
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        self.headroom = headroom;
+    }
+
+    /// How much more may be appended. Only a leader knows of more than its own disk.
+    pub fn headroom(&self, now: Time) -> Headroom {
+        let State::Leader(leader) = &self.state else { return self.headroom };
+        self.majority_headroom(leader, now).map_or(self.headroom, |majority| majority.min(self.headroom))
+    }
+
+    /// Decides which followers are sent no entries until the next heartbeat.
+    pub(super) fn spare_full_disks(&mut self, now: Time) {
+        let State::Leader(leader) = &self.state else { return };
+        let majority = self.majority_headroom(leader, now);
+        let State::Leader(leader) = &mut self.state else { return };
+        for peer in &mut leader.peers {
+            // A majority of live voters has strictly more room, so it does not include this one.
+            peer.is_paused = peer.headroom.is_used_up() && Some(peer.headroom) < majority;
+        }
+    }
+
+    /// What each member of the roomiest majority of live voters has at least.
+    fn majority_headroom(&self, leader: &Leader, now: Time) -> Option<Headroom> {
+        quorum::reached(self.log.membership(), |voter| match voter == self.me.node {
+            true => Some(self.headroom),
+            false => leader.progress_of(voter).filter(|peer| peer.is_live(now)).map(|peer| peer.headroom),
+        })
+    }
+}

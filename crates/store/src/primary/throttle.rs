@@ -1,0 +1,105 @@
+//! Slows commits as a disk fills, and refuses them once it is full.
+//!
+//! This is a token bucket whose rate follows the headroom: commits may use up what is left no
+//! faster than in [`HORIZON`]. A roomy disk therefore slows nothing, and a filling one slows
+//! commits more and more. That gives trimming, compaction and the operator time, and keeps the
+//! overshoot small although the headroom is measured only now and then.
+
+use std::time::Duration;
+
+use crate::{Error, Result};
+
+/// Longer than a store takes to flush what it has applied, which is when its disk feels it.
+const HORIZON: Duration = Duration::from_secs(30);
+
+/// Bytes a second, about a thousand payments. Without a floor writes would only ever crawl, and
+/// clients would be left with timeouts instead of a clear refusal.
+const LEAST_RATE: u64 = 256 << 10;
+
+/// How much unused time may be saved up for a burst.
+const BURST: Duration = Duration::from_secs(1);
+
+pub(super) struct Throttle {
+    headroom: u64,
+    /// Bytes that may be sequenced before the next refill. A large transaction leaves a debt.
+    credit: i64,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        Self { headroom: u64::MAX, credit: i64::MAX }
+    }
+}
+
+impl Throttle {
+    /// Whether commits have to wait for a refill. On a full disk they are refused without waiting.
+    pub fn is_holding_back(&self) -> bool {
+        self.credit <= 0 && self.headroom > 0
+    }
+
+    /// Counts a transaction of that size, unless there is no room for it.
+    pub fn admit(&mut self, bytes: usize) -> Result<()> {
+        if bytes as u64 >= self.headroom {
+            return Err(Error::DiskFull);
+        }
+        self.credit -= bytes as i64;
+        Ok(())
+    }
+
+    pub fn refill(&mut self, headroom: u64, elapsed: Duration) {
+        let rate = (headroom / HORIZON.as_secs()).max(LEAST_RATE);
+        let earned = |time: Duration| (rate as f64 * time.as_secs_f64()) as i64;
+        self.credit = self.credit.saturating_add(earned(elapsed)).min(earned(elapsed.max(BURST)));
+        self.headroom = headroom;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// Offers 10 MiB a second to a disk with `headroom`, on which each byte takes three, for at most
+    /// ten minutes. Gives the MiB written in each second until the first refusal.
+    fn fill(mut headroom: u64) -> Vec<f64> {
+        let (mut throttle, mut seconds) = (Throttle::default(), Vec::new());
+        for _ in 0..600 {
+            let mut written = 0;
+            for _ in 0..20 {
+                throttle.refill(headroom, Duration::from_millis(50));
+                for _ in 0..128 {
+                    if throttle.is_holding_back() {
+                        break;
+                    }
+                    if throttle.admit(4096).is_err() {
+                        return seconds;
+                    }
+                    (written, headroom) = (written + 4096, headroom.saturating_sub(3 * 4096));
+                }
+            }
+            seconds.push(written as f64 / MIB as f64);
+        }
+        seconds
+    }
+
+    #[test]
+    fn a_roomy_disk_slows_nothing() {
+        assert_eq!(fill(100_000 * MIB), [10.0; 600]);
+    }
+
+    #[test]
+    fn a_filling_disk_slows_writes_for_a_good_while_and_then_refuses_them() {
+        let seconds = fill(1000 * MIB);
+        let slowed = seconds.iter().filter(|&&written| written < 10.0).count();
+        assert!((30..60).contains(&slowed) && seconds.len() < 600, "{seconds:?}");
+        assert!(seconds.iter().all(|&written| written > 0.2), "{seconds:?}");
+    }
+
+    #[test]
+    fn a_transaction_that_would_not_fit_is_refused_and_a_smaller_one_is_not() {
+        let mut throttle = Throttle::default();
+        throttle.refill(MIB, Duration::ZERO);
+        assert_eq!((throttle.admit(2 * MIB as usize), throttle.admit(100)), (Err(Error::DiskFull), Ok(())));
+    }
+}

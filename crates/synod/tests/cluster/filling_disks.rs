@@ -1,0 +1,157 @@
+//! Disks that fill, on file systems that really are small. Mounting those takes root, so for any
+//! other user these tests say that they are skipped.
+
+use std::path::{Path, PathBuf};
+
+use synod_types::MemberId;
+
+use crate::support::*;
+
+const MIB: u64 = 1 << 20;
+const DISK_BYTES: u64 = 64 * MIB;
+/// What the default reserve comes to on so small a disk.
+const RESERVE: u64 = DISK_BYTES / 8;
+/// A log takes its space a MiB at a time, so with less it could go from roomy to full in one step.
+const HEADROOM: u64 = 2 * MIB;
+const MEMO_BYTES: usize = 4096;
+
+/// A small file system in the place of one process's folder.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    /// Takes up room, until writes may use only `bytes` more.
+    fn leave(&self, bytes: u64) {
+        let stats = rustix::fs::statvfs(&self.0).unwrap();
+        let spare = stats.f_bavail * stats.f_frsize - RESERVE - bytes;
+        std::fs::write(self.0.join("ballast"), vec![1; spare as usize]).unwrap();
+    }
+
+    fn make_room(&self) {
+        std::fs::remove_file(self.0.join("ballast")).unwrap();
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        std::process::Command::new("umount").arg("--lazy").arg(&self.0).status().ok();
+    }
+}
+
+/// Three members with member 1 as the primary, and `process` on a small disk.
+async fn start(setup: Setup, process: Process) -> Option<(Cluster, SmallDisk)> {
+    // In a namespace of this thread's own, the mount goes away even if the test is killed.
+    // SAFETY: this changes only the calling thread's view of the mounts.
+    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
+        eprintln!("skipped: cannot mount a small disk ({})", std::io::Error::last_os_error());
+        return None;
+    }
+    run("mount", &["--make-rprivate", "/"]).await.ok();
+    // The lease is long enough that a busy machine does not move the primary to another disk.
+    let cluster = setup.set("lease=4s").create();
+    let folder = cluster.data(process);
+    std::fs::create_dir_all(&folder).unwrap();
+    let size = format!("size={DISK_BYTES}");
+    run("mount", &["-t", "tmpfs", "-o", &size, "small", folder.to_str().unwrap()]).await.ok();
+    let disk = SmallDisk(folder);
+    if let Process::Log(member) = process {
+        cluster.folder.found(Path::new(BINARY), member).unwrap();
+    }
+    cluster.synod("up").await.ok();
+    cluster
+        .write("CREATE TABLE probe (id INT PRIMARY KEY, count INT); INSERT INTO probe VALUES (1, 0)")
+        .await;
+    cluster.wait_until_settled().await;
+    cluster.synod("switchover --to 1").await.ok();
+    cluster.wait_until_settled().await;
+    Some((cluster, disk))
+}
+
+/// Leaves little room, and starts payments once the primary knows. Room that vanishes all at once
+/// under load is absorbed by the reserve, and leaves no time in which to see writes slowed.
+async fn pay_into_little_room(cluster: &Cluster, disk: &SmallDisk) -> Payments {
+    disk.leave(HEADROOM);
+    let headroom = async || cluster.metric(store(1), "synod_store_write_headroom_bytes").await;
+    wait_until("the primary to notice", async || headroom().await <= HEADROOM as f64).await;
+    cluster.pay_with(4, MEMO_BYTES).await
+}
+
+/// Waits until writes are refused because `process` has no room, and checks that the rest works.
+async fn expect_slowing_and_then_refusal(cluster: &Cluster, process: Process) {
+    let mut session = cluster.connect(1).await;
+    let refusal = eventually("a refusal", async || {
+        assert!(cluster.pid(process).is_some(), "{process} has stopped");
+        let refusal = session.query("UPDATE probe SET count = count + 1 WHERE id = 1").await.err()?;
+        (cluster.metric(store(1), "synod_store_write_headroom_bytes").await == 0.0).then_some(refusal)
+    })
+    .await;
+    session.query("ROLLBACK; DROP TABLE probe").await.expect("a drop is never refused");
+    assert!(refusal.code() == Some(1040) && refusal.to_string().contains("disk is full"), "{refusal}");
+    assert!(cluster.metric(store(1), "synod_store_throttled_seconds_total").await > 0.0);
+
+    let total = session.scalar("SELECT SUM(balance) FROM accounts").await.unwrap();
+    assert_eq!(total.to_string(), "0");
+    let status = cluster.status().await;
+    assert_eq!((status.primary, status.health), (Some(MemberId::new(1)), Health::Unavailable));
+    assert!(status.advice[0].starts_with("No writes: a disk"), "{status:#?}");
+    let blame = format!("{process} has only").replacen("member", "Member", 1);
+    assert!(status.advice.iter().any(|line| line.starts_with(&blame)), "{status:#?}");
+}
+
+async fn fill_and_make_room(process: Process, dead: Option<u8>) {
+    let Some((cluster, disk)) = start(Cluster::of(3), process).await else { return };
+    dead.into_iter().for_each(|member| cluster.kill_member(member));
+    let payments = pay_into_little_room(&cluster, &disk).await;
+    expect_slowing_and_then_refusal(&cluster, process).await;
+
+    disk.make_room();
+    payments.wait_for_more(100).await;
+    let ledger = payments.finish().await;
+    assert!(ledger.unknown.is_empty(), "{:?} were left in doubt", ledger.unknown);
+    cluster.synod("up").await.ok();
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_leaders_disk_slows_writes_and_then_refuses_them_until_it_has_room() {
+    fill_and_make_room(log(1), None).await;
+}
+
+#[tokio::test]
+async fn the_primary_stores_disk_does_the_same() {
+    fill_and_make_room(store(1), None).await;
+}
+
+#[tokio::test]
+async fn so_does_the_disk_of_a_follower_that_the_majority_needs() {
+    fill_and_make_room(log(2), Some(3)).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_is_not_needed_waits_for_room_and_slows_nobody() {
+    let Some((cluster, disk)) = start(Cluster::of(3), log(2)).await else { return };
+    let payments = cluster.pay_with(4, 4 * MEMO_BYTES).await;
+    disk.leave(HEADROOM);
+    payments.wait_for_more(2 * RESERVE as usize / (4 * MEMO_BYTES)).await;
+    assert!(cluster.pid(log(2)).is_some(), "it ran out of room, and stopped");
+    assert_eq!(cluster.metric(store(1), "synod_store_throttled_seconds_total").await, 0.0);
+    let advice = cluster.status().await.advice.join("\n");
+    assert!(advice.contains("Member 2's log node has only") && !advice.contains("no help"), "{advice}");
+
+    disk.make_room();
+    payments.finish().await.check(&cluster).await;
+}
+
+/// The log is trimmed only up to what a majority of the stores have flushed.
+#[tokio::test]
+async fn a_log_that_cannot_be_trimmed_stops_growing_and_writes_resume_once_the_stores_are_back() {
+    let Some((cluster, disk)) = start(Cluster::of(3).trimming(), log(1)).await else { return };
+    [2, 3].into_iter().for_each(|member| cluster.kill(store(member)));
+    let payments = pay_into_little_room(&cluster, &disk).await;
+    expect_slowing_and_then_refusal(&cluster, log(1)).await;
+    assert!(cluster.status().await.advice.iter().any(|line| line.contains("cannot be trimmed")));
+
+    cluster.restart(store(2)).await;
+    payments.wait_for_more(100).await;
+    cluster.restart(store(3)).await;
+    payments.finish().await.check(&cluster).await;
+}
