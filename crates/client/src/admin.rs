@@ -2,7 +2,7 @@
 //!
 //! Any log node will do: one that does not lead names the leader, and the client goes there.
 
-use synod_types::{Addresses, MemberId};
+use synod_types::{Addresses, MemberId, Survivor};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
@@ -34,6 +34,14 @@ impl Client {
     /// Removes a member other than the primary. Returns once the change is chosen. Harmless to repeat.
     pub async fn remove_member(&self, id: MemberId) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Remove(id))).await
+    }
+
+    /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].
+    pub async fn survivor(&self) -> Result<Survivor, Error> {
+        match self.ask(&Question::Survivor).await? {
+            Answer::Survivor(survivor) => Ok(*survivor),
+            _ => Err(Error::unexpected_answer()),
+        }
     }
 
     /// The way out when no majority can form: the members in `keep`, which must include this log

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
-use synod_types::{Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Tip, TurnedAway, TxnId};
+use synod_types::{
+    Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Survivor, Tip, TurnedAway, TxnId,
+};
 
 use crate::{Report, Status, View};
 
@@ -120,6 +122,7 @@ pub enum Question {
         wait: Duration,
     },
     Status,
+    Survivor,
     Force {
         keep: Vec<MemberId>,
     },
@@ -135,9 +138,12 @@ impl Question {
     pub fn is_order(&self) -> bool {
         match self {
             Self::Order(_) | Self::Force { .. } => true,
-            Self::Confirm | Self::ClosedAt { .. } | Self::Outcome { .. } | Self::Status | Self::Fence(..) => {
-                false
-            }
+            Self::Confirm
+            | Self::ClosedAt { .. }
+            | Self::Outcome { .. }
+            | Self::Status
+            | Self::Survivor
+            | Self::Fence(..) => false,
         }
     }
 }
@@ -165,6 +171,8 @@ pub enum Answer {
     Outcome(Outcome),
     /// The node's status.
     Status(Box<Status>),
+    /// What the node has to offer to a forced recovery.
+    Survivor(Box<Survivor>),
     /// The cluster after an order was carried out.
     Done(View),
     /// The order must go to this member, whose log node is at this address.

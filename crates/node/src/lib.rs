@@ -16,6 +16,7 @@
 //! Any disk error stops the node: after a failed fsync nobody knows what the file holds.
 
 mod disk;
+mod given_up;
 mod history;
 mod links;
 mod meters;
@@ -23,4 +24,4 @@ mod node;
 mod process;
 mod serve;
 
-pub use process::{create, run};
+pub use process::{create, must_restart, revoke_vote, run};

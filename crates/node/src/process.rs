@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use synod_client::protocol::Call;
 use synod_config::Config;
 use synod_net::{Credentials, Identity, Listener};
+use synod_paxos::Halt;
 use synod_segments::{Folder, RealFolder};
 use synod_storage::{Opened, Options, Storage};
 use synod_telemetry::{Endpoints, Metrics};
@@ -20,7 +21,7 @@ use crate::disk::Disk;
 use crate::history::History;
 use crate::meters::Meters;
 use crate::node::{Context as NodeContext, Shared};
-use crate::serve;
+use crate::{given_up, serve};
 
 /// Writes a founding member's first state. The folder must be empty or missing.
 pub fn create(config: &Config) -> Result<()> {
@@ -32,6 +33,16 @@ pub fn create(config: &Config) -> Result<()> {
         )
     })?;
     Ok(Storage::create(folder(config)?, &options(config), Base::founding(membership))?)
+}
+
+/// Takes the vote from a stopped log node's folder, and leaves it all its entries.
+pub fn revoke_vote(config: &Config) -> Result<()> {
+    Ok(Storage::revoke_vote(&*folder(config)?)?)
+}
+
+/// Whether [`run`] has ended only so that a new process can start with an empty log.
+pub fn must_restart(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Halt::GivenUp { .. }))
 }
 
 /// Runs a log node until `shutdown` completes and any lease is handed over, or until it fails.
@@ -97,13 +108,22 @@ fn run_loop(
             serve::retire(&node).await;
         };
         tokio::select! {
-            error = driver => Err(error?),
+            error = driver => {
+                let error = error?;
+                if must_restart(&error) {
+                    given_up::mark(&node.config.log.dir).context("cannot mark the log as given up")?;
+                }
+                Err(error)
+            }
             () = retired => Ok(()),
         }
     })
 }
 
 fn open(config: &Config) -> Result<Opened> {
+    if let Some(kept) = given_up::set_aside_if_marked(&config.log.dir).context("cannot set the log aside")? {
+        warn!("keeping the log that was given up in {}, until you remove it", kept.display());
+    }
     // Far from `Incarnation::FOUNDING`, and short enough to read in a log line.
     let fresh = Incarnation(rand::random_range(1 << 44..1 << 48));
     let opened = Storage::open(folder(config)?, &options(config), fresh)?;

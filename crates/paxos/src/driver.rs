@@ -111,6 +111,9 @@ impl Core {
         let Envelope { from, message, .. } = envelope;
         self.turn.highest_seen = self.turn.highest_seen.max(from.reached.promised);
         let (peer, my_nonce) = (from.node.member, self.me.nonce);
+        if matches!(message, Message::Prepare { epoch, forced: true, .. } if epoch > self.promised) {
+            self.waive_survey();
+        }
         match message {
             Message::Survey => self.handle_survey(now, from),
             Message::Fetch { epoch, held } => self.handle_fetch(from, epoch, held),
@@ -124,7 +127,7 @@ impl Core {
             _ if matches!(self.state, State::Surveying(_)) => {}
             Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
             Message::Willing { summary } => self.handle_willing(from, summary),
-            Message::Prepare { epoch, vacant } => self.handle_prepare(now, from, epoch, vacant),
+            Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
                 self.handle_promise(from, epoch, summary);
             }

@@ -5,7 +5,7 @@ use synod_types::{Base, Epoch, Mark, MemberId, Slot, Write};
 
 use crate::driver::State;
 use crate::log::Log;
-use crate::{Accept, Ack, Beat, Core, Event, Halt, Message, Output, Piece, Reason, Time};
+use crate::{Accept, Ack, Beat, Core, Event, Message, Output, Piece, Reason, Time};
 
 /// This node's standing with the leader of the promised epoch. A new promise starts it afresh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -26,7 +26,8 @@ pub(crate) struct Following {
 pub(crate) enum Misfit {
     /// This log lacks the entry that the piece follows.
     Gap,
-    /// The piece contradicts an entry that this node knows to be chosen.
+    /// The piece contradicts an entry that this node knows to be chosen, or that a forced
+    /// recovery has given up.
     Diverged,
 }
 
@@ -46,9 +47,7 @@ impl Core {
                 let held = self.log.held(self.following.matched);
                 self.send(leader, Message::Reject { epoch, attempt, held });
             }
-            Err(Misfit::Diverged) => {
-                self.out.push(Output::Halt(Halt::Diverged { chosen: self.log.chosen() }))
-            }
+            Err(Misfit::Diverged) => self.out.push(Output::Halt(self.divergence())),
         }
     }
 
@@ -96,6 +95,9 @@ impl Core {
 
     /// Makes this log agree with a piece of another, and returns the slot up to which it does.
     pub(crate) fn take_piece(&mut self, now: Time, piece: Piece) -> Result<Slot, Misfit> {
+        if self.is_given_up_by(&piece) {
+            return Err(Misfit::Diverged);
+        }
         if let Some(base) = piece.base {
             self.take_base(now, *base)?;
         }

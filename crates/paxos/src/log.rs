@@ -57,6 +57,10 @@ impl Log {
         self.tip
     }
 
+    pub fn unchosen(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.index_after(self.chosen())..)
+    }
+
     pub fn unchosen_bytes(&self) -> usize {
         self.unchosen_bytes
     }

@@ -26,8 +26,9 @@ pub enum Message {
     Probe { vacant: bool },
     /// I would. Those who would not keep silent.
     Willing { summary: Summary },
-    /// Promise to accept nothing below `epoch`.
-    Prepare { epoch: Epoch, vacant: bool },
+    /// Promise to accept nothing below `epoch`. If `forced`, an operator has named you as one of the
+    /// only voters, so promise even if your survey is not over.
+    Prepare { epoch: Epoch, vacant: bool, forced: bool },
     /// Promised, durably.
     Promise { epoch: Epoch, nonce: u64, summary: Summary },
     /// Send the next piece of your log, unless you have promised above `epoch`.

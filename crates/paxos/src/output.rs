@@ -91,10 +91,19 @@ impl fmt::Display for Event {
 /// Why a node cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Halt {
-    /// Only a forced change of membership can bring this about.
+    /// A forced recovery went on without some of this node's entries. It can rejoin only with an empty
+    /// log, and the present one should be kept.
     #[error(
-        "this log holds chosen entries (up to slot {chosen}) that the cluster gave up in `synod member \
-         force`; move this member's log and store folders aside, keep them, and start it again"
+        "this log, which reaches position {through}, holds transactions that `synod member force` gave up"
+    )]
+    GivenUp {
+        /// Its last transaction.
+        through: Position,
+    },
+    /// Two logs have chosen different entries, which takes disks that have forgotten their votes.
+    #[error(
+        "the leader contradicts this log's chosen entries (up to slot {chosen}), so acknowledged commits \
+         may have been lost; move this member's log and store folders aside, keep them, and start it again"
     )]
     Diverged {
         /// This node's chosen point.

@@ -116,6 +116,14 @@ impl StateFiles {
     }
 }
 
+/// A folder without its seal passes for a copy.
+pub fn break_seal(folder: &dyn Folder) -> io::Result<()> {
+    if folder.open(SEAL)?.is_some() {
+        folder.remove(SEAL)?;
+    }
+    folder.sync()
+}
+
 fn new_seal(folder: &dyn Folder) -> io::Result<[u64; 3]> {
     let seal = folder.create(SEAL)?;
     seal.write_at(

@@ -8,7 +8,7 @@ use synod_segments::{Folder, Lock, Log, Point};
 use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId, Record, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
-use crate::state::{Found, StateFiles};
+use crate::state::{self, Found, StateFiles};
 use crate::{Error, History};
 
 /// Whose folder it is, and how it is kept.
@@ -54,6 +54,12 @@ impl Storage {
         options.open_log(folder.clone())?.skip(Point::default(), end_of(&base))?;
         let mut state = Found::read(&*folder)?.take_over(&*folder, options.cluster)?;
         Ok(state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?)
+    }
+
+    /// Has a folder that is not in use take a new incarnation when it is next opened.
+    pub fn revoke_vote(folder: &dyn Folder) -> Result<(), Error> {
+        let _lock = lock(folder)?;
+        Ok(state::break_seal(folder)?)
     }
 
     pub(crate) fn new(log: Log, state: StateFiles, history: History, base: Point, lock: Lock) -> Self {

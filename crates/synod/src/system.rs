@@ -3,7 +3,9 @@
 use std::fs::Permissions;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 
 use rustix::fs::Mode;
 use rustix::process::{Resource, getrlimit, setrlimit, umask};
@@ -73,6 +75,15 @@ pub fn termination() -> io::Result<impl Future<Output = ()> + Send + use<>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Replaces this process with a new run of the same command. It returns only if that fails.
+pub fn restart() -> io::Error {
+    logging::flush();
+    match std::env::current_exe() {
+        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
 
 /// Ends the process without running C++ destructors, which would pull RocksDB's locks from under its

@@ -68,6 +68,15 @@ impl Base {
         self.epochs[..started].last().map_or(Epoch(0), |start| start.epoch)
     }
 
+    /// Whether the chain of transactions passes through `tip`. An epoch has only one chain, so it is
+    /// enough that the position lies within that epoch's stretch of the log.
+    pub fn includes(&self, tip: Tip) -> bool {
+        let start = self.epochs.iter().find(|start| start.epoch == tip.id.epoch);
+        let last = self.closed_at(tip.id.epoch).unwrap_or(self.tip.position);
+        tip.position == Position(0)
+            || start.is_some_and(|start| start.after < tip.position && tip.position <= last)
+    }
+
     /// Where `epoch` was closed, if it has been: whatever its primary sequenced beyond this
     /// position was never agreed, and never will be.
     pub fn closed_at(&self, epoch: Epoch) -> Option<Position> {

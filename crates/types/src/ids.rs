@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -82,9 +83,31 @@ impl Incarnation {
 }
 
 impl Epoch {
+    /// Epochs fall into eras of this many. An election moves on by one round, so it stays in its era
+    /// or crosses into the next. Only a forced recovery skips an era.
+    const ERA: u64 = 1_000_000;
+
+    /// The start of 2026, in seconds since 1970.
+    const FIRST_ERA_BEGAN: u64 = 1_767_225_600;
+
     /// An epoch of `proposer`'s that is higher than this one.
     pub fn next_for(self, proposer: MemberId) -> Self {
         Self((self.0 / 10 + 1).saturating_mul(10).saturating_add(proposer.0.into()))
+    }
+
+    /// The epoch with which `proposer` forces a recovery, this being the highest that it knows of.
+    ///
+    /// It must lie above every epoch of the members that are given up, or a transaction ID could be
+    /// used twice. They cannot be asked, and may have been forced themselves. So the era is at least
+    /// the number of the present second, which no cluster can have reached by elections.
+    pub fn forced_for(self, proposer: MemberId, since_1970: Duration) -> Self {
+        let second = since_1970.as_secs().saturating_sub(Self::FIRST_ERA_BEGAN);
+        Self(second.max(self.0 / Self::ERA + 2).saturating_mul(Self::ERA)).next_for(proposer)
+    }
+
+    /// Whether an operator has forced a recovery between `earlier` and this epoch.
+    pub fn is_forced_since(self, earlier: Self) -> bool {
+        self.0 / Self::ERA > earlier.0 / Self::ERA + 1
     }
 
     /// The member that proposed this epoch. Epoch 0, in which a cluster is created, has none.
@@ -208,6 +231,13 @@ mod tests {
         let epoch = Epoch(39).next_for(MemberId::new(2));
         assert_eq!((epoch, epoch.proposer()), (Epoch(42), Some(MemberId::new(2))));
         assert_eq!(Epoch(0).proposer(), None);
+    }
+
+    #[test]
+    fn a_forced_epoch_is_told_from_an_elected_one_even_if_the_clock_is_wrong() {
+        let (last_of_era, member) = (Epoch(999_991), MemberId::new(2));
+        assert!(!last_of_era.next_for(member).is_forced_since(last_of_era));
+        assert!(last_of_era.forced_for(member, Duration::ZERO).is_forced_since(last_of_era));
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub enum Bug {
     ForgetPromise,
     /// Let the outcomes run ahead of the node's own log, on disk and when they come from a peer.
     OutcomesAhead,
+    /// Let a forced recovery take all that the survivors know of for held, holes or not.
+    ForceIgnoresHoles,
 }
 
 #[cfg(feature = "planted")]

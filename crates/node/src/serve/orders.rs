@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use synod_client::Client;
 use synod_client::protocol::{Answer, Order, Question};
@@ -186,7 +186,7 @@ pub async fn force(node: &Shared, relay: &Relay, keep: Vec<MemberId>) -> Result<
     warn!("an operator is forcing the membership: commits that only other members hold are lost");
     for _ in 0..TRY_PERIODS {
         let before = node.update(|node, now| {
-            node.core.force(now, voters.clone());
+            node.core.force(now, voters.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             node.core.promised()
         });
         let forced = node.wait_for(lease * 2, |node, _| {

@@ -52,6 +52,11 @@ async fn answer(node: &Shared, relay: &Relay, question: Question) -> Result<Answ
             Answer::Outcome(outcome::settle(node, relay, id, user, wait.min(MAX_WAIT)).await)
         }
         Question::Status => Answer::Status(Box::new(node.look(|state, now| state.status(now, node)))),
+        Question::Survivor => {
+            Answer::Survivor(Box::new(node.look(|state, _| {
+                state.core.survivor(node.history.positions(state.core.base().tip.position))
+            })))
+        }
         Question::Force { keep } => orders::force(node, relay, keep).await?,
         Question::Order(order) => orders::route(node, order).await?,
         Question::Fence(id, user) => orders::fence(node, id, user).await,

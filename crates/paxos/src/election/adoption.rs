@@ -5,8 +5,9 @@ use synod_types::{Epoch, MemberId, Slot, Witness};
 use super::tally::Count;
 use super::{Candidate, Phase, Survey};
 use crate::driver::State;
+use crate::follower::Misfit;
 use crate::log::Log;
-use crate::{Core, Held, Message, Piece, Time};
+use crate::{Core, Halt, Held, Message, Output, Piece, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Adoption {
@@ -50,8 +51,15 @@ impl Core {
         if epoch != self.promised || source != adoption.source || adoption.is_done(&self.log) {
             return;
         }
-        // A piece that does not fit ends the attempt, by letting it run out of time.
-        let Ok(matched) = self.take_piece(now, piece) else { return };
+        let matched = match self.take_piece(now, piece) {
+            Ok(matched) => matched,
+            // A node that surveys hears no leader, so this is where it learns that it was given up.
+            Err(Misfit::Diverged) if matches!(self.divergence(), Halt::GivenUp { .. }) => {
+                return self.out.push(Output::Halt(self.divergence()));
+            }
+            // Any other piece that does not fit ends the attempt, by letting it run out of time.
+            Err(_) => return,
+        };
         if matched > adoption.matched {
             adoption.matched = matched;
             self.fetch_next(&adoption);

@@ -8,12 +8,14 @@
 //! leaves it free to go on following, and does not force a new election on a healthy leader.
 
 mod adoption;
+mod force;
 mod survey;
 mod tally;
 mod turn;
 mod voter;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Witness};
 
@@ -25,14 +27,18 @@ use crate::driver::State;
 use crate::loyalty::Loyalty;
 use crate::{Core, Event, Message, Reason, Summary, Time};
 
-/// A forced epoch leaps this far, beyond any that the members who were given up can have reached.
-const FORCED_LEAP: u64 = 10_000;
+/// An operator's order to go on without a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Forced {
+    /// They replace the log's voters.
+    voters: Vec<NodeId>,
+    since_1970: Duration,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
     vacant: bool,
-    /// The voters named by an operator, who replace the log's.
-    forced: Option<Vec<NodeId>>,
+    forced: Option<Forced>,
     gives_up_at: Time,
     phase: Phase,
 }
@@ -63,17 +69,6 @@ impl Core {
     pub fn campaign(&mut self, now: Time) {
         let vacant = !self.store_is_ready(now, self.log.base().tip.position);
         self.prepare(now, vacant, None);
-    }
-
-    /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.
-    ///
-    /// This is the operator's way out when no majority can form. It is outside Paxos: a commit
-    /// that none of `voters` holds is lost.
-    pub fn force(&mut self, now: Time, voters: Vec<NodeId>) {
-        if matches!(self.state, State::Surveying(_)) {
-            self.state = State::Follower;
-        }
-        self.prepare(now, true, Some(voters));
     }
 
     pub(crate) fn poll_election(&mut self, now: Time) {
@@ -123,9 +118,9 @@ impl Core {
         }
     }
 
-    fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Vec<NodeId>>) {
+    fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
         let own = self.log.membership();
-        let audience = match &self.state {
+        let mut audience = match &self.state {
             State::Surveying(_) => return,
             State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => {
                 willing.audience(own)
@@ -136,16 +131,17 @@ impl Core {
             return;
         }
         self.stand_down(now, Reason::Released);
-        let leap = if forced.is_some() { FORCED_LEAP } else { 0 };
-        let above = self.promised.max(self.turn.highest_seen).0.saturating_add(leap);
-        let epoch = Epoch(above).next_for(self.member());
-        self.turn.highest_seen = epoch;
+        let highest = self.promised.max(self.turn.highest_seen);
+        let mut epoch = highest.next_for(self.member());
         let mut gives_up_at = self.turn.give_way(now, &self.config);
-        if forced.is_some() {
+        if let Some(Forced { voters, since_1970 }) = &forced {
+            epoch = highest.forced_for(self.member(), *since_1970);
+            audience = voters.iter().map(|voter| voter.member).collect();
             gives_up_at += self.config.lease;
         }
+        self.turn.highest_seen = epoch;
         self.tell(Event::Standing { epoch, vacant });
-        self.canvass(audience, &Message::Prepare { epoch, vacant });
+        self.canvass(audience, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
         let phase = Phase::Preparing { epoch, promises: Tally::default() };
         self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
     }
@@ -158,7 +154,7 @@ impl Core {
         };
         // This node's own promise is counted here and made below, with no step between.
         let count = promises.count(self.me.node, self.log.summary(), &self.witnesses);
-        if !forced.as_ref().map_or_else(|| count.elects(), |voters| count.includes(voters)) {
+        if !forced.as_ref().map_or_else(|| count.elects(), |forced| count.includes(&forced.voters)) {
             return;
         }
         let epoch = *epoch;
@@ -181,7 +177,7 @@ impl Core {
         if !adoption.is_done(&self.log) || self.disk.durable().promised != self.promised {
             return;
         }
-        let forced = forced.as_ref().map(|voters| with_only_voters(self.log.membership(), voters));
+        let forced = forced.as_ref().map(|forced| with_only_voters(self.log.membership(), &forced.voters));
         let has_primary =
             !vacant && self.store.progress(now).is_ready(self.log.base().tip.position, u64::MAX);
         self.open_epoch(now, has_primary, forced);

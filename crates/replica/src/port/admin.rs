@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use synod_net::{Credentials, Error, dial};
-use synod_types::{DiskSpace, MemberId, Position};
+use synod_types::{DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
 use crate::{Progress, Role, Throttling};
@@ -14,6 +14,8 @@ pub struct StoreStatus {
     pub role: Role,
     /// The last position that reads can see.
     pub applied: Position,
+    /// The last transaction in its rows, by which they can be compared with a log.
+    pub tip: Tip,
     /// The last position in its engine's files.
     pub flushed: Position,
     /// Its log node hears from a primary, and it is less than about a lease period behind that node.

@@ -52,6 +52,7 @@ fn status(state: &State) -> StoreStatus {
     StoreStatus {
         role: state.role(),
         applied: store.position(),
+        tip: store.applied(),
         flushed: store.flushed(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),

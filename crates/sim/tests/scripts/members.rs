@@ -81,7 +81,7 @@ fn a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote() {
     cluster.now += LEASE;
 
     let kept = [B, C].map(|member| cluster.core(member).node());
-    cluster.step(B, |core, now| core.force(now, kept.into()));
+    cluster.step(B, |core, now| core.force(now, kept.into(), Default::default()));
     cluster.now += LEASE / 2;
     cluster.poll(B);
     assert_eq!(cluster.role(B), Role::Candidate);

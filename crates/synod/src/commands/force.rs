@@ -4,15 +4,17 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use synod_types::{MemberId, Position};
+use synod_types::{MemberId, Recovery, StoreState, Survivor, TxnId};
+use tokio::time::timeout;
 
 use super::Target;
-use crate::layout::Process;
-use crate::remote::{Report, Survey};
+use crate::layout::{Folder, Process};
+use crate::remote::Survey;
 
 /// Longer than usual: a member that is merely slow must not be given up.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
+const IDS_PER_LINE: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,58 +27,94 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
-    let (keep, lost) = assess(&remote.survey(ANSWER_WITHIN).await, true)?;
+    let recovery = plan(&remote.survey(ANSWER_WITHIN).await).await?;
+    explain(&recovery);
     ensure!(args.yes || is_confirmed()?, "nothing was changed; to accept the loss, repeat with --yes");
 
     // The operator may have thought for a long time, and a member may have come back meanwhile.
     let survey = remote.survey(ANSWER_WITHIN).await;
-    ensure!(assess(&survey, false)?.0 == keep, "the members that answer have changed: run this again");
-    if let Some(folder) = args.target.folder()? {
-        for &member in lost.iter().filter(|member| folder.members().contains(member)) {
-            folder.stop(&Process::of(member)).await?;
-            for kept in folder.set_data_aside(member)? {
-                say!("Member {member}'s data is set aside, as {}.", kept.display());
-            }
-        }
-    }
-    let forced = tokio::time::timeout(PATIENCE, survey.best_log_node()?.0.force(keep.clone())).await;
+    let again = plan(&survey).await?;
+    let end = |it: &Recovery| it.safe.0 + it.in_doubt.len() as u64;
+    let is_same = again.keep == recovery.keep && end(&again) == end(&recovery) && again.safe >= recovery.safe;
+    ensure!(is_same, "the members that answer have changed: run this again");
+
+    let keep = kept(&recovery);
+    let forced = timeout(PATIENCE, survey.0[&again.source].client.force(keep.clone())).await;
     let view = forced.context("there was no answer: see `synod status` before trying again")??;
     say!("The cluster goes on in epoch {}, with the votes of {}.", view.epoch, list(&keep));
-    if !lost.is_empty() {
-        say!("Start {} with empty folders to regain their votes, or use `synod member remove`.", list(&lost));
+    if let Some(folder) = args.target.folder()? {
+        revoke_votes(&folder, &recovery.give_up).await?;
+    }
+    if !recovery.give_up.is_empty() {
+        say!("Start {} one at a time, or use `synod member remove`.", list(&recovery.give_up));
     }
     Ok(())
 }
 
-/// Who would be kept and who given up, or why force is the wrong thing.
-fn assess(survey: &Survey, is_explained: bool) -> Result<(Vec<MemberId>, Vec<MemberId>)> {
+/// Asks every log node that is up what it holds, and decides from that and from what its store said.
+async fn plan(survey: &Survey) -> Result<Recovery> {
     survey.best_log_node()?;
-    let membership = survey.membership().context("no member that answers has a log to go on from")?;
-    let report = Report::of(survey);
-    let (keep, lost): (Vec<_>, Vec<_>) = report.members.iter().partition(|member| member.log_error.is_none());
-    let (present, votes) = (keep.iter().filter(|member| member.voter).count(), membership.voters().count());
-    ensure!(
-        report.primary.is_none() && present <= votes / 2,
-        "{present} of {votes} voters answer, which is a majority: nothing needs forcing; see `synod status`"
-    );
-    let safe = keep.iter().filter_map(|member| member.chosen).max().unwrap_or_default();
-    let [keep, lost] = [keep, lost].map(|members| members.iter().map(|member| member.id).collect::<Vec<_>>());
-    if is_explained {
-        say!("Only {present} of {votes} voters answer with their disks, so no majority can form.");
-        explain(&keep, &lost, safe);
+    let mut survivors = Vec::new();
+    for (member, sighting) in survey.0.iter().filter(|(_, sighting)| sighting.log.is_ok()) {
+        let answer = timeout(ANSWER_WITHIN, sighting.client.survivor()).await.ok().and_then(Result::ok);
+        let survivor =
+            answer.with_context(|| format!("member {member} has stopped answering: run this again"))?;
+        let store =
+            sighting.store.as_ref().ok().map(|it| StoreState { applied: it.tip, flushed: it.flushed });
+        survivors.push(Survivor { store, ..survivor });
     }
-    Ok((keep, lost))
+    Ok(Recovery::plan(&survivors)?)
 }
 
-fn explain(keep: &[MemberId], lost: &[MemberId], safe: Position) {
-    say!("The cluster would go on from the best log of {}.\n", list(keep));
-    say!("Safe:        every commit up to position {safe}.");
+fn explain(recovery: &Recovery) {
+    let Recovery { source, give_up, safe, in_doubt, stores_ahead, .. } = recovery;
+    // First, because there may be thousands, and the rest must stay on the screen.
+    if !in_doubt.is_empty() {
+        say!("Transactions in doubt:");
+        for ids in in_doubt.chunks(IDS_PER_LINE) {
+            say!("    {}", ids.iter().map(TxnId::to_string).collect::<Vec<_>>().join(" "));
+        }
+        say!("");
+    }
+    say!("No majority can form. The cluster would go on with {},", list(&kept(recovery)));
+    say!("from the log of member {source}.\n");
+    say!("Safe:        every commit up to position {safe}. The kept stores and logs hold them all.");
+    if !in_doubt.is_empty() {
+        say!(
+            "In doubt:    the {} listed above will be COMMITTED. Their clients may have been told",
+            in_doubt.len()
+        );
+        say!("             that they were refused, and have paid again. Keep the list, and check each.");
+    }
     say!("May be lost: any later commit, even if it was acknowledged. How many there are cannot be known");
     say!("             from here. Their IDs will read as aborted, and their positions will be used again.");
-    if !lost.is_empty() {
-        say!("Given up:    {}. If those disks can be brought back, do that instead. Afterwards", list(lost));
-        say!("             they must NEVER run again with their data, or there may be two clusters.");
+    for (member, reaches) in stores_ahead {
+        say!(
+            "Lost:        member {member}'s store holds commits, as far as position {reaches}, that are in no log."
+        );
+        say!("             It will keep those rows in `store/diverged-*`, and be rebuilt.");
     }
+    if !give_up.is_empty() {
+        say!("Given up:    {}. If those disks can be brought back, do that instead. Two of", list(give_up));
+        say!("             them that run out of reach of the kept members may form a second cluster.");
+    }
+}
+
+/// `synod up` would start the members in this folder together, and they might elect one of their own.
+async fn revoke_votes(folder: &Folder, given_up: &[MemberId]) -> Result<()> {
+    for &member in given_up.iter().filter(|member| folder.members().contains(member)) {
+        folder.stop(&Process::of(member)).await?;
+        let config = folder.member(member)?;
+        if config.log.dir.exists() {
+            synod_node::revoke_vote(&config)?;
+            say!("Member {member}'s data stays where it is, without a vote.");
+        }
+    }
+    Ok(())
+}
+
+fn kept(recovery: &Recovery) -> Vec<MemberId> {
+    recovery.keep.iter().map(|node| node.member).collect()
 }
 
 fn is_confirmed() -> Result<bool> {

@@ -42,7 +42,13 @@ pub fn log(args: LogArgs) -> Result<()> {
     }
     let _claim = begin(config.log.pid_file.as_deref())?;
     system::make_private(&config.log.dir);
-    system::run(LOG_WORKERS, async { synod_node::run(config, system::termination()?).await })
+    match system::run(LOG_WORKERS, async { synod_node::run(config, system::termination()?).await }) {
+        Err(why) if synod_node::must_restart(&why) => {
+            tracing::warn!("{why}; starting again with an empty log");
+            Err(why.context(format!("cannot restart ({}): start it again", system::restart())))
+        }
+        ended => ended,
+    }
 }
 
 pub fn store(args: Args) -> Result<()> {

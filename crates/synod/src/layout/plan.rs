@@ -194,12 +194,6 @@ impl Folder {
         set_aside(&self.member_folder(id), "removed")
     }
 
-    /// Leaves a stopped member with empty disks. Its data is kept, in the folders that are returned.
-    pub fn set_data_aside(&self, id: MemberId) -> Result<Vec<PathBuf>> {
-        let Config { log, store, .. } = self.member(id)?;
-        [log.dir, store.dir].iter().filter_map(|data| set_aside(data, "lost").transpose()).collect()
-    }
-
     fn write_member(
         &self,
         mut config: Config,

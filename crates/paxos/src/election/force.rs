@@ -1,0 +1,81 @@
+//! Forcing: the operator's way out when no majority can form.
+//!
+//! It is an election in which the named members stand in for a majority, and so it is outside Paxos:
+//! a commit that none of them holds is lost. Its epoch skips an era. By that a member which was given
+//! up, and comes back, knows why the leader lacks entries that it has. It then stops without cutting
+//! any of them, for they may be the only copy of an acknowledged commit.
+
+use std::time::Duration;
+
+use synod_types::{Entry, Epoch, NodeId, Position, Record, Slot, Survivor};
+
+use super::Forced;
+use crate::driver::State;
+use crate::{Core, Halt, Piece, Time};
+
+impl Core {
+    /// This node's account for [`Recovery::plan`](synod_types::Recovery::plan). `files` are the
+    /// stretches of chosen transactions in its history.
+    pub fn survivor(&self, files: Vec<(Position, Position)>) -> Survivor {
+        let mut log = self.log.base().clone();
+        self.log.unchosen().for_each(|entry| log.advance(entry));
+        let txns = self.log.unchosen().filter_map(Entry::batch).flat_map(|batch| batch.txns());
+        Survivor {
+            node: self.me.node,
+            is_waiting: matches!(self.state, State::Surveying(_)),
+            log,
+            chosen: self.log.chosen(),
+            unchosen: txns.map(|txn| txn.id).collect(),
+            files,
+            store: None,
+        }
+    }
+
+    /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.
+    /// `since_1970` is the time of day: see [`Epoch::forced_for`].
+    pub fn force(&mut self, now: Time, voters: Vec<NodeId>, since_1970: Duration) {
+        self.waive_survey();
+        self.prepare(now, true, Some(Forced { voters, since_1970 }));
+    }
+
+    /// A survey would wait for the very members that are being given up.
+    pub(crate) fn waive_survey(&mut self) {
+        if matches!(self.state, State::Surveying(_)) {
+            self.state = State::Follower;
+        }
+    }
+
+    /// Whether `piece` shows that a recovery was forced from a lower log than this one, and so without
+    /// some transactions that are here. That cannot happen to a member that was kept.
+    pub(crate) fn is_given_up_by(&self, piece: &Piece) -> bool {
+        let last_epoch = self.log.last_epoch();
+        if !self.promised.is_forced_since(last_epoch) {
+            return false;
+        }
+        let lacks_ours = |epoch: Epoch, slot: Slot, previous: Epoch, after: Position| {
+            let forced_from = (previous, slot.previous());
+            epoch.is_forced_since(previous)
+                && forced_from < self.log.height()
+                && after < self.log.tip().position
+        };
+        let in_base = piece.base.iter().any(|base| {
+            let mut later = base.epochs.iter().filter(|start| start.epoch > last_epoch);
+            later.any(|it| lacks_ours(it.epoch, it.slot, base.epoch_at(it.slot.previous()), it.after))
+        });
+        in_base
+            || piece.entries.iter().any(|entry| match entry.record {
+                Record::Epoch { previous, .. } if entry.epoch > last_epoch => {
+                    lacks_ours(entry.epoch, entry.slot, previous, entry.position)
+                }
+                _ => false,
+            })
+    }
+
+    /// Why this node stops, now that the promised epoch's log has contradicted its own.
+    pub(crate) fn divergence(&self) -> Halt {
+        match self.promised.is_forced_since(self.log.last_epoch()) {
+            true => Halt::GivenUp { through: self.log.tip().position },
+            false => Halt::Diverged { chosen: self.log.chosen() },
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Deciding whether, and with what, a cluster that has lost its majority can be forced to go on.
+//!
+//! Each member that is left gives an account of itself, a [`Survivor`]. From those alone,
+//! [`Recovery::plan`] works out what the operator is told, and who is kept. The command and the
+//! simulator both go by it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::planted::{self, Bug};
+use crate::{Base, Holdings, MemberId, NodeId, Position, Slot, Tip, TxnId};
+
+/// What one member has to offer to a forced recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    /// Its member and disk.
+    pub node: NodeId,
+    /// It casts no vote until other members have vouched for its disk.
+    pub is_waiting: bool,
+    /// Its whole log, summed up as if all of it were chosen.
+    pub log: Base,
+    /// The last slot that it knows to be chosen.
+    pub chosen: Slot,
+    /// The transactions beyond that slot, in order.
+    pub unchosen: Vec<TxnId>,
+    /// The stretches of chosen transactions that are in its files, as in [`Holdings::log`].
+    pub files: Vec<(Position, Position)>,
+    /// Its store, if that answers. The log node leaves this for the caller to fill in, because a
+    /// former primary's store does not attach to it until there is a majority again.
+    pub store: Option<StoreState>,
+}
+
+/// How far a survivor's store has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreState {
+    /// The last transaction in its rows.
+    pub applied: Tip,
+    /// The last one that it would still have after a power cut.
+    pub flushed: Position,
+}
+
+/// What forcing would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The member with the highest log. The order goes to it, and the cluster goes on from its log.
+    pub source: MemberId,
+    /// The new voters.
+    pub keep: Vec<NodeId>,
+    /// The members that lose their votes.
+    pub give_up: Vec<MemberId>,
+    /// Every commit up to here is kept, and the kept members can rebuild the rows from what they hold.
+    pub safe: Position,
+    /// The transactions after `safe`, which forcing commits. Each may have been acknowledged, but it
+    /// may just as well have been refused by an election of which no survivor has heard.
+    pub in_doubt: Vec<TxnId>,
+    /// The members whose stores hold commits that the log has lost, and how far those stores reach.
+    pub stores_ahead: Vec<(MemberId, Position)>,
+}
+
+/// Why forcing is the wrong thing to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ForceRefused {
+    #[error("no member that answers has a log to go on from")]
+    NoLog,
+    #[error(
+        "{present} of {votes} voters answer, which is a majority: nothing needs forcing; see `synod status`"
+    )]
+    HasMajority { present: usize, votes: usize },
+    #[error(
+        "the members that answer could never serve: their log reaches position {needed}, but their \
+         stores and log files can rebuild the rows only up to position {held}. Start their stores if \
+         those are down; otherwise another member must be brought back"
+    )]
+    Incomplete { held: Position, needed: Position },
+}
+
+impl Recovery {
+    /// Plans a recovery with every member that answers.
+    pub fn plan(survivors: &[Survivor]) -> Result<Self, ForceRefused> {
+        // An empty log lists nobody, and a member that has been removed cannot lead.
+        let leaders = survivors.iter().filter(|it| it.log.membership.get(it.node.member).is_some());
+        let best = leaders.max_by_key(|it| (it.log.epoch(), it.log.slot)).ok_or(ForceRefused::NoLog)?;
+        let membership = &best.log.membership;
+        let kept: Vec<_> = survivors.iter().filter(|it| it.can_follow(best)).collect();
+
+        // Members that wait are no majority, unless all are here and so about to vouch for each other.
+        let is_here = |voter: NodeId| kept.iter().any(|it| it.node.member == voter.member);
+        let is_all_here = membership.voters().all(is_here);
+        let votes_now = |it: &&&Survivor| membership.is_voter(it.node) && (is_all_here || !it.is_waiting);
+        let (present, votes) = (kept.iter().filter(votes_now).count(), membership.voters().count());
+        if present > votes / 2 {
+            return Err(ForceRefused::HasMajority { present, votes });
+        }
+
+        let (mut holdings, mut stores_ahead, mut safe) = (Vec::new(), Vec::new(), Position(0));
+        for survivor in &kept {
+            let (usable, ahead) = match survivor.store {
+                Some(store) if best.log.includes(store.applied) => (Some(store), None),
+                other => (None, other),
+            };
+            stores_ahead.extend(ahead.map(|store| (survivor.node.member, store.applied.position)));
+            // A store applies only what is chosen, and may know more of that than a restarted log node.
+            let applied = usable.map_or(Position(0), |store| store.applied.position);
+            safe = safe.max(applied).max(survivor.chosen_position());
+            let flushed = usable.map_or(Position(0), |store| store.flushed);
+            holdings.push(Holdings { flushed, log: survivor.files.clone() });
+        }
+        // The others' unchosen entries are cut, or are among these.
+        let needed = best.log.tip.position;
+        holdings.push(Holdings { flushed: Position(0), log: vec![(best.chosen_position(), needed)] });
+        let held = Holdings::rebuildable_through(&holdings);
+        if held < needed && !planted::is_on(Bug::ForceIgnoresHoles) {
+            return Err(ForceRefused::Incomplete { held, needed });
+        }
+
+        let keep: Vec<_> = kept.iter().map(|it| it.node).collect();
+        let members = membership.members().iter().map(|member| member.id);
+        Ok(Self {
+            source: best.node.member,
+            give_up: members.filter(|&id| keep.iter().all(|node| node.member != id)).collect(),
+            keep,
+            safe,
+            in_doubt: best.unchosen[safe.since(best.chosen_position()) as usize..].to_vec(),
+            stores_ahead,
+        })
+    }
+}
+
+impl Survivor {
+    fn chosen_position(&self) -> Position {
+        Position(self.log.tip.position.0.saturating_sub(self.unchosen.len() as u64))
+    }
+
+    /// Whether it is a member of `best`'s log, and all that it takes for chosen is in that log. An
+    /// earlier forced recovery may have left it with other entries.
+    fn can_follow(&self, best: &Self) -> bool {
+        best.log.membership.get(self.node.member).is_some()
+            && self.chosen <= best.log.slot
+            && self.log.epoch_at(self.chosen) == best.log.epoch_at(self.chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, EpochStart, Incarnation, Membership};
+
+    const EPOCH: Epoch = Epoch(11);
+
+    fn id(number: u64) -> TxnId {
+        TxnId { epoch: EPOCH, number }
+    }
+
+    fn tip(position: u64) -> Tip {
+        Tip { id: id(position), position: Position(position), ..Tip::default() }
+    }
+
+    /// One of five, whose log has an epoch record in slot 2 and then a transaction in each slot.
+    fn survivor(member: u8, chosen: u64, end: u64, files: &[(u64, u64)], store: Option<u64>) -> Survivor {
+        let membership = Membership::founding((1..=5).map(|n| (MemberId::new(n), Default::default())));
+        let start = EpochStart { epoch: EPOCH, slot: Slot(2), after: Position(0), primary: None };
+        Survivor {
+            node: NodeId { member: MemberId::new(member), incarnation: Incarnation::FOUNDING },
+            is_waiting: false,
+            log: Base { slot: Slot(end + 2), tip: tip(end), membership, epochs: vec![start] },
+            chosen: Slot(chosen + 2),
+            unchosen: (chosen + 1..=end).map(id).collect(),
+            files: files.iter().map(|&(after, through)| (Position(after), Position(through))).collect(),
+            store: store.map(|at| StoreState { applied: tip(at), flushed: Position(at) }),
+        }
+    }
+
+    #[test]
+    fn a_hole_is_fatal_unless_another_survivor_bridges_it() {
+        let skipped = survivor(1, 100, 100, &[(0, 10), (90, 100)], Some(10));
+        let refusal = ForceRefused::Incomplete { held: Position(10), needed: Position(100) };
+        assert_eq!(Recovery::plan(std::slice::from_ref(&skipped)), Err(refusal));
+        let recovery = Recovery::plan(&[skipped, survivor(2, 95, 95, &[], Some(92))]).unwrap();
+        assert_eq!((recovery.source.get(), recovery.safe), (1, Position(100)));
+    }
+
+    #[test]
+    fn only_what_no_survivor_knows_to_be_chosen_is_in_doubt() {
+        let survivors = [survivor(1, 10, 14, &[(0, 10)], None), survivor(2, 11, 12, &[], Some(12))];
+        let recovery = Recovery::plan(&survivors).unwrap();
+        assert_eq!((recovery.safe, recovery.in_doubt), (Position(12), vec![id(13), id(14)]));
+    }
+
+    #[test]
+    fn a_store_that_the_log_does_not_bear_out_is_no_copy() {
+        let mut survivor = survivor(1, 100, 100, &[(90, 100)], Some(95));
+        assert!(Recovery::plan(&[survivor.clone()]).is_ok());
+        for applied in [tip(101), Tip { id: TxnId { epoch: Epoch(22), number: 1 }, ..tip(99) }] {
+            survivor.store = Some(StoreState { applied, flushed: Position(95) });
+            assert!(matches!(Recovery::plan(&[survivor.clone()]), Err(ForceRefused::Incomplete { .. })));
+        }
+    }
+
+    #[test]
+    fn voters_that_wait_for_a_dead_member_are_no_majority() {
+        let plan = |count, is_waiting| {
+            let waiting = |member| Survivor { is_waiting, ..survivor(member, 5, 5, &[(0, 5)], None) };
+            Recovery::plan(&(1..=count).map(waiting).collect::<Vec<_>>()).map(|it| it.give_up.len())
+        };
+        assert_eq!(plan(3, true), Ok(2));
+        assert_eq!(plan(3, false), Err(ForceRefused::HasMajority { present: 3, votes: 5 }));
+        assert_eq!(plan(5, true), Err(ForceRefused::HasMajority { present: 5, votes: 5 }));
+    }
+}
