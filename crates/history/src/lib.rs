@@ -22,7 +22,7 @@ mod trim;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use synod_paxos::{Core, Retention};
@@ -99,6 +99,8 @@ struct Shared<H> {
     trimmed: AtomicU64,
     /// Requests to peers that have timed out since the last that did not.
     timeouts: AtomicU32,
+    /// Whether a leader has borne out this log since the process started.
+    has_joined: AtomicBool,
 }
 
 impl<H> Clone for History<H> {
@@ -125,6 +127,7 @@ impl<H: Host> History<H> {
             flushed: 0.into(),
             trimmed: 0.into(),
             timeouts: 0.into(),
+            has_joined: false.into(),
         };
         shared.publish();
         Ok(Self(Arc::new(shared)))
@@ -144,6 +147,7 @@ impl<H: Host> History<H> {
 
     /// Takes note of what the core knows now. `peers` are the other members, with their addresses.
     pub fn learn_from(&self, core: &Core, peers: Vec<(MemberId, String)>) {
+        self.0.has_joined.fetch_or(core.has_joined_leader(), Relaxed);
         let facts =
             Facts { chosen: core.base().clone(), leader: core.leader(), peers, retention: core.retention() };
         if *self.0.facts.borrow() != facts {
@@ -182,6 +186,10 @@ impl<H: Host> History<H> {
     /// "Committed" needs only the ID among the chosen ones. "Aborted" needs `last_chance`, and every
     /// chosen ID up to there.
     pub fn outcome(&self, id: TxnId, last_chance: Option<Position>) -> io::Result<Outcome> {
+        // While this node was away, a forced recovery may have given its log up.
+        if !self.0.has_joined.load(Relaxed) {
+            return Ok(Outcome::Pending);
+        }
         Ok(match self.0.outcomes.lookup(id)? {
             Lookup::Committed => Outcome::Committed,
             Lookup::Forgotten => Outcome::Forgotten,

@@ -107,6 +107,11 @@ impl Core {
         if matches!(self.state, State::Leader(_)) { Some(self.member()) } else { self.following.leader }
     }
 
+    /// Whether its chosen log has reached the epoch of the leader that it follows.
+    pub fn has_joined_leader(&self) -> bool {
+        self.leader().is_some() && self.log.base().epoch() == self.promised
+    }
+
     /// Who holds a live lease, and in which epoch, as far as this node knows.
     pub fn primary(&self, now: Time) -> Option<(Epoch, MemberId)> {
         let start = self.log.base().epochs.last()?;
