@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease, Reporter, Subscription};
 use synod_store::{Fault, Store};
-use synod_types::{Position, Tip};
+use synod_types::{Epoch, Position, Tip};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +30,7 @@ pub(super) async fn until_granted(
     };
     let end = tokio::select! {
         Err(setback) = follower.apply_chosen() => Err(setback),
+        Err(setback) = follower.watch_for_force() => Err(setback),
         granted = follower.acquire(attachment) => granted,
     };
     memory.is_chain_checked = follower.chain_checked.initialized();
@@ -73,6 +74,18 @@ impl Follower<'_> {
             // The log starts right after the rows, so it is left to the first batch.
             Err(synod_client::Error::Trimmed { oldest }) if oldest <= ours.position => Ok(()),
             Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Rows that were checked once stay right, unless a recovery is forced while the store runs.
+    async fn watch_for_force(&self) -> Result<Infallible, Setback> {
+        let mut view = self.life.state.view.clone();
+        loop {
+            let epoch = view.borrow_and_update().as_ref().map(|view| view.epoch);
+            check_not_given_up(self.life, epoch.unwrap_or_default()).await?;
+            if view.changed().await.is_err() {
+                return std::future::pending().await;
+            }
         }
     }
 
@@ -145,6 +158,21 @@ impl Follower<'_> {
             }
         }
     }
+}
+
+/// Fails if a forced recovery, at or before `epoch`, went on without the rows' last transaction. This
+/// goes by the epoch table, so it works however much of the log has been trimmed.
+pub(super) async fn check_not_given_up(life: &Life, epoch: Epoch) -> Result<(), Setback> {
+    let Tip { id, position, .. } = life.state.store().applied();
+    if position == Position(0) || !epoch.is_forced_since(id.epoch) {
+        return Ok(());
+    }
+    let began = life.log.closed_at(Epoch(id.epoch.0.saturating_sub(1))).await?;
+    if began < position && position <= life.log.closed_at(id.epoch).await? {
+        return Ok(());
+    }
+    let why = format!("they end with {id} at {position}, which `synod member force` gave up");
+    Err(Setback::Fault(Fault::Diverged(why)))
 }
 
 async fn first_tip(subscription: &mut Subscription) -> Result<Tip, synod_client::Error> {

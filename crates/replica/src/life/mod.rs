@@ -184,6 +184,9 @@ impl Life {
     /// Replaces the rows with a peer's checkpoint, if one can be had. The store stays attached
     /// meanwhile, so that its reports keep the log after that checkpoint from being trimmed.
     async fn rebuild(&self, memory: &mut Memory, oldest: Position) -> Result<(), Setback> {
+        // Rows that are merely old are removed in the end. Those that hold lost commits must be kept.
+        let check = async { follow::check_not_given_up(self, self.log.status().await?.view.epoch).await };
+        self.unless_upset(check).await??;
         let borrower = Borrower {
             credentials: &self.credentials,
             state: &self.state,
