@@ -12,6 +12,7 @@ mod commands;
 mod failover;
 mod filling_disks;
 mod fleet;
+mod force;
 mod limits;
 mod log;
 mod log_disk;

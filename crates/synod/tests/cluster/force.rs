@@ -1,0 +1,233 @@
+//! `synod member force`: what it says beforehand is true, and afterwards every member agrees.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use synod_types::{Outcome, Position, TxnId};
+
+use crate::support::*;
+
+const MEMO_BYTES: usize = 16 << 10;
+const TABLE: &str = "CREATE TABLE IF NOT EXISTS synod.t (id INT PRIMARY KEY, memo LONGTEXT)";
+
+/// Runs the command as on an operator's own machine, where no member's folders are within its reach.
+async fn force(cluster: &Cluster, options: &str) -> Run {
+    synod(&format!("member force {options} --config {}", cluster.folder.admin_file().display())).await
+}
+
+/// Commits one row, and returns the transaction's ID.
+async fn commit(cluster: &Cluster, row: u32) -> TxnId {
+    let sql = format!(
+        "BEGIN; DELETE FROM synod.t WHERE id = {row}; INSERT INTO synod.t VALUES ({row}, ''); \
+         SELECT synod_txn_id(); COMMIT"
+    );
+    eventually("a commit", async || {
+        let response = cluster.connect_primary().await.query_all(&sql).await.ok()?;
+        response.error.is_none().then(|| response.replies[3].text()[0][0].parse().unwrap())
+    })
+    .await
+}
+
+async fn rows(cluster: &Cluster, member: u8) -> Vec<String> {
+    eventually(&format!("member {member} to show its rows"), async || {
+        let reply = cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT id FROM t").await;
+        Some(reply.ok()?.text().concat())
+    })
+    .await
+}
+
+/// The first final answer that this member's log node gives.
+async fn outcome(cluster: &Cluster, member: u8, id: TxnId) -> Outcome {
+    eventually(&format!("member {member} to settle {id}"), async || {
+        let answer = cluster.client(member).outcome(id, Duration::from_millis(100)).await;
+        answer.ok().filter(|&outcome| outcome != Outcome::Pending)
+    })
+    .await
+}
+
+/// Waits until a member has saved the outcomes of all that it has applied by now.
+async fn wait_until_outcomes_are_saved(cluster: &Cluster, member: u8) {
+    let index = || fs::read(cluster.data(log(member)).join("outcomes")).ok();
+    for _ in 0..3 {
+        let before = index();
+        let has_changed = async || {
+            commit(cluster, 0).await;
+            index() != before
+        };
+        wait_until("the outcomes to be saved", has_changed).await;
+    }
+}
+
+/// Three members, whose logs have been trimmed, and what the payers were told.
+async fn with_a_trimmed_log() -> (Cluster, Ledger) {
+    let cluster = Cluster::of(3).trimming().start().await;
+    cluster.write(TABLE).await;
+    let payments = cluster.pay_with(1, MEMO_BYTES).await;
+    payments.wait_for_more(200).await;
+    let ledger = payments.finish().await;
+    cluster.wait_until_trimmed(Position(10)).await;
+    cluster.wait_until_settled().await;
+    (cluster, ledger)
+}
+
+fn diverged(cluster: &Cluster, process: Process) -> Vec<PathBuf> {
+    let is_diverged = |file: &PathBuf| file.to_string_lossy().contains("/diverged-");
+    files_in(&cluster.data(process)).into_iter().filter(is_diverged).collect()
+}
+
+/// Follows "A lost majority" in docs/runbook.md, step by step.
+#[tokio::test]
+async fn the_runbook_recovers_a_lost_majority_on_a_trimmed_log() {
+    let (cluster, ledger) = with_a_trimmed_log().await;
+    let kept = commit(&cluster, 1).await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    let lost = commit(&cluster, 2).await;
+    assert_eq!(rows(&cluster, 2).await, ["1", "2"]);
+    wait_until_outcomes_are_saved(&cluster, 2).await;
+    cluster.stop(store(2)).await;
+
+    // Steps 1 and 2: the lost members are off, and both processes of the other are started.
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart_member(3).await;
+    assert!(cluster.status().await.advice.concat().contains("synod member force"));
+
+    // Steps 3 and 4.
+    let account = force(&cluster, "").await.fails(1, "nothing was changed").stdout;
+    assert!(account.contains("Safe:") && account.contains("May be lost:"), "{account}");
+    force(&cluster, "--yes").await.ok();
+    let new = commit(&cluster, 3).await;
+    // The log moves on so far that member 2's rows can no longer be compared with it.
+    let fill = format!("UPDATE synod.t SET memo = '{}' WHERE id = 3", "m".repeat(MEMO_BYTES));
+    let returning_at = cluster.client(3).status().await.unwrap().chosen.0 + 500;
+    for turn in 0..600 {
+        cluster.write(&format!("{fill}; UPDATE synod.t SET memo = '{turn}' WHERE id = 3")).await;
+    }
+    let trimmed = async || cluster.client(3).status().await.unwrap().history.trimmed;
+    wait_until("the new log to be trimmed", async || trimmed().await > Position(returning_at)).await;
+
+    // Step 5: one machine has a new disk, and the other turns up with its old one.
+    for process in [log(1), store(1)] {
+        fs::remove_dir_all(cluster.data(process)).unwrap();
+    }
+    cluster.restart_member(1).await;
+    cluster.spawn(log(2));
+    assert_eq!(outcome(&cluster, 2, lost).await, Outcome::Aborted);
+    cluster.wait_until_trimmed(Position(returning_at)).await;
+    cluster.spawn(store(2));
+    ledger.check(&cluster).await;
+    for process in [log(2), store(2)] {
+        assert!(!diverged(&cluster, process).is_empty(), "{process} has not kept the lost commit");
+    }
+
+    // Step 6.
+    assert_eq!(cluster.synod(&format!("txn {lost}")).await.ok(), "aborted\n");
+    for member in cluster.members() {
+        assert_eq!(rows(&cluster, member).await, ["1", "3"]);
+        for (id, truth) in [(kept, Outcome::Committed), (lost, Outcome::Aborted), (new, Outcome::Committed)] {
+            assert_eq!(outcome(&cluster, member, id).await, truth, "{id} on member {member}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn force_refuses_a_survivor_that_knows_of_commits_but_holds_no_copy() {
+    let (cluster, ledger) = with_a_trimmed_log().await;
+    cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+    fs::remove_dir_all(cluster.data(store(3))).unwrap();
+    cluster.restart_member(3).await;
+
+    let refusal = cluster.synod("member force --yes").await.fails(1, "could never serve");
+    assert!(!refusal.stdout.contains("Safe"), "{}", refusal.stdout);
+    for member in [1, 2] {
+        cluster.restart_member(member).await;
+    }
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forced_log() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    let lost = commit(&cluster, 1).await;
+    wait_until_outcomes_are_saved(&cluster, 2).await;
+    // Member 2's store keeps running, and has no reason to doubt its rows.
+    cluster.kill_member(1);
+    cluster.kill(log(2));
+    ["state-a", "state-b"].iter().for_each(|name| delete(&cluster.data(log(2)).join(name)));
+    cluster.restart(log(2)).await;
+    cluster.restart_member(3).await;
+
+    force(&cluster, "--yes").await.ok();
+    let new = commit(&cluster, 2).await;
+    for member in [2, 3] {
+        assert_eq!(outcome(&cluster, member, new).await, Outcome::Committed, "on member {member}");
+        assert_eq!(outcome(&cluster, member, lost).await, Outcome::Aborted, "on member {member}");
+        wait_until("the lost rows to go", async || rows(&cluster, member).await == ["2"]).await;
+    }
+}
+
+#[tokio::test]
+async fn force_names_a_refused_transaction_that_it_would_commit() {
+    // The lease outlasts the time that the commit takes to reach the primary's own log.
+    let cluster = Cluster::of(3).set("lease=3s").proxied().start().await;
+    let primary = cluster.primary().await;
+    cluster.write(TABLE).await;
+    let mut session = cluster.connect(primary).await;
+    let refused: TxnId = session.scalar("SELECT synod_txn_id()").await.unwrap().to_string().parse().unwrap();
+    cluster.isolate(primary);
+    session.query("SET synod_wait_ms = 100; INSERT INTO t VALUES (1, '')").await.unwrap_err();
+    let others = cluster.others(primary);
+    assert_eq!(outcome(&cluster, others[0], refused).await, Outcome::Aborted);
+    others.into_iter().for_each(|member| cluster.kill_member(member));
+
+    let account = force(&cluster, "--yes").await.ok();
+    assert!(account.split_whitespace().any(|word| word == refused.to_string()), "{account}");
+    assert_eq!(outcome(&cluster, primary, refused).await, Outcome::Committed);
+    assert_eq!(rows(&cluster, primary).await, ["1"]);
+}
+
+#[tokio::test]
+async fn force_ends_the_wait_of_members_that_restarted_under_strict_rejoin() {
+    // Two of three are a majority, and yet each waits for the third.
+    for size in [5, 3] {
+        let cluster = Cluster::of(size).set("log.rejoin=strict").start().await;
+        let ledger = cluster.pay().await.finish().await;
+        cluster.wait_until_settled().await;
+        cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+        for member in [1, 2] {
+            cluster.restart_member(member).await;
+        }
+        force(&cluster, "--yes").await.ok();
+        for member in [1, 2] {
+            ledger.check_member(&cluster, member).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_force_by_a_member_that_missed_the_first_uses_no_epoch_again() {
+    let cluster = Cluster::start().await;
+    cluster.write(TABLE).await;
+    cluster.wait_until_settled().await;
+    [2, 3].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.wait_for("writes to stop", |report| report.primary.is_none()).await;
+    force(&cluster, "--yes").await.ok();
+    for _ in 0..3 {
+        commit(&cluster, 1).await;
+        cluster.restart(store(1)).await;
+    }
+    let lost = commit(&cluster, 1).await;
+    cluster.kill_member(1);
+
+    cluster.restart_member(3).await;
+    force(&cluster, "--yes").await.ok();
+    let new = commit(&cluster, 2).await;
+    assert!(new.epoch > lost.epoch, "{new} comes after {lost}");
+    cluster.restart_member(1).await;
+    assert_eq!(outcome(&cluster, 1, lost).await, Outcome::Aborted);
+    wait_until("the lost rows to go", async || rows(&cluster, 1).await == ["2"]).await;
+}
