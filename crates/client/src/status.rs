@@ -54,6 +54,8 @@ pub struct Status {
     pub chosen: Position,
     /// The last report of its store, if one is attached.
     pub store: Option<Report>,
+    /// If it leads: the members that have answered it lately.
+    pub followers: Vec<MemberId>,
     /// If it leads: the other members that could take over now, and how far their stores have applied.
     pub standbys: Vec<(MemberId, Position)>,
     /// Its files.

@@ -106,6 +106,8 @@ pub(crate) struct State {
     pub lag: Mutex<Lag>,
     pub pressure: Mutex<Pressure>,
     pub rebuild: Mutex<Option<Rebuild>>,
+    /// Where the rows stood when every peer was last asked for a checkpoint in vain.
+    pub unlent_at: Mutex<Option<Position>>,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
     /// Set once: `Ok` after a clean stop.
@@ -122,6 +124,7 @@ impl State {
             lag: Mutex::default(),
             pressure: Mutex::default(),
             rebuild: Mutex::default(),
+            unlent_at: Mutex::default(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),
         }

@@ -81,6 +81,7 @@ impl Node {
             promised: self.core.promised(),
             chosen: self.core.base().tip.position,
             store: self.seat.as_ref().and_then(Seat::report),
+            followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
             standbys: self.core.standbys(now).collect(),
             history: context.history.state().status,
             holdings: Holdings {

@@ -82,6 +82,7 @@ impl Borrower<'_> {
                 }
             }
         }
+        *self.state.unlent_at.lock() = Some(self.state.store().position());
         Ok(None)
     }
 
@@ -129,6 +130,7 @@ impl Borrower<'_> {
         );
         let mut meter = Meter::of(total);
         meter.set_left(total.saturating_sub(held));
+        *self.state.unlent_at.lock() = None;
         *self.state.rebuild.lock() = Some(Rebuild { position: manifest.position, meter });
         for (index, (name, size)) in manifest.files.iter().enumerate() {
             let path = self.shelf().files().join(name);

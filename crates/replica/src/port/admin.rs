@@ -26,6 +26,8 @@ pub struct StoreStatus {
     pub regained: u64,
     /// In bytes, while it fetches a checkpoint.
     pub rebuild: Option<Progress>,
+    /// It needs a checkpoint, and has asked every peer in vain.
+    pub lacks_lender: bool,
     /// Its disk, if that could be measured.
     pub disk: Option<DiskSpace>,
     /// Set while it is a primary that holds writes back for want of room.

@@ -58,6 +58,7 @@ fn status(state: &State) -> StoreStatus {
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         regained: lag.regained,
         rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
+        lacks_lender: *state.unlent_at.lock() == Some(store.position()),
         disk: pressure.disk,
         throttling: pressure.throttling(),
     }

@@ -175,7 +175,9 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Res
         );
         if shown.elapsed() >= SHOW_PROGRESS_EVERY {
             shown = Instant::now();
+            let obstacle = member.obstacle.and_then(|obstacle| obstacle.advice(id));
             match (&member.progress, member.log_error.as_ref().or(member.store_error.as_ref())) {
+                (_, None) if obstacle.is_some() => say!("{}", obstacle.unwrap_or_default()),
                 (Some(progress), _) => say!("Member {id} is {progress}."),
                 (None, Some(error)) => say!("Waiting for member {id} to answer ({error})."),
                 (None, None) => say!("Waiting for member {id} to get its vote and serve."),

@@ -2,7 +2,7 @@
 
 use synod_types::MemberId;
 
-use super::{MemberReport, Role};
+use super::{MemberReport, Obstacle, Progress, Role};
 
 /// `votes` is how many the membership has, those of disks that are gone included.
 pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberReport]) -> Vec<String> {
@@ -18,13 +18,20 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
 fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport]) -> Option<String> {
     let present = members.iter().filter(|member| member.voter && member.log_error.is_none()).count();
     let majority = votes / 2 + 1;
+    let heard =
+        present - members.iter().filter(|it| it.voter && it.obstacle == Some(Obstacle::CutOff)).count();
     match primary {
         None if present < majority => Some(format!(
             "No writes: only {present} of {votes} voters answer. Bring the others back with their disks. \
              Only if those are lost for good, see `synod member force --help`."
         )),
-        None => Some("No writes: a primary is being elected, or waits for its store to catch up.".into()),
-        Some(_) if present <= majority && present < members.len() => {
+        None if members.iter().any(|member| member.obstacle == Some(Obstacle::NoLeader)) => Some(
+            "No writes: no log node leads. An election takes about a lease period. If this lasts, they cannot \
+             reach each other: check the network."
+                .into(),
+        ),
+        None => Some("No writes: no store is ready to be the primary yet.".into()),
+        Some(_) if heard <= majority && heard < members.len() => {
             Some("No vote to spare: one more failure stops writes.".into())
         }
         Some(_) => None,
@@ -34,15 +41,23 @@ fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport
 fn on_member(member: &MemberReport) -> Option<String> {
     let id = member.id;
     let mend = format!("Start it again, or if its machine is lost, run `synod member replace {id}`.");
+    let has_leader = member.obstacle != Some(Obstacle::NoLeader);
+    let obstacle = member.obstacle.filter(|_| member.store_error.is_none());
+    if let Some(advice) = obstacle.and_then(|obstacle| obstacle.advice(id)) {
+        return Some(advice);
+    }
     Some(match (&member.log_error, &member.store_error, &member.progress) {
         (Some(error), Some(_), _) => format!("Member {id} does not answer ({error}). {mend}"),
         (Some(error), None, _) => {
             format!("Member {id}'s log node does not answer ({error}). Start it again.")
         }
         (None, Some(error), _) => format!("Member {id}'s store does not answer ({error}). Start it again."),
-        (None, None, Some(progress)) => format!("Member {id} is {progress}. It needs no help."),
+        _ if !member.voter && !has_leader => {
+            format!("Member {id} has no vote, and there is no leader to give it one.")
+        }
+        (None, None, Some(progress)) => on_progress(id, progress, has_leader && !member.disks.is_full()),
         _ if !member.voter => {
-            format!("Member {id} has no vote. It gets one by itself once it has caught up.")
+            format!("Member {id} has no vote yet. The leader gives it one once it has caught up.")
         }
         _ if member.role == Role::Recovering => {
             format!("Member {id} serves once it has heard from a majority.")
@@ -52,6 +67,18 @@ fn on_member(member: &MemberReport) -> Option<String> {
         }
         _ => return None,
     })
+}
+
+/// Only a gap that has been seen to shrink, with nothing in its way, is said to need no help.
+fn on_progress(id: MemberId, progress: &Progress, is_unhindered: bool) -> String {
+    let outlook = match progress.is_closing {
+        Some(true) if is_unhindered => " It needs no help.",
+        Some(false) => {
+            " The gap did not shrink just now. If that lasts, check its messages, its disk and its network."
+        }
+        _ => "",
+    };
+    format!("Member {id} is {progress}.{outlook}")
 }
 
 #[cfg(test)]
@@ -74,7 +101,23 @@ mod tests {
             log_error: error.clone(),
             store_error: error,
             progress: None,
+            obstacle: None,
         }
+    }
+
+    #[test]
+    fn only_a_gap_that_is_seen_to_close_needs_no_help() {
+        let needs_no_help = |is_closing| {
+            let progress =
+                Progress { task: "catching up".into(), done: 1, total: 9, seconds_left: None, is_closing };
+            let members = [
+                member(1, true),
+                member(2, true),
+                MemberReport { progress: Some(progress), ..member(3, true) },
+            ];
+            on(Some(MemberId::new(1)), 3, &members).concat().contains("needs no help")
+        };
+        assert_eq!([Some(true), Some(false), None].map(needs_no_help), [true, false, false]);
     }
 
     #[test]

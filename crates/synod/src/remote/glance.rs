@@ -63,6 +63,7 @@ impl Remote {
                 log_error: None,
                 store_error: None,
                 progress: None,
+                obstacle: None,
             })
         };
         Some(Report {

@@ -5,6 +5,7 @@
 mod advice;
 mod disks;
 mod glance;
+mod obstacle;
 mod report;
 mod survey;
 
@@ -19,6 +20,7 @@ use synod_types::{Addresses, ClusterId, MemberId};
 use tokio::time::{sleep, timeout};
 
 pub use self::disks::Disks;
+pub use self::obstacle::Obstacle;
 pub use self::report::{Health, MemberReport, Progress, Report, Role};
 pub use self::survey::{Sighting, Survey};
 

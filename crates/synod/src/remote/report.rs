@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use synod_replica::Throttling;
 use synod_types::{Epoch, MemberId, Position};
 
-use super::{ANSWER_WITHIN, Disks, Remote, Sighting, Survey, advice, disks};
+use super::{ANSWER_WITHIN, Disks, Obstacle, Remote, Sighting, Survey, advice, disks};
 
 /// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
 const SECOND_LOOK: Duration = Duration::from_millis(600);
@@ -71,6 +71,8 @@ pub struct MemberReport {
     pub store_error: Option<String>,
     /// How it is catching up, if it is.
     pub progress: Option<Progress>,
+    /// What it waits for, if that may not come.
+    pub obstacle: Option<Obstacle>,
 }
 
 /// What a member does.
@@ -98,6 +100,8 @@ pub struct Progress {
     pub total: u64,
     /// At the present pace; unknown while the gap is not closing.
     pub seconds_left: Option<u64>,
+    /// Whether the gap shrank between two looks. One look cannot tell.
+    pub is_closing: Option<bool>,
 }
 
 impl Remote {
@@ -112,22 +116,26 @@ impl Remote {
         // Look again: pace takes two samples, and while we waited for a frozen primary it was replaced.
         tokio::time::sleep(SECOND_LOOK.saturating_sub(first_took)).await;
         let between = began.elapsed();
-        let mut second = Report::of(&self.survey(SECOND_LOOK).await);
-        for member in &mut second.members {
+        let survey = self.survey(SECOND_LOOK).await;
+        let mut members = Report::of(&survey).members;
+        for member in &mut members {
             let before = first.member(member.id).and_then(|member| member.progress.as_ref());
             if let (Some(before), Some(now)) = (before, &mut member.progress) {
                 now.estimate(before, between);
             }
         }
-        second
+        Report::with(&survey, members)
     }
 }
 
 impl Report {
     /// What one survey shows.
     pub fn of(survey: &Survey) -> Self {
+        Self::with(survey, survey.members().map(|(id, seen)| MemberReport::of(id, seen, survey)).collect())
+    }
+
+    fn with(survey: &Survey, members: Vec<MemberReport>) -> Self {
         let best = survey.best_log_node().ok().map(|(_, status)| status);
-        let members: Vec<_> = survey.members().map(|(id, seen)| MemberReport::of(id, seen, survey)).collect();
         let primary = members.iter().find(|member| member.role == Role::Primary).map(|member| member.id);
         let votes = survey.membership().map_or(members.len(), |membership| membership.voters().count());
         let health = match primary {
@@ -163,6 +171,7 @@ impl MemberReport {
             (Some(membership), None) => membership.get(id).is_some_and(|member| member.vote.is_some()),
             (None, log) => log.is_none_or(|log| log.voter),
         };
+        let obstacle = Obstacle::of(id, seen, survey);
         Self {
             id,
             role: role(id, seen, survey),
@@ -171,12 +180,14 @@ impl MemberReport {
             chosen: log.map(|log| log.chosen),
             applied: store.map(|store| store.applied),
             lag: head.zip(store).map(|(head, store)| head.since(store.applied)),
-            in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some()),
+            in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some())
+                && !matches!(obstacle, Some(Obstacle::NoLeader | Obstacle::CutOff)),
             log_bytes: log.map(|log| log.history.bytes),
             disks: Disks::of(seen),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
             progress: head.and_then(|head| Progress::of(seen, survey, head)),
+            obstacle,
         }
     }
 
@@ -207,7 +218,13 @@ fn role(id: MemberId, seen: &Sighting, survey: &Survey) -> Role {
 impl Progress {
     fn of(seen: &Sighting, survey: &Survey, head: Position) -> Option<Self> {
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
-        let task = |task: &str, done, total| Self { task: task.into(), done, total, seconds_left: None };
+        let task = |task: &str, done, total| Self {
+            task: task.into(),
+            done,
+            total,
+            seconds_left: None,
+            is_closing: None,
+        };
         let reported = |name, job: synod_replica::Progress| Self {
             seconds_left: job.time_left.map(|left| left.as_secs()),
             ..task(name, job.done, job.total)
@@ -236,7 +253,11 @@ impl Progress {
     fn estimate(&mut self, before: &Self, elapsed: Duration) {
         let left = |progress: &Self| progress.total.saturating_sub(progress.done);
         let closed = left(before).saturating_sub(left(self));
-        if self.seconds_left.is_none() && self.task == before.task && closed > 0 {
+        self.is_closing = (self.task == before.task).then_some(closed > 0);
+        if self.is_closing == Some(false) {
+            // The store's own estimate is an average, which stays hopeful long after it has stalled.
+            self.seconds_left = None;
+        } else if self.is_closing == Some(true) && self.seconds_left.is_none() {
             self.seconds_left =
                 Some((elapsed.as_secs_f64() * left(self) as f64 / closed as f64).ceil() as u64);
         }
@@ -258,7 +279,13 @@ mod tests {
     #[test]
     fn time_left_goes_by_how_fast_the_gap_closes() {
         let after_a_second = |done, total| {
-            let at = |done, total| Progress { task: "catching up".into(), done, total, seconds_left: None };
+            let at = |done, total| Progress {
+                task: "catching up".into(),
+                done,
+                total,
+                seconds_left: None,
+                is_closing: None,
+            };
             let mut now = at(done, total);
             now.estimate(&at(0, 9_100), Duration::from_secs(1));
             now.to_string()

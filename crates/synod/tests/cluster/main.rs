@@ -6,6 +6,7 @@
 pub mod support;
 
 mod addresses;
+mod advice;
 mod catch_up;
 mod clients;
 mod commands;

@@ -1,0 +1,65 @@
+//! What keeps a running member from mending itself.
+//!
+//! A member that is behind usually catches up with no help, and status says so. It must not say so
+//! of one that waits for something which may never come.
+
+use serde::{Deserialize, Serialize};
+use synod_client::Status;
+use synod_types::MemberId;
+
+use super::{Sighting, Survey};
+
+/// Why a member whose log node answers may stay as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// No log node leads, so nobody sends it entries or gives it a vote.
+    NoLeader,
+    /// The leader does not hear from it, or what the leader sends does not arrive.
+    CutOff,
+    /// Its store needs a checkpoint, and has asked every peer in vain.
+    NoLender,
+    /// Every log has been trimmed beyond the checkpoint that its store is copying.
+    CheckpointOutrun,
+}
+
+impl Obstacle {
+    pub(super) fn of(id: MemberId, seen: &Sighting, survey: &Survey) -> Option<Self> {
+        let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
+        let logs = || survey.0.values().filter_map(|seen| seen.log.as_ref().ok());
+        let leads = |log: &&Status| log.leader == Some(log.node.member);
+        match logs().filter(leads).max_by_key(|leader| leader.promised) {
+            Some(leader) if leader.node.member != id && !leader.followers.contains(&id) => {
+                return Some(Self::CutOff);
+            }
+            // A leader that only this command cannot reach still shows in its followers' views.
+            None if logs().all(|log| log.view.primary.is_none()) => return Some(Self::NoLeader),
+            _ => {}
+        }
+        if store?.lacks_lender {
+            return Some(Self::NoLender);
+        }
+        let needed = log.store?.needed;
+        let is_outrun = store?.rebuild.is_some() && logs().all(|log| log.history.trimmed > needed);
+        is_outrun.then_some(Self::CheckpointOutrun)
+    }
+
+    /// What to do about it, unless that concerns the whole cluster.
+    pub fn advice(self, id: MemberId) -> Option<String> {
+        Some(match self {
+            Self::NoLeader => return None,
+            Self::CutOff => format!(
+                "Member {id} is cut off from the leader. If that lasts, check the network and the addresses \
+                 between them, and its log node's messages."
+            ),
+            Self::NoLender => format!(
+                "Member {id}'s store needs a checkpoint, and no member has lent it one. Another store must be \
+                 serving, and reachable from it; its messages say what each answered."
+            ),
+            Self::CheckpointOutrun => format!(
+                "Member {id} is copying a checkpoint that the logs have been trimmed beyond, so it will have \
+                 to start over. Raise `log.retention_budget`, or make room on the logs' disks."
+            ),
+        })
+    }
+}
