@@ -10,6 +10,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [core-never-reads](core-never-reads.md): a core without a disk; followers skip ahead and fill in later
 - [elections](elections.md): who may win, and how the lease period is spent
 - [old-disks](old-disks.md): members that come back with an empty or restored disk
+- [force](force.md): going on without a majority, and members that come back afterwards
 - [strong-reads](strong-reads.md): confirmed by a majority, not trusted to the lease
 - [rounds](rounds.md): a round for each transaction, batches, or pipelined batches
 
@@ -19,6 +20,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [tail-writes](tail-writes.md): growing, preallocated or direct writes
 - [torn-or-damaged](torn-or-damaged.md): telling an unfinished write from a lost one
 - [history](history.md): one policy for trimming, filling and mending
+- [outcomes](outcomes.md): expiry without the time of day, and never running ahead of the log
 - [connections](connections.md): who gets in, and how a dead link is noticed
 - [client-library](client-library.md): push back, don't resend
 

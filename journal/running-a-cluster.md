@@ -19,8 +19,9 @@ the other would have made the record depend on whether a file was edited before 
 **A chosen password is never written down.** The tools need SQL (`up` creates the database, `load` pays), so with
 `--password` they get a second user with a random one.
 
-**`member force` moves the absent members' data aside** when it can reach it. Otherwise the next `synod up` would
-start two old disks that are a majority of the old membership: a second cluster.
+**`member force` takes the votes of the absent members' folders** when it can reach them. Otherwise the next `synod up`
+would start two old disks that are a majority of the old membership: a second cluster. At first it moved those folders
+aside, which was [a mistake](force.md).
 
 **Our own metrics and log queue** (29fe369). `prometheus-client` takes a mutex for each histogram observation and
 cannot record a batch at once; ours is two atomic additions, in about 250 lines that `promtool` checks in a test.

@@ -1,0 +1,69 @@
+# Going on without a majority
+
+`synod member force` is the one place where a chosen entry can stop being chosen. Everything else in the code assumed
+that this never happens, and attacking the command on real processes showed how far that assumption had spread. Six
+cluster tests were written first, and all six failed.
+
+| what happened | cause |
+|---|---|
+| "Safe: every commit up to 1105", from a survivor that held 10. The two full copies were then moved aside | The command went by what a member *knew* to be chosen, not by what it held |
+| A new, acknowledged commit read `aborted`, and a lost one `committed` | [Outcomes](outcomes.md) ran ahead of the log beside them |
+| A transaction that had been refused was committed, without a word | The best log's unchosen tail is adopted, as in any election |
+| Members that had restarted could not be forced | They ignore every Prepare until their survey ends, and it waited for the dead |
+| A second recovery, from a member that had missed the first, went on in epoch 10043 after 10101 | Epochs leapt by a fixed 10,000, so IDs could be used twice |
+
+## The decision is one pure function
+
+`Recovery::plan` takes an account from each survivor and returns what the operator is told. The command and the
+simulator both call it. Three things in it were not obvious.
+
+- **The store is asked directly.** My first thought was to use the flushed position that the log node reports. But a
+  former primary's store does not attach to its log node until its epoch is closed, which takes a majority. The commonest
+  survivor would have seemed to have no rows, and been refused.
+- **A store that is ahead of the log is no copy.** It will be found to have diverged, and be rebuilt. So a store counts
+  only if its last transaction lies on the best log, which the epoch table can tell however much has been trimmed.
+- **A majority that answers may be no majority.** Two of three that have both rebooted wait for the third for ever.
+
+## Refused transactions are named, not dropped
+
+The tail of the best log holds two kinds of transaction that no survivor can tell apart: those that were acknowledged
+just before the loss, and those that a later election refused. Cutting the tail would lose the first kind, which is the
+usual one, since a member learns that an entry is chosen a moment after it accepts it. So the tail is kept, and its IDs
+are printed. Where a survivor's log has seen the later epoch, that log is the best one and the question does not arise.
+A deposed primary's store may also have heard of the refusal from a peer. That lives only in its memory, and is not used.
+
+## Epochs that cannot have been used
+
+| option | why not |
+|---|---|
+| A larger fixed leap | Two recoveries from the same old log still land on the same numbers |
+| A random leap | Unique, but the later recovery may land *below* the earlier, whose members then outrank it |
+| **The time of day, as a floor** | Chosen. Epochs fall into eras of a million, and a forced era is at least the number of the present second |
+
+The clock is only a floor: a recovery also skips a whole era beyond what the survivors have seen. So a wrong clock
+matters only for a second recovery by members that missed the first. The price is transaction IDs with 14 digits before
+the dash. The gain, beyond uniqueness, is that any member can tell from two epochs that a recovery lies between them,
+with nothing new in the log.
+
+## Members that come back
+
+Moving the absent members' folders aside worked only where the command could reach them, and hid the best copies when
+its judgement was wrong. Now it moves nothing. It takes the vote from folders within its reach, since `synod up` would
+start them together. A member that returns finds out by itself:
+
+- Its log node sees that the forced log branched off below its own. It moves *all* its files to `diverged-T` and starts
+  again. Waiting for a conflict with a chosen entry was not enough: the chosen point is saved lazily, so the last second
+  of acknowledged commits looks unchosen after a restart, and would simply have been cut.
+- It answers `pending` for every ID until a leader has borne out its log.
+- Its store checks its last transaction against the epoch table. Before, a store that came back after the new log had been
+  trimmed took its rows for merely old, and deleted them once it was rebuilt.
+
+A divergence with no recovery behind it still stops the node, because a person should look at that.
+
+## What is left
+
+- Given-up members that are a majority of the old voters, and that run where no kept member can reach them, form a second
+  cluster. No protocol can prevent that. When the two meet, the older era gives way and keeps its files.
+- If the only copy of the rows is a store that is ahead of every log, the command refuses. Going on from that store would
+  need a base made up from its last transaction.
+- The plan believes a log file until a read or the scrubber finds it damaged.

@@ -1,0 +1,41 @@
+# Outcomes: when they expire, and what they rest on
+
+A log node keeps the IDs of chosen transactions for a day, in pages that outlive the log's entries. Two things that they
+leaned on turned out not to hold.
+
+## The time of day
+
+Pages bore the time at which they were closed. Setting one member's clock 25 hours ahead for three seconds made 133 of
+246 outcomes, all minutes old, read `forgotten` for good. The comment said that a jump makes them "forgotten early or late,
+but never wrong". But a client that cannot look up its payment must guess, so forgetting early is a failure too.
+
+| option | why not |
+|---|---|
+| Believe the time of day only if it has moved about as far as the monotonic clock | It says nothing across a restart, which is when clocks are most often wrong |
+| The monotonic clock alone | It starts afresh with each boot, so a member that restarts daily would keep everything |
+| Times in the log, from the leader | One bad clock then harms every member, and the commit path pays for it |
+| **Count the time that the folder has been in use** | Chosen |
+
+The count is saved with the outcomes and stands still while no process runs, so it can only be slow. Outcomes are kept
+for the retention plus any downtime. An idle member that has pages writes the count once a minute.
+
+A page from a peer keeps its *age*: the peer sends its own count first. Treating such pages as new would have been simpler,
+but a cluster whose members are rebuilt in turn would then hand them round for ever.
+
+## That chosen means chosen for good
+
+"Every ID in here was chosen, so sets from any source can be added up" was true until a [forced recovery](force.md).
+A member that had lost its state files still had outcomes through position 51, and the forced log ended at 1. It skipped
+the new commits as already recorded and called them `aborted`.
+
+There were three ways for outcomes to get ahead of their own log: outliving its state files, being saved before the log
+was durable, and being taken from a peer that was ahead.
+
+My first design let them run ahead, and dropped the pages that a forced epoch contradicts. IDs are not in log order, so a
+page cannot be cut at a position: it goes whole, with up to an hour of good outcomes. A sole survivor with a trimmed log
+could not gather those again, just when the operator needs them to reconcile. So outcomes are never allowed ahead. They
+carry an *anchor*, the slot and epoch of the last entry that they draw on, and are saved or taken over only once the log has
+that entry. Then nothing ever needs to be undone.
+
+Under load the log's saved base always trails by up to a lease period, so "wait until the log has caught up" would never
+save. Each save writes the draft that the one before it made. Trimming waits for saved outcomes, and so lags by one save more.
