@@ -2,7 +2,7 @@
 //!
 //! Any log node will do: one that does not lead names the leader, and the client goes there.
 
-use synod_types::{Addresses, MemberId, Survivor};
+use synod_types::{Addresses, Identity, MemberId, Serial, Survivor};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
@@ -34,6 +34,12 @@ impl Client {
     /// Removes a member other than the primary. Returns once the change is chosen. Harmless to repeat.
     pub async fn remove_member(&self, id: MemberId) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Remove(id))).await
+    }
+
+    /// Revokes the certificates of `holder` that are older than `keep`, which the holder must be using
+    /// already. Returns once the change is chosen. Harmless to repeat.
+    pub async fn revoke(&self, holder: Identity, keep: Serial) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Revoke(holder, keep))).await
     }
 
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].

@@ -34,8 +34,8 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub async fn dial(&self, call: Call, patience: Option<Duration>) -> Result<Connection, Error> {
-        Ok(synod_net::dial(&self.credentials, &self.address, self.member, &call, patience).await?)
+    pub async fn dial(&self, call: Call, patience: Option<Duration>) -> Result<Connection, synod_net::Error> {
+        synod_net::dial(&self.credentials, &self.address, self.member, &call, patience).await
     }
 }
 
@@ -57,6 +57,11 @@ impl Client {
 
     fn at(endpoint: Endpoint) -> Self {
         Self(Arc::new(Shared { endpoint, rounds: Rounds::default(), queries: Queries::default() }))
+    }
+
+    /// Who it calls as.
+    pub fn credentials(&self) -> &Credentials {
+        &self.0.endpoint.credentials
     }
 
     /// The address that it dials.

@@ -35,4 +35,4 @@ pub use error::Error;
 pub use lease::Lease;
 pub use status::{Report, Status, View};
 pub use subscription::Subscription;
-pub use synod_net::{Credentials, Identity};
+pub use synod_net::{CertificateStatus, Credentials, Identity};

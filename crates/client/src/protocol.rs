@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::{
-    Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Survivor, Tip, TurnedAway, TxnId,
+    Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Serial, Survivor, Tip, TurnedAway, TxnId,
 };
 
 use crate::{Report, Status, View};
@@ -37,7 +37,7 @@ pub enum Call {
         /// The last position that the caller has.
         after: Position,
     },
-    /// The node sends its [`View`] at each change, and once a lease period.
+    /// The node sends `(`[`View`]`, Duration)` at each change, and again within that duration.
     Watch,
     /// Numbered questions: `(u64, `[`Question`]`)` in, `(u64, Result<`[`Answer`]`, String>)` out.
     Ask,
@@ -158,6 +158,8 @@ pub enum Order {
     Add(MemberId, Addresses),
     /// Remove a member.
     Remove(MemberId),
+    /// Revoke that holder's certificates that are older than this one.
+    Revoke(Identity, Serial),
 }
 
 /// The answer to a [`Question`].

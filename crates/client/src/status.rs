@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use synod_net::CertificateStatus;
 use synod_types::{Addresses, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position};
 
 /// How far a store has got.
@@ -58,6 +59,8 @@ pub struct Status {
     pub followers: Vec<MemberId>,
     /// If it leads: the other members that could take over now, and how far their stores have applied.
     pub standbys: Vec<(MemberId, Position)>,
+    /// The certificate that it uses, unless there is no TLS.
+    pub certificate: Option<CertificateStatus>,
     /// Its files.
     pub history: HistoryStatus,
     /// What its files and its store really hold.

@@ -1,17 +1,20 @@
 //! Keeping up with who is primary.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::client::Endpoint;
 use crate::protocol::Call;
-use crate::{Client, View};
+use crate::{Client, Identity, View};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
-/// The first view is sent at once; after it the limit is two of its lease periods.
+/// A router that a busy node has turned away waits twice as long each time, up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// The first view is sent at once; after it the limit is twice the interval that the node names.
 const FIRST_VIEW_WITHIN: Duration = Duration::from_secs(2);
 
 impl Client {
@@ -19,26 +22,36 @@ impl Client {
     /// It is `None` while the node cannot be reached or has fallen silent.
     pub fn watch(&self) -> watch::Receiver<Option<View>> {
         let (publish, views) = watch::channel(None);
-        let endpoint = self.0.endpoint.clone();
+        let client = self.clone();
         tokio::spawn(async move {
             let forever = async {
+                let mut pause = REDIAL_AFTER;
                 loop {
-                    relay_views(&endpoint, &publish).await;
+                    let is_turned_away = client.relay_views(&publish).await.is_err_and(|error| {
+                        matches!(error, synod_net::Error::Closed | synod_net::Error::Refused(_))
+                    });
                     publish.send_if_modified(|view| view.take().is_some());
-                    sleep(REDIAL_AFTER).await;
+                    let backs_off = is_turned_away && client.credentials().identity() == Identity::Router;
+                    pause = if backs_off { (pause * 2).min(LONGEST_PAUSE) } else { REDIAL_AFTER };
+                    // Thousands of routers lose a node at the same instant, and should not return together.
+                    sleep(pause * (50 + (RandomState::new().hash_one(()) % 51) as u32) / 100).await;
                 }
             };
             tokio::select! { () = forever => {}, () = publish.closed() => {} }
         });
         views
     }
-}
 
-async fn relay_views(endpoint: &Endpoint, publish: &watch::Sender<Option<View>>) {
-    let Ok(mut connection) = endpoint.dial(Call::Watch, None).await else { return };
-    let mut silence = FIRST_VIEW_WITHIN;
-    while let Ok(Ok(view)) = timeout(silence, connection.receiver.recv::<View>()).await {
-        silence = view.lease.saturating_mul(2);
-        publish.send_if_modified(|known| known.replace(view.clone()) != Some(view));
+    /// Fails if no connection could be made, and otherwise returns when it has ended.
+    async fn relay_views(&self, publish: &watch::Sender<Option<View>>) -> Result<(), synod_net::Error> {
+        let mut connection = self.0.endpoint.dial(Call::Watch, None).await?;
+        let mut silence = FIRST_VIEW_WITHIN;
+        while let Ok(Ok((view, interval))) =
+            timeout(silence, connection.receiver.recv::<(View, Duration)>()).await
+        {
+            silence = interval.saturating_mul(2);
+            publish.send_if_modified(|known| known.replace(view.clone()) != Some(view));
+        }
+        Ok(())
     }
 }

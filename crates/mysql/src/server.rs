@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,15 +28,11 @@ pub enum StartError {
     /// The port cannot be had.
     #[error("cannot listen for SQL on {0}: {1}; stop whatever uses that port, or change `store.sql`")]
     Listen(SocketAddr, io::Error),
-    /// The certificate or its key is unusable.
-    #[error("cannot offer TLS with {0} and its key: {1}; `synod init` makes both")]
-    Tls(PathBuf, String),
 }
 
 /// A MySQL server that holds its port, but lets nobody in until [`serve`](Self::serve).
 pub struct Server {
     door: Door,
-    tls: Option<TlsAcceptor>,
     config: Config,
 }
 
@@ -56,15 +51,11 @@ pub(crate) struct Shared {
 }
 
 impl Server {
-    /// Takes the port and reads the certificate. Must be called inside a Tokio runtime.
+    /// Takes the port. Must be called inside a Tokio runtime.
     pub fn bind(config: &Config) -> Result<Self, StartError> {
-        let acceptor = |files: &synod_config::TlsFiles| {
-            tls::acceptor(files).map_err(|error| StartError::Tls(files.cert.clone(), error.to_string()))
-        };
-        let tls = config.tls.as_ref().map(acceptor).transpose()?;
         let door =
             Door::bind(config.store.sql).map_err(|error| StartError::Listen(config.store.sql, error))?;
-        Ok(Self { door, tls, config: config.clone() })
+        Ok(Self { door, config: config.clone() })
     }
 
     /// The address it listens on.
@@ -74,7 +65,8 @@ impl Server {
 
     /// Serves clients until `shutdown`, which should come after the replica has ended its sessions.
     pub async fn serve(self, replica: Replica, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
-        let Self { door, tls, config } = self;
+        let Self { door, config } = self;
+        let tls = tls::acceptor(&replica);
         let descriptors = Descriptors::of_this_process();
         let mut door = door.with_lobby_of(descriptors.logins);
         let limit = config.store.max_connections.min(descriptors.sessions).min(u32::MAX as usize);

@@ -3,19 +3,17 @@
 use std::sync::Arc;
 
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use synod_config::TlsFiles;
+use synod_replica::Replica;
 use tokio_rustls::TlsAcceptor;
 
-pub fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, Box<dyn std::error::Error + Send + Sync>> {
-    let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_file(&files.key)?;
+/// It shows whichever certificate the member uses at the time, so a reload reaches SQL clients too.
+pub fn acceptor(replica: &Replica) -> Option<TlsAcceptor> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
     let provider = rustls::crypto::ring::default_provider();
     let config = ServerConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()?
+        .with_safe_default_protocol_versions()
+        .expect("ring has TLS 1.2 and 1.3")
         .with_no_client_auth()
-        .with_single_cert(chain, key)?;
-    Ok(Arc::new(config).into())
+        .with_cert_resolver(replica.credentials()?.server_certificate()?);
+    Some(Arc::new(config).into())
 }

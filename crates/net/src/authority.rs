@@ -1,16 +1,24 @@
 //! A cluster's own certificate authority.
 //!
-//! Its key is needed only to issue certificates, and need not be on any member. Certificates do
-//! not expire: a date that passes unnoticed would stop a healthy cluster.
+//! Its key is needed only to issue certificates, and belongs on no member.
+
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
-use synod_types::ClusterId;
+use ring::digest::{SHA256, digest};
+use synod_types::{ClusterId, Serial};
 
-use crate::credentials::{ANY_MEMBER, dns_name, unusable};
-use crate::{Credentials, Error, Identity};
+use crate::certificate::encode_serial;
+use crate::error::unusable;
+use crate::knock::{Secret, random};
+use crate::tls::{ANY_MEMBER, dns_name};
+use crate::{AuthorityId, Credentials, Details, Error, Identity};
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+const AUTHORITY_LIFETIME: Duration = YEAR.saturating_mul(10);
 
 /// A certificate and its private key, both in PEM.
 #[derive(Clone)]
@@ -21,10 +29,30 @@ pub struct Certificate {
     pub key: String,
 }
 
+/// What a certificate says besides who holds it.
+///
+/// It is valid from 1975 on, so a clock that has been set back locks nobody out.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// DNS names or IP addresses, so that it can serve SQL clients that check the host they called.
+    pub hosts: Vec<String>,
+    /// Its place among its holder's certificates.
+    pub serial: Serial,
+    /// How long it is valid from now on, unless the authority expires first.
+    pub lifetime: Duration,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self { hosts: Vec::new(), serial: Serial::default(), lifetime: YEAR }
+    }
+}
+
 /// Issues the certificates of one cluster.
 pub struct Authority {
     cluster: ClusterId,
     own: Certificate,
+    details: Details,
     issuer: Issuer<'static, KeyPair>,
 }
 
@@ -32,14 +60,22 @@ impl Authority {
     /// A new authority, with a fresh key.
     pub fn generate(cluster: ClusterId) -> Result<Self, Error> {
         let key = new_key()?;
-        let certificate = authority_params(cluster).self_signed(&key).map_err(unusable("new CA"))?;
+        let certificate = authority_params(cluster, &key).self_signed(&key).map_err(unusable("new CA"))?;
         Self::load(cluster, Certificate { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 
     /// The authority whose [`own`](Self::own) certificate and key were saved earlier.
     pub fn load(cluster: ClusterId, own: Certificate) -> Result<Self, Error> {
         let key = KeyPair::from_pem(&own.key).map_err(unusable("CA key"))?;
-        Ok(Self { cluster, own, issuer: Issuer::new(authority_params(cluster), key) })
+        let (params, details) = (authority_params(cluster, &key), Details::from_pem(&own.certificate)?);
+        if Details::of(params.self_signed(&key).map_err(unusable("CA key"))?.der())?.issuer != details.issuer
+        {
+            return Err(Error::Setup(format!(
+                "the authority's key and certificate are not a pair of cluster {cluster}; \
+                 `synod cert new-authority` makes one"
+            )));
+        }
+        Ok(Self { cluster, own, details, issuer: Issuer::new(params, key) })
     }
 
     /// The CA certificate, which every process needs, and its key, which none does.
@@ -47,31 +83,63 @@ impl Authority {
         &self.own
     }
 
-    /// A certificate for `identity`. It also names `hosts` (DNS names or IP addresses), so that
-    /// it can serve SQL clients that check the host they called.
-    pub fn issue(&self, identity: Identity, hosts: &[String]) -> Result<Certificate, Error> {
-        if let Some(host) = hosts.iter().find(|host| host.to_ascii_lowercase().ends_with(".synod")) {
+    /// What the certificates that it issues name as their issuer.
+    pub fn id(&self) -> AuthorityId {
+        self.details.issuer
+    }
+
+    /// A certificate for `identity`, with a fresh key.
+    pub fn issue(&self, identity: Identity, terms: &Terms) -> Result<Certificate, Error> {
+        if let Some(host) = terms.hosts.iter().find(|host| is_identity(host)) {
             return Err(Error::Setup(format!("`{host}` cannot be a host: names in .synod are identities")));
         }
         let mut names = vec![dns_name(identity, self.cluster)];
         names.extend(matches!(identity, Identity::Member(_)).then(|| ANY_MEMBER.to_string()));
-        names.extend_from_slice(hosts);
+        names.extend_from_slice(&terms.hosts);
         let mut params = CertificateParams::new(names).map_err(unusable("host name"))?;
         params.distinguished_name.push(DnType::CommonName, dns_name(identity, self.cluster));
+        params.serial_number = Some(encode_serial(terms.serial, random()).into());
+        let expires = SystemTime::now() + terms.lifetime.min(AUTHORITY_LIFETIME);
+        params.not_after = expires.min(self.details.expires).into();
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(unusable("CA key"))?;
-        Ok(Certificate { certificate: certificate.pem(), key: key.serialize_pem() })
+        let secret = Secret::issue(self.issuer.key().serialized_der(), identity);
+        Ok(Certificate { certificate: certificate.pem(), key: key.serialize_pem() + &secret.to_pem() })
     }
 
     /// Credentials with a newly issued certificate that never touches a disk.
     pub fn credentials(&self, identity: Identity) -> Result<Credentials, Error> {
-        let Certificate { certificate, key } = self.issue(identity, &[])?;
+        let Certificate { certificate, key } = self.issue(identity, &Terms::default())?;
         Credentials::from_pem(self.cluster, identity, &self.own.certificate, &certificate, &key)
     }
+}
+
+impl Terms {
+    /// The terms of the certificate that replaces the one in `pem`: its hosts, and the next serial.
+    pub fn renewing(pem: &str) -> Result<Self, Error> {
+        use x509_parser::extensions::GeneralName;
+        let (_, block) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).map_err(unusable("certificate"))?;
+        let parsed = block.parse_x509().map_err(unusable("certificate"))?;
+        let names = parsed.subject_alternative_name().map_err(unusable("certificate"))?;
+        let host = |name: &GeneralName<'_>| match *name {
+            GeneralName::DNSName(name) if !is_identity(name) => Some(name.to_string()),
+            GeneralName::IPAddress(bytes) => {
+                let v4 = <[u8; 4]>::try_from(bytes).map(std::net::IpAddr::from);
+                Some(v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(Into::into)).ok()?.to_string())
+            }
+            _ => None,
+        };
+        let hosts = names.iter().flat_map(|names| &names.value.general_names).filter_map(host).collect();
+        Ok(Self { hosts, serial: Details::from_pem(pem)?.serial.renewed(), ..Self::default() })
+    }
+}
+
+fn is_identity(name: &str) -> bool {
+    name.to_ascii_lowercase().ends_with(".synod")
 }
 
 /// Not the library's default of P-384, with which each end of a handshake takes 4 ms of CPU.
@@ -79,9 +147,13 @@ fn new_key() -> Result<KeyPair, Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable("new key"))
 }
 
-fn authority_params(cluster: ClusterId) -> CertificateParams {
+/// The name includes a digest of the key, so that two authorities of one cluster never share it.
+fn authority_params(cluster: ClusterId, key: &KeyPair) -> CertificateParams {
+    let digest =
+        u64::from_be_bytes(*digest(&SHA256, key.der_bytes()).as_ref().first_chunk().expect("32 bytes"));
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, format!("Synod cluster {cluster}"));
+    params.distinguished_name.push(DnType::CommonName, format!("Synod cluster {cluster} {digest:016x}"));
+    params.not_after = (SystemTime::now() + AUTHORITY_LIFETIME).into();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

@@ -4,14 +4,12 @@ use std::io;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use synod_types::Serial;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 
+use crate::socket::Socket;
 use crate::{Identity, Receiver, Sender};
-
-/// rustls asks for 4 KiB at a time; a buffer beneath it turns that into one system call a batch.
-const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 
 /// The kernel probes a silent connection after this long, and gives up five seconds later.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -29,6 +27,25 @@ pub struct Connection {
     pub sender: Sender,
 }
 
+/// The other end of a finished handshake. Its connection does not belong to any runtime yet.
+pub struct Caller {
+    /// Who it is.
+    pub identity: Identity,
+    /// The serial of the certificate that it showed, unless there is no TLS.
+    pub serial: Option<Serial>,
+    pub(crate) socket: Socket,
+    pub(crate) receiver: Receiver,
+    pub(crate) write: WriteHalf,
+}
+
+impl Caller {
+    /// The connection. The current runtime does all its I/O, so call this where it will be served.
+    pub fn into_connection(self) -> Connection {
+        self.socket.move_here();
+        Connection { peer: self.identity, receiver: self.receiver, sender: Sender::new(self.write) }
+    }
+}
+
 pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -40,18 +57,4 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 /// Makes the kernel end the connection once sent bytes have gone unacknowledged for `patience`.
 pub(crate) fn set_patience(socket: &TcpStream, patience: Duration) -> io::Result<()> {
     SockRef::from(socket).set_tcp_user_timeout(Some(patience))
-}
-
-pub(crate) fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket)
-}
-
-pub(crate) fn split_plain(socket: TcpStream) -> (ReadHalf, WriteHalf) {
-    let (read, write) = socket.into_split();
-    (Box::new(read), Box::new(write))
-}
-
-pub(crate) fn split_tls(stream: TlsStream<BufReader<TcpStream>>) -> (ReadHalf, WriteHalf) {
-    let (read, write) = tokio::io::split(stream);
-    (Box::new(read), Box::new(write))
 }

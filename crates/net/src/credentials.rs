@@ -1,56 +1,55 @@
-//! Who a process is, and how it proves that.
+//! Who a process is, how it proves that, and whom it believes.
 //!
 //! A certificate carries its holder's [`Identity`] and cluster as a DNS name, such as
 //! `member-2.00c0ffee00c0ffee.synod`. Each end checks the name that the other claims against the
 //! certificate it showed, so a member cannot pose as another member, nor a router as an admin.
+//!
+//! Every connection, dialled or accepted, is recorded here. When a certificate is revoked or an
+//! authority is dropped, the connections that rest on it are cut, so no server has to remember a
+//! check. Expiry cuts nothing: a date that passes unnoticed should not stop a healthy cluster at once.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use synod_types::{ClusterId, Identity};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use parking_lot::Mutex;
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use synod_telemetry::Metrics;
+use synod_types::{ClusterId, Identity, Revocations};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
 
-use crate::Error;
+use crate::socket::{Socket, WeakSocket};
+use crate::tls::Tls;
+use crate::{CertificateStatus, Details, Error};
 
-/// The name under which a certificate carries its holder's identity and cluster.
-pub(crate) fn dns_name(identity: Identity, cluster: ClusterId) -> String {
-    match identity {
-        Identity::Member(id) => format!("member-{id}.{cluster}.synod"),
-        Identity::Admin => format!("admin.{cluster}.synod"),
-        Identity::Router => format!("router.{cluster}.synod"),
-    }
-}
-
-/// The name that all members' certificates share, and that callers ask TLS for.
-pub(crate) const ANY_MEMBER: &str = "member.synod";
-
-/// A process's cluster, its identity and the means to prove both. Cheap to clone.
+/// A process's cluster, its identity and the means to prove both. Clones share all changes.
 #[derive(Clone)]
 pub struct Credentials {
     cluster: ClusterId,
     identity: Identity,
-    pub(crate) tls: Option<Tls>,
+    /// None without TLS.
+    trust: Option<Arc<Mutex<Trust>>>,
 }
 
-#[derive(Clone)]
-pub(crate) struct Tls {
-    pub connector: TlsConnector,
-    pub acceptor: TlsAcceptor,
+struct Trust {
+    tls: Arc<Tls>,
+    /// The CA file, the certificate and the key, if that is where they came from.
+    files: Option<[PathBuf; 3]>,
+    revoked: Revocations,
+    connections: Vec<(Identity, Details, WeakSocket)>,
 }
 
 impl Credentials {
     /// Credentials that prove nothing, and therefore work on loopback only.
     pub fn plaintext(cluster: ClusterId, identity: Identity) -> Self {
-        Self { cluster, identity, tls: None }
+        Self { cluster, identity, trust: None }
     }
 
-    /// Credentials for mutual TLS: the cluster's CA certificate, and this process's certificate
-    /// and private key.
+    /// Credentials for mutual TLS: the certificates of the cluster's authorities, and this
+    /// process's certificate and private key.
     pub fn from_pem(
         cluster: ClusterId,
         identity: Identity,
@@ -58,19 +57,10 @@ impl Credentials {
         certificate: &str,
         key: &str,
     ) -> Result<Self, Error> {
-        let authority = CertificateDer::from_pem_slice(authority.as_bytes()).map_err(unusable("CA file"))?;
-        let certificate =
-            CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(unusable("certificate"))?;
-        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable("private key"))?;
-        if !names(&certificate, identity, cluster) {
-            return Err(Error::Setup(format!(
-                "the certificate was not issued to {identity} of cluster {cluster}; use the one that was"
-            )));
-        }
-        Ok(Self { cluster, identity, tls: Some(Tls::new(authority, certificate, key)?) })
+        Ok(Self::new(cluster, identity, Tls::new(cluster, identity, [authority, certificate, key])?, None))
     }
 
-    /// As [`from_pem`](Self::from_pem), from three files.
+    /// As [`from_pem`](Self::from_pem), from three files. The certificate must be valid now.
     pub fn from_files(
         cluster: ClusterId,
         identity: Identity,
@@ -78,11 +68,14 @@ impl Credentials {
         certificate: &Path,
         key: &Path,
     ) -> Result<Self, Error> {
-        let read = |path: &Path| {
-            std::fs::read_to_string(path)
-                .map_err(|error| Error::Setup(format!("cannot read {}: {error}", path.display())))
-        };
-        Self::from_pem(cluster, identity, &read(authority)?, &read(certificate)?, &read(key)?)
+        let files = [authority, certificate, key].map(PathBuf::from);
+        Ok(Self::new(cluster, identity, read(cluster, identity, &files)?, Some(files)))
+    }
+
+    fn new(cluster: ClusterId, identity: Identity, tls: Tls, files: Option<[PathBuf; 3]>) -> Self {
+        let trust =
+            Trust { tls: Arc::new(tls), files, revoked: Revocations::default(), connections: Vec::new() };
+        Self { cluster, identity, trust: Some(Arc::new(Mutex::new(trust))) }
     }
 
     /// The cluster they belong to.
@@ -94,57 +87,122 @@ impl Credentials {
     pub fn identity(&self) -> Identity {
         self.identity
     }
+
+    /// The certificate in use, unless there is no TLS.
+    pub fn status(&self) -> Option<CertificateStatus> {
+        Some(self.tls()?.status.clone())
+    }
+
+    /// Refuses these certificates from now on, and cuts the connections that were made with them.
+    pub fn set_revoked(&self, revoked: &Revocations) {
+        let Some(mut trust) = self.trust.as_ref().map(|trust| trust.lock()) else { return };
+        if trust.revoked != *revoked {
+            trust.revoked = revoked.clone();
+            trust.cut_invalid();
+        }
+    }
+
+    /// Reads the files again, for all new connections. If they are unusable, nothing changes.
+    pub fn reload(&self) -> Result<(), Error> {
+        let Some(trust) = &self.trust else { return Ok(()) };
+        let Some(files) = trust.lock().files.clone() else { return Ok(()) };
+        let tls = Arc::new(read(self.cluster, self.identity, &files)?);
+        let mut trust = trust.lock();
+        trust.tls = tls;
+        trust.cut_invalid();
+        Ok(())
+    }
+
+    /// What a server does with its credentials: it reloads them at every SIGHUP, and shows their
+    /// expiry as a metric. Must be called inside a Tokio runtime.
+    pub fn maintain(&self, metrics: &Metrics) -> Result<(), Error> {
+        let (Some(_), mut hangups) = (&self.trust, signal(SignalKind::hangup())?) else { return Ok(()) };
+        let (measured, reloaded) = (self.clone(), self.clone());
+        let help = "When the certificate in use, or its authority's, expires";
+        metrics.computed("synod_certificate_expiry_timestamp_seconds", help, move || {
+            let expires =
+                measured.status().and_then(|status| status.own.expires.duration_since(UNIX_EPOCH).ok());
+            expires.unwrap_or_default().as_secs_f64()
+        });
+        tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                match reloaded.reload() {
+                    Ok(()) => info!("reloaded the certificates"),
+                    Err(error) => warn!("keeping the certificates in use: {error}"),
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Shows the certificate in use to the clients of another TLS server in this process.
+    pub fn server_certificate(&self) -> Option<Arc<dyn ResolvesServerCert>> {
+        self.trust.is_some().then(|| Arc::new(self.clone()) as _)
+    }
+
+    pub(crate) fn tls(&self) -> Option<Arc<Tls>> {
+        Some(self.trust.as_ref()?.lock().tls.clone())
+    }
+
+    /// Decides on a peer whose certificate TLS has verified, and keeps watch over its connection.
+    pub(crate) fn admit(&self, peer: Identity, shown: Details, socket: &Socket) -> Result<(), String> {
+        let Some(mut trust) = self.trust.as_ref().map(|trust| trust.lock()) else { return Ok(()) };
+        trust.judge(peer, &shown)?;
+        // A store's link to the log node on its own machine carries the lease, and is left alone when
+        // their certificate is replaced. Whoever is on that machine has the new key as well.
+        if peer == self.identity && socket.is_local() {
+            return Ok(());
+        }
+        if trust.connections.len() == trust.connections.capacity() {
+            trust.connections.retain(|(.., socket)| socket.is_open());
+            let open = trust.connections.len();
+            trust.connections.reserve(open);
+        }
+        trust.connections.push((peer, shown, socket.downgrade()));
+        Ok(())
+    }
+}
+
+impl Trust {
+    fn judge(&self, peer: Identity, shown: &Details) -> Result<(), String> {
+        if shown.serial < self.revoked.oldest_valid(peer) {
+            let removed = shown.serial.generation < self.revoked.oldest_valid(peer).generation;
+            let why = if removed { "when that member was removed" } else { "by an administrator" };
+            Err(format!("certificate {} of {peer} was revoked {why}", shown.serial))
+        } else if !self.tls.status.trusted.contains(&shown.issuer) {
+            Err(format!("the certificate of {peer} is from an authority that is no longer trusted"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn cut_invalid(&self) {
+        let invalid = self.connections.iter().filter(|(peer, shown, _)| self.judge(*peer, shown).is_err());
+        invalid.for_each(|(.., socket)| socket.cut());
+    }
+}
+
+fn read(cluster: ClusterId, identity: Identity, files: &[PathBuf; 3]) -> Result<Tls, Error> {
+    let [ca, cert, key] = files.each_ref().map(|path| {
+        std::fs::read_to_string(path)
+            .map_err(|error| Error::Setup(format!("cannot read {}: {error}", path.display())))
+    });
+    let tls = Tls::new(cluster, identity, [&ca?, &cert?, &key?])?;
+    tls.check_own()?;
+    Ok(tls)
+}
+
+impl ResolvesServerCert for Credentials {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.tls()?.own.clone())
+    }
 }
 
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let proof = if self.tls.is_some() { "TLS" } else { "plaintext" };
+        let proof = if self.trust.is_some() { "TLS" } else { "plaintext" };
         write!(f, "{} of cluster {} ({proof})", self.identity, self.cluster)
     }
-}
-
-impl Tls {
-    fn new(
-        authority: CertificateDer<'static>,
-        certificate: CertificateDer<'static>,
-        key: PrivateKeyDer<'static>,
-    ) -> Result<Self, Error> {
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly everywhere")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut roots = RootCertStore::empty();
-        roots.add(authority).map_err(unusable("CA file"))?;
-        let roots = Arc::new(roots);
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .map_err(unusable("CA file"))?;
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("ring has TLS 1.3")
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())
-            .map_err(unusable("private key"))?;
-        // Connections are few and long-lived; each shows its certificate afresh.
-        server.send_tls13_tickets = 0;
-        let client = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("ring has TLS 1.3")
-            .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)
-            .map_err(unusable("private key"))?;
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
-    }
-}
-
-/// Whether `certificate` was issued to that identity. Who signed it is for TLS to check.
-pub(crate) fn names(certificate: &CertificateDer<'_>, identity: Identity, cluster: ClusterId) -> bool {
-    let name = ServerName::try_from(dns_name(identity, cluster)).expect("identities have valid names");
-    ParsedCertificate::try_from(certificate)
-        .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name))
-        .is_ok()
-}
-
-pub(crate) fn unusable<E: fmt::Display>(what: &'static str) -> impl Fn(E) -> Error {
-    move |error| Error::Setup(format!("the {what} is unusable ({error}); `synod init` makes proper ones"))
 }
 
 #[cfg(test)]
@@ -177,7 +235,7 @@ mod tests {
             (honest(one), posing(Identity::Router, Identity::Admin)),
             (posing(two, one), honest(three)),
         ] {
-            let listener = Listener::<Anything>::bind(&server, "127.0.0.1:0").await.unwrap();
+            let listener = Listener::<Anything>::bind(&server, "127.0.0.1:0", &Metrics::new()).await.unwrap();
             let refused = dial(&client, &listener.address().to_string(), None, &Anything, None).await;
             assert!(refused.err().unwrap().to_string().contains("was not issued to"));
         }

@@ -53,7 +53,7 @@ pub(crate) async fn resolve(credentials: &Credentials, address: &str) -> Result<
         .await
         .map_err(|error| Error::Setup(format!("`{address}` is not a usable host:port ({error})")))?
         .collect();
-    if credentials.tls.is_none() && !found.iter().all(|address| address.ip().is_loopback()) {
+    if credentials.tls().is_none() && !found.iter().all(|address| address.ip().is_loopback()) {
         return Err(Error::Setup(format!(
             "{address} is beyond loopback, which needs TLS; `synod init` makes the certificates"
         )));

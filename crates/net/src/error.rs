@@ -33,3 +33,7 @@ impl Error {
         matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 }
+
+pub(crate) fn unusable<E: std::fmt::Display>(what: &'static str) -> impl Fn(E) -> Error {
+    move |error| Error::Setup(format!("the {what} is unusable ({error}); `synod init` makes proper ones"))
+}

@@ -134,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn version_one_keeps_its_bytes() {
-        assert_eq!(frame_of("hi"), [1, 3, 0, 0, 0, 47, 53, 143, 101, 78, 142, 207, 36, 2, 104, 105]);
+    fn version_two_keeps_its_bytes() {
+        assert_eq!(frame_of("hi"), [2, 3, 0, 0, 0, 47, 53, 143, 101, 139, 178, 66, 29, 2, 104, 105]);
     }
 }

@@ -2,24 +2,33 @@
 //!
 //! 1. Each sends a fixed preamble in the clear, so that a wrong port, version or TLS setting gets
 //!    a plain explanation instead of a TLS alert.
-//! 2. TLS, unless both are without it.
+//! 2. Unless both are without TLS: the caller answers a [knock](crate::knock)'s challenge, which came
+//!    with the listener's preamble, and goes straight on to TLS.
 //! 3. The caller sends a [`Hello`] and its [`Purpose`]; the listener answers with its own `Hello`
 //!    or a refusal.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use synod_types::ClusterId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use synod_types::{ClusterId, Serial};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::TlsStream;
 
-use crate::connection::{buffered, split_plain, split_tls};
-use crate::credentials::{ANY_MEMBER, names};
-use crate::frame::{MAX_BODY_BYTES, VERSION};
-use crate::{Connection, Credentials, Error, Identity, Receiver, Sender};
+use crate::connection::WriteHalf;
+use crate::frame::{self, MAX_BODY_BYTES, VERSION};
+use crate::knock::{self, Challenge, Queue, Response};
+use crate::socket::Socket;
+use crate::tls::{ANY_MEMBER, Tls, names};
+use crate::{Caller, Connection, Credentials, Details, Error, Identity, Receiver, Sender};
+
+/// rustls asks for 4 KiB at a time; a buffer beneath it turns that into one system call a batch.
+/// Routers, which are many and are sent no batches, do without.
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 
 const MAGIC: &[u8; 6] = b"synod\0";
 
@@ -53,8 +62,8 @@ impl Hello {
         Self { protocol: P::PROTOCOL.into(), cluster, identity }
     }
 
-    /// Checks what the other end claims against ourselves, and against its certificate.
-    fn check(&self, ours: &Hello, certificate: Option<&CertificateDer<'_>>) -> Result<(), String> {
+    /// Checks what the other end claims against ourselves.
+    fn check(&self, ours: &Hello) -> Result<(), String> {
         if self.protocol != ours.protocol {
             return Err(format!(
                 "one end speaks {:?} and the other {:?}; check the port, and the versions of both",
@@ -67,94 +76,165 @@ impl Hello {
                 self.cluster, ours.cluster
             ));
         }
-        if certificate.is_some_and(|certificate| !names(certificate, self.identity, self.cluster)) {
-            return Err(format!("the certificate shown was not issued to {}", self.identity));
-        }
         Ok(())
     }
 }
 
-/// A stream after step 2. With TLS the other end has always shown a certificate of our authority.
-struct Secured {
-    receiver: Receiver,
-    sender: Sender,
-    certificate: Option<CertificateDer<'static>>,
+/// An accepted stream that has cost next to nothing so far: TLS comes next.
+pub(crate) struct Greeted {
+    pub queue: Queue,
+    stream: TcpStream,
+    tls: Option<Arc<Tls>>,
 }
 
-#[derive(Clone, Copy)]
-enum Side {
-    Caller,
-    Listener,
+/// A stream after step 2. With TLS the other end has always shown a certificate of our authority.
+struct Secured {
+    socket: Socket,
+    receiver: Receiver,
+    write: WriteHalf,
+    certificate: Option<CertificateDer<'static>>,
 }
 
 /// How long the steps may take in all: ample for a slow link, since a stalled attempt blocks no other.
 pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn call<P: Purpose>(
-    socket: TcpStream,
+    mut stream: TcpStream,
     credentials: &Credentials,
     purpose: &P,
 ) -> Result<Connection, Error> {
-    let Secured { mut receiver, sender, certificate } = secure(socket, credentials, Side::Caller).await?;
-    let ours = Hello::of::<P>(credentials);
-    sender.queue(&ours);
-    sender.post(purpose);
-    let theirs = receiver.recv::<Result<Hello, String>>().await?.map_err(Error::Refused)?;
-    theirs.check(&ours, certificate.as_ref()).map_err(Error::Refused)?;
-    receiver.limit = MAX_BODY_BYTES;
-    Ok(Connection { peer: theirs.identity, receiver, sender })
-}
-
-pub(crate) async fn answer<P: Purpose>(
-    socket: TcpStream,
-    credentials: &Credentials,
-) -> Result<(Connection, P), Error> {
-    let Secured { mut receiver, sender, certificate } = secure(socket, credentials, Side::Listener).await?;
-    let refuse = |reason: String| {
-        sender.post(&Err::<Hello, _>(&reason));
-        Error::Refused(reason)
-    };
-    let (ours, theirs) = (Hello::of::<P>(credentials), receiver.recv::<Hello>().await?);
-    theirs.check(&ours, certificate.as_ref()).map_err(refuse)?;
-    let purpose: P = receiver.recv().await?;
-    if !purpose.permits(theirs.identity, ours.identity) {
-        return Err(refuse(format!("{} may not ask that of {}", theirs.identity, ours.identity)));
-    }
-    sender.post(&Ok::<_, String>(ours));
-    receiver.limit = purpose.request_limit();
-    Ok((Connection { peer: theirs.identity, receiver, sender }, purpose))
-}
-
-async fn secure(mut socket: TcpStream, credentials: &Credentials, side: Side) -> Result<Secured, Error> {
-    exchange_preambles(&mut socket, credentials.tls.is_some()).await?;
-    let ((read, write), certificate) = match &credentials.tls {
-        None => (split_plain(socket), None),
+    let tls = credentials.tls();
+    exchange_preambles(&mut stream, tls.is_some(), &[]).await?;
+    let mut secured = match tls {
+        None => Secured::plain(stream),
         Some(tls) => {
-            let name = ServerName::try_from(ANY_MEMBER).expect("a valid name");
-            let stream = match side {
-                Side::Caller => tls.connector.connect(name, buffered(socket)).await.map(TlsStream::from),
-                Side::Listener => tls.acceptor.accept(buffered(socket)).await.map(TlsStream::from),
-            };
-            let stream = stream.map_err(explain_tls_failure)?;
-            let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-            let certificate = certificate.ok_or_else(|| Error::Refused("no certificate was shown".into()))?;
-            (split_tls(stream), Some(certificate))
+            let mut challenge = Challenge::default();
+            stream.read_exact(&mut challenge).await.map_err(|_| Error::Closed)?;
+            stream.write_all(&tls.secret.respond(&challenge)).await?;
+            let (socket, name) =
+                (Socket::new(stream), ServerName::try_from(ANY_MEMBER).expect("a valid name"));
+            let buffered = buffered(&socket, credentials.identity() != Identity::Router);
+            Secured::tls(socket, tls.connector.connect(name, buffered).await.map(TlsStream::from))?
         }
     };
-    Ok(Secured { receiver: Receiver::new(read, HELLO_BYTES), sender: Sender::new(write), certificate })
+    let (ours, mut frames) = (Hello::of::<P>(credentials), Vec::new());
+    frame::encode(&ours, &mut frames);
+    frame::encode(purpose, &mut frames);
+    secured.send(&frames).await?;
+    let theirs = secured.receiver.recv::<Result<Hello, String>>().await?.map_err(Error::Refused)?;
+    secured.identify(&theirs, &ours, credentials).map_err(Error::Refused)?;
+    let Secured { mut receiver, write, .. } = secured;
+    receiver.limit = MAX_BODY_BYTES;
+    Ok(Connection { peer: theirs.identity, receiver, sender: Sender::new(write) })
+}
+
+/// The listener's steps before TLS.
+pub(crate) async fn greet(mut stream: TcpStream, credentials: &Credentials) -> Result<Greeted, Error> {
+    let Some(tls) = credentials.tls() else {
+        exchange_preambles(&mut stream, false, &[]).await?;
+        return Ok(Greeted { queue: Queue::Members, stream, tls: None });
+    };
+    let (challenge, mut response): (Challenge, _) = (knock::random(), Response::default());
+    exchange_preambles(&mut stream, true, &challenge).await?;
+    stream.read_exact(&mut response).await.map_err(|_| Error::Closed)?;
+    Ok(Greeted { queue: tls.secret.judge(&challenge, &response), stream, tls: Some(tls) })
+}
+
+/// The listener's remaining steps. `permit` says whether that caller may open one more connection.
+pub(crate) async fn answer<P: Purpose>(
+    Greeted { queue, stream, tls }: Greeted,
+    credentials: &Credentials,
+    permit: impl Fn(Identity) -> Result<OwnedSemaphorePermit, String>,
+) -> Result<(Caller, P), Error> {
+    let mut secured = match tls {
+        None => Secured::plain(stream),
+        Some(tls) => {
+            let socket = Socket::new(stream);
+            let buffered = buffered(&socket, queue != Queue::Routers);
+            Secured::tls(socket, tls.acceptor.accept(buffered).await.map(TlsStream::from))?
+        }
+    };
+    let (ours, theirs) = (Hello::of::<P>(credentials), secured.receiver.recv::<Hello>().await?);
+    let verdict = match secured.identify(&theirs, &ours, credentials) {
+        Ok(serial) => {
+            let purpose: P = secured.receiver.recv().await?;
+            if purpose.permits(theirs.identity, ours.identity) {
+                permit(theirs.identity).map(|permit| (serial, purpose, permit))
+            } else {
+                Err(format!("{} may not ask that of {}", theirs.identity, ours.identity))
+            }
+        }
+        Err(reason) => Err(reason),
+    };
+    let mut reply = Vec::new();
+    frame::encode(&verdict.as_ref().map(|_| &ours), &mut reply);
+    let sent = secured.send(&reply).await;
+    let (serial, purpose, permit) = verdict.map_err(Error::Refused)?;
+    sent?;
+
+    let Secured { socket, mut receiver, write, .. } = secured;
+    socket.hold(permit);
+    receiver.limit = purpose.request_limit();
+    Ok((Caller { identity: theirs.identity, serial, socket, receiver, write }, purpose))
+}
+
+fn buffered(socket: &Socket, carries_batches: bool) -> BufReader<Socket> {
+    BufReader::with_capacity(if carries_batches { SOCKET_BUFFER_BYTES } else { 1 }, socket.clone())
+}
+
+impl Secured {
+    fn plain(stream: TcpStream) -> Self {
+        let socket = Socket::new(stream);
+        let receiver = Receiver::new(Box::new(socket.clone()), HELLO_BYTES);
+        Self { receiver, write: Box::new(socket.clone()), socket, certificate: None }
+    }
+
+    fn tls(socket: Socket, stream: std::io::Result<TlsStream<BufReader<Socket>>>) -> Result<Self, Error> {
+        let stream = stream.map_err(explain_tls_failure)?;
+        // With no intermediates, the issuer that a certificate names is the authority that signed it.
+        let Some([certificate]) = stream.get_ref().1.peer_certificates() else {
+            return Err(Error::Refused("exactly one certificate must be shown".into()));
+        };
+        let certificate = Some(certificate.clone());
+        let (read, write) = tokio::io::split(stream);
+        let receiver = Receiver::new(Box::new(read), HELLO_BYTES);
+        Ok(Self { socket, receiver, write: Box::new(write), certificate })
+    }
+
+    /// Checks the other end's claim against its certificate, and that against the revocations.
+    fn identify(
+        &self,
+        theirs: &Hello,
+        ours: &Hello,
+        credentials: &Credentials,
+    ) -> Result<Option<Serial>, String> {
+        theirs.check(ours)?;
+        let Some(certificate) = &self.certificate else { return Ok(None) };
+        if !names(certificate, theirs.identity, theirs.cluster) {
+            return Err(format!("the certificate shown was not issued to {}", theirs.identity));
+        }
+        let shown = Details::of(certificate).map_err(|error| error.to_string())?;
+        credentials.admit(theirs.identity, shown, &self.socket)?;
+        Ok(Some(shown.serial))
+    }
+
+    async fn send(&mut self, frames: &[u8]) -> std::io::Result<()> {
+        self.write.write_all(frames).await?;
+        self.write.flush().await
+    }
 }
 
 fn explain_tls_failure(error: std::io::Error) -> Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
-        Some(cause) => {
-            Error::Refused(format!("TLS failed ({cause}); both ends need certificates of the same cluster"))
-        }
+        Some(cause) => Error::Refused(format!(
+            "TLS failed ({cause}); both ends need unexpired certificates of the same cluster"
+        )),
         None => error.into(),
     }
 }
 
-async fn exchange_preambles(socket: &mut TcpStream, tls: bool) -> Result<(), Error> {
-    socket.write_all(&[&MAGIC[..], &[VERSION, tls.into()]].concat()).await?;
+async fn exchange_preambles(socket: &mut TcpStream, tls: bool, challenge: &[u8]) -> Result<(), Error> {
+    socket.write_all(&[&MAGIC[..], &[VERSION, tls.into()], challenge].concat()).await?;
     let mut theirs = [0; MAGIC.len() + 2];
     socket.read_exact(&mut theirs).await.map_err(|_| Error::Closed)?;
     let [magic @ .., version, their_tls] = theirs;

@@ -3,24 +3,30 @@
 //! [`dial`] and [`Listener`] yield a [`Connection`] only once both ends have shown that they speak
 //! the same version, belong to the same cluster and are who they claim to be, and the caller's
 //! [`Purpose`] is one that its [`Identity`] may have. Without TLS nothing is proved, so such
-//! connections are confined to loopback.
+//! connections are confined to loopback. A connection ends when its certificate is revoked: see
+//! [`Credentials`].
 //!
 //! After that each side sends checksummed [frames](frame) of postcard-encoded messages. A damaged
 //! frame ends the connection. Nothing is resent here: that is up to the protocol above.
 
 mod authority;
+mod certificate;
 mod connection;
 mod credentials;
 mod dial;
 mod error;
 pub mod frame;
 mod handshake;
+mod knock;
 mod listener;
 mod receiver;
 mod sender;
+mod socket;
+mod tls;
 
-pub use authority::{Authority, Certificate};
-pub use connection::Connection;
+pub use authority::{Authority, Certificate, Terms};
+pub use certificate::{AuthorityId, CertificateStatus, Details};
+pub use connection::{Caller, Connection};
 pub use credentials::Credentials;
 pub use dial::dial;
 pub use error::Error;

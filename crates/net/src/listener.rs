@@ -1,23 +1,46 @@
-//! Accepting connections, such that strangers cannot keep anybody out.
+//! Accepting connections, such that no crowd takes what the members need.
 //!
-//! Each handshake runs by itself. When too many are under way the *oldest* is dropped, so a
-//! caller that is prompt gets in however many connections hang.
+//! - **Time.** Handshakes run on a thread of their own. Those of routers and of strangers are paced,
+//!   each in a [`Queue`] that a cheap [knock](crate::knock) chooses, and members never wait for either.
+//! - **Places.** When too many handshakes hang, the *oldest* is dropped, so a prompt caller gets in.
+//! - **Descriptors.** Each identity has its own quota of open connections, and all that routers and
+//!   strangers can hold stays well below the process's limit.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use rustix::process::{Resource, getrlimit};
+use synod_telemetry::{Counter, Metrics};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::dial::resolve;
-use crate::{Connection, Credentials, Error, Purpose, connection, handshake};
+use crate::handshake::{self, Greeted};
+use crate::knock::Queue;
+use crate::{Caller, Credentials, Error, Identity, Purpose, connection};
 
-/// Handshakes under way: a quarter of the usual limit on open files.
-const MAX_HANDSHAKES: usize = 256;
+/// The kernel's queue: enough for a burst of routers that all call a restarted node at once.
+const BACKLOG: u32 = 4096;
+
+/// Handshakes under way, before the knock and in each queue after it.
+const MAX_HANDSHAKES: usize = 1024;
+
+/// A handshake takes a few hundred microseconds of CPU. So routers get about a quarter of a core
+/// while thousands reconnect, and strangers about a hundredth.
+const ROUTER_EVERY: Duration = Duration::from_millis(1);
+const STRANGER_EVERY: Duration = Duration::from_millis(20);
+
+/// A caller whose turn is further off than this is hung up on, since it would give up anyway.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// Open connections of all routers together, and of each other identity.
+const MAX_ROUTER_CONNECTIONS: usize = 50_000;
+const MAX_CONNECTIONS: usize = 1024;
 
 /// Connections let in but not yet collected. When it is full, their handshakes stay under way.
 const MAX_UNCOLLECTED: usize = 16;
@@ -28,20 +51,31 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
 /// A port that lets in only callers of this cluster with a permitted [`Purpose`].
 pub struct Listener<P> {
     address: SocketAddr,
-    admitted: mpsc::Receiver<(Connection, P)>,
-    task: JoinHandle<()>,
+    admitted: mpsc::Receiver<(Caller, P)>,
 }
 
 impl<P: Purpose> Listener<P> {
     /// Listens on `address` (`host:port`). Without TLS, anything but loopback is refused.
-    pub async fn bind(credentials: &Credentials, address: &str) -> Result<Self, Error> {
-        let socket = TcpListener::bind(&resolve(credentials, address).await?[..]).await.map_err(|error| {
+    pub async fn bind(credentials: &Credentials, address: &str, metrics: &Metrics) -> Result<Self, Error> {
+        let cannot = |error| {
             Error::Setup(format!("cannot listen on {address} ({error}); is another process using it?"))
-        })?;
+        };
+        let socket = listen(&resolve(credentials, address).await?).map_err(cannot)?;
         let address = socket.local_addr()?;
         let (admit, admitted) = mpsc::channel(MAX_UNCOLLECTED);
-        let door = Door { credentials: credentials.clone(), admit, complained: Mutex::new(None) };
-        Ok(Self { address, admitted, task: tokio::spawn(accept_forever(socket, Arc::new(door))) })
+        let door = Arc::new(Door::new(credentials.clone(), admit, metrics));
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let socket = {
+            let _inside = runtime.enter();
+            TcpListener::from_std(socket)?
+        };
+        std::thread::Builder::new().name("handshakes".into()).spawn(move || {
+            runtime.block_on(async {
+                tokio::select! { () = door.accept_forever(socket) => {}, () = door.admit.closed() => {} }
+            });
+        })?;
+        Ok(Self { address, admitted })
     }
 
     /// Where it listens.
@@ -50,60 +84,177 @@ impl<P: Purpose> Listener<P> {
     }
 
     /// The next caller that was let in, and what it came for. Safe to cancel.
-    pub async fn accept(&mut self) -> (Connection, P) {
-        match self.admitted.recv().await {
-            Some(admitted) => admitted,
-            // Only when the runtime is shutting down.
-            None => std::future::pending().await,
-        }
+    pub async fn accept(&mut self) -> (Caller, P) {
+        self.admitted.recv().await.expect("the handshake thread outlives the listener")
     }
 }
 
-impl<P> Drop for Listener<P> {
-    fn drop(&mut self) {
-        self.task.abort();
+/// Listens on the first of `addresses` that can be had.
+fn listen(addresses: &[SocketAddr]) -> std::io::Result<std::net::TcpListener> {
+    let listen_on = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)?.into_std()
+    };
+    let none = Err(std::io::ErrorKind::AddrNotAvailable.into());
+    addresses.iter().fold(none, |found, &address| found.or_else(|_| listen_on(address)))
+}
+
+/// `most`, or that fraction of the process's file descriptors if it is less.
+fn within_descriptors(most: usize, one_in: u64) -> usize {
+    getrlimit(Resource::Nofile).current.map_or(most, |limit| most.min((limit / one_in) as usize)).max(1)
+}
+
+/// Tasks that each hold a descriptor, oldest first.
+struct Handshakes {
+    tasks: VecDeque<JoinHandle<()>>,
+    limit: usize,
+}
+
+impl Handshakes {
+    fn new() -> Self {
+        Self { tasks: VecDeque::new(), limit: within_descriptors(MAX_HANDSHAKES, 16) }
+    }
+
+    fn spawn(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
+        while self.tasks.pop_front_if(|task| task.is_finished()).is_some() {}
+        if self.tasks.len() >= self.limit {
+            self.tasks.retain(|task| !task.is_finished());
+        }
+        if self.tasks.len() >= self.limit {
+            self.drop_oldest();
+        }
+        self.tasks.push_back(tokio::spawn(handshake));
+    }
+
+    fn drop_oldest(&mut self) {
+        self.tasks.pop_front().inspect(|oldest| oldest.abort());
+    }
+}
+
+/// The handshakes of one [`Queue`], which begin no more often than `every`.
+struct Pace {
+    every: Duration,
+    next_turn: Instant,
+    under_way: Handshakes,
+    begun: Counter,
+    shed: Counter,
+}
+
+impl Pace {
+    fn new(callers: &str, every: Duration, metrics: &Metrics) -> Mutex<Self> {
+        let counter = |name, help| metrics.counter(&format!("{name}{{callers=\"{callers}\"}}"), help);
+        Mutex::new(Self {
+            every,
+            next_turn: Instant::now(),
+            under_way: Handshakes::new(),
+            begun: counter("synod_handshakes_total", "Callers that were given a turn at a handshake"),
+            shed: counter("synod_handshakes_shed_total", "Callers hung up on because too many were waiting"),
+        })
+    }
+
+    /// Runs `handshake` at the next free turn, unless that is too far off. Those that wait take half
+    /// of the places at most, so that none is dropped as the oldest just before its turn.
+    fn schedule(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
+        let now = Instant::now();
+        let turn = self.next_turn.max(now);
+        if turn - now > MAX_WAIT.min(self.every * (self.under_way.limit / 2) as u32) {
+            return self.shed.inc();
+        }
+        self.next_turn = turn + self.every;
+        self.begun.inc();
+        self.under_way.spawn(async move {
+            if turn > now {
+                sleep_until(turn).await;
+            }
+            handshake.await;
+        });
     }
 }
 
 struct Door<P> {
     credentials: Credentials,
-    admit: mpsc::Sender<(Connection, P)>,
+    admit: mpsc::Sender<(Caller, P)>,
+    members: Mutex<Pace>,
+    routers: Mutex<Pace>,
+    strangers: Mutex<Pace>,
+    quotas: Mutex<HashMap<Identity, Arc<Semaphore>>>,
     complained: Mutex<Option<Instant>>,
 }
 
-async fn accept_forever<P: Purpose>(socket: TcpListener, door: Arc<Door<P>>) {
-    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
-    loop {
-        let accepted = socket.accept().await;
-        handshakes.retain(|handshake| !handshake.is_finished());
-        // A failure most likely means that no file descriptor is left: make room then, too.
-        if (accepted.is_err() || handshakes.len() >= MAX_HANDSHAKES)
-            && let Some(oldest) = handshakes.pop_front()
-        {
-            oldest.abort();
+impl<P: Purpose> Door<P> {
+    fn new(credentials: Credentials, admit: mpsc::Sender<(Caller, P)>, metrics: &Metrics) -> Self {
+        Self {
+            credentials,
+            admit,
+            members: Pace::new("members", Duration::ZERO, metrics),
+            routers: Pace::new("routers", ROUTER_EVERY, metrics),
+            strangers: Pace::new("strangers", STRANGER_EVERY, metrics),
+            quotas: Mutex::default(),
+            complained: Mutex::default(),
         }
-        match accepted {
-            Ok((stream, from)) => handshakes.push_back(tokio::spawn(door.clone().examine(stream, from))),
-            Err(error) => {
-                door.complain(format_args!("cannot accept a connection: {error}"));
-                tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+
+    async fn accept_forever(self: &Arc<Self>, socket: TcpListener) {
+        let mut knocking = Handshakes::new();
+        loop {
+            match socket.accept().await {
+                Ok((stream, from)) => knocking.spawn(self.clone().greet(stream, from)),
+                Err(error) => {
+                    // Most likely no file descriptor is left.
+                    knocking.drop_oldest();
+                    self.complain(format_args!("cannot accept a connection: {error}"));
+                    sleep(Duration::from_millis(10)).await;
+                }
             }
         }
     }
-}
 
-impl<P: Purpose> Door<P> {
-    async fn examine(self: Arc<Self>, stream: TcpStream, from: SocketAddr) {
-        let answer = async {
+    async fn greet(self: Arc<Self>, stream: TcpStream, from: SocketAddr) {
+        let deadline = Instant::now() + handshake::TIME_LIMIT;
+        let greeting = async {
             connection::tune(&stream)?;
-            handshake::answer(stream, &self.credentials).await
+            handshake::greet(stream, &self.credentials).await
         };
-        match tokio::time::timeout(handshake::TIME_LIMIT, answer).await {
-            Ok(Ok(admitted)) => drop(self.admit.send(admitted).await),
+        let Some(greeted) = self.attempt(from, deadline, greeting).await else { return };
+        let pace = match greeted.queue {
+            Queue::Members => &self.members,
+            Queue::Routers => &self.routers,
+            Queue::Strangers => &self.strangers,
+        };
+        pace.lock().schedule(self.clone().examine(greeted, from, deadline));
+    }
+
+    async fn examine(self: Arc<Self>, greeted: Greeted, from: SocketAddr, deadline: Instant) {
+        let answer = handshake::answer(greeted, &self.credentials, |caller| self.permit(caller));
+        if let Some(admitted) = self.attempt(from, deadline, answer).await {
+            drop(self.admit.send(admitted).await);
+        }
+    }
+
+    async fn attempt<T>(
+        &self,
+        from: SocketAddr,
+        deadline: Instant,
+        step: impl Future<Output = Result<T, Error>>,
+    ) -> Option<T> {
+        match timeout_at(deadline, step).await {
+            Ok(Ok(outcome)) => return Some(outcome),
             // Port probes and abandoned dials are not worth a line.
             Ok(Err(Error::Closed | Error::Io(_))) | Err(_) => {}
             Ok(Err(error)) => self.complain(format_args!("refused a connection from {from}: {error}")),
         }
+        None
+    }
+
+    fn permit(&self, caller: Identity) -> Result<OwnedSemaphorePermit, String> {
+        let limit = match caller {
+            Identity::Router => within_descriptors(MAX_ROUTER_CONNECTIONS, 2),
+            Identity::Member(_) | Identity::Admin => within_descriptors(MAX_CONNECTIONS, 8),
+        };
+        let quota = self.quotas.lock().entry(caller).or_insert_with(|| Semaphore::new(limit).into()).clone();
+        quota.try_acquire_owned().map_err(|_| format!("{limit} connections from {caller} are open already"))
     }
 
     fn complain(&self, complaint: std::fmt::Arguments<'_>) {

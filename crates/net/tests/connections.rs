@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_net::{Authority, Connection, Credentials, Error, Identity, Listener, Purpose, dial};
+use synod_net::{Authority, Connection, Credentials, Error, Identity, Listener, Purpose, Terms, dial};
+use synod_telemetry::Metrics;
 use synod_types::{ClusterId, MemberId};
 use tokio::net::TcpStream;
 
@@ -23,11 +24,11 @@ impl Purpose for Echo {
 }
 
 async fn echo_server(credentials: Credentials) -> String {
-    let mut listener = Listener::<Echo>::bind(&credentials, "127.0.0.1:0").await.unwrap();
+    let mut listener = Listener::<Echo>::bind(&credentials, "127.0.0.1:0", &Metrics::new()).await.unwrap();
     let address = listener.address().to_string();
     tokio::spawn(async move {
         loop {
-            let (mut connection, Echo) = listener.accept().await;
+            let mut connection = listener.accept().await.0.into_connection();
             tokio::spawn(async move {
                 while let Ok(text) = connection.receiver.recv::<String>().await {
                     connection.sender.send(&text).await.unwrap();
@@ -91,7 +92,7 @@ async fn strangers_are_told_why_they_stay_outside() {
     assert!(refusal(&authority.credentials(Identity::Router).unwrap(), &address).await.contains("may not"));
 
     // This one trusts the server, so it is the server that has to notice.
-    let forged = Authority::generate(CLUSTER).unwrap().issue(TWO, &[]).unwrap();
+    let forged = Authority::generate(CLUSTER).unwrap().issue(TWO, &Terms::default()).unwrap();
     let trusted = &authority.own().certificate;
     let forger = Credentials::from_pem(CLUSTER, TWO, trusted, &forged.certificate, &forged.key).unwrap();
     assert!(call(&forger, &address).await.is_err());
@@ -117,7 +118,7 @@ async fn a_saved_authority_issues_certificates_that_the_cluster_trusts() {
 #[tokio::test]
 async fn plaintext_stays_on_loopback() {
     let credentials = Credentials::plaintext(CLUSTER, ONE);
-    let refused = Listener::<Echo>::bind(&credentials, "0.0.0.0:0").await.err().unwrap();
+    let refused = Listener::<Echo>::bind(&credentials, "0.0.0.0:0", &Metrics::new()).await.err().unwrap();
     assert!(refused.to_string().contains("needs TLS"));
     assert!(refusal(&credentials, "192.0.2.1:1").await.contains("needs TLS"));
 }

@@ -47,17 +47,21 @@ pub fn must_restart(error: &anyhow::Error) -> bool {
 
 /// Runs a log node until `shutdown` completes and any lease is handed over, or until it fails.
 ///
-/// Consensus and the disk get a thread each. The caller's runtime serves history and metrics.
+/// Consensus, the disk and handshakes get a thread each. The caller's runtime serves history,
+/// routers and metrics.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     let credentials = credentials(&config)?;
-    let Opened { storage, recovered, .. } = open(&config)?;
     let metrics = Metrics::new();
+    credentials.maintain(&metrics)?;
+    let Opened { storage, recovered, .. } = open(&config)?;
+    credentials.set_revoked(recovered.durable.base.membership.revoked());
     metrics.watch_disk(&config.log.dir);
     let meters = Meters::new(&metrics);
 
     let chosen = recovered.durable.base.clone();
     let history = History::open(&config, storage.history(), chosen, credentials.clone(), &metrics)?;
     let upkeep = history.clone().run();
+    let listener = Listener::bind(&credentials, &config.log.listen.to_string(), &metrics).await?;
     let http = serve_metrics(&config, metrics, &meters);
 
     let context = NodeContext { config, credentials, history, meters, background: Handle::current() };
@@ -65,7 +69,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let (finish, mut finished) = oneshot::channel();
     thread::Builder::new()
         .name("log-loop".into())
-        .spawn(move || finish.send(run_loop(context, storage, recovered, stopped)))?;
+        .spawn(move || finish.send(run_loop(context, listener, storage, recovered, stopped)))?;
 
     let shut_down = async {
         shutdown.await;
@@ -82,14 +86,13 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
 
 fn run_loop(
     context: NodeContext,
+    listener: Listener<Call>,
     storage: Storage,
     recovered: Recovered,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async move {
-        let listener =
-            Listener::<Call>::bind(&context.credentials, &context.config.log.listen.to_string()).await?;
         let base = &recovered.durable.base;
         info!(
             "log node {} listens on {}, with epoch {} promised and position {} chosen",

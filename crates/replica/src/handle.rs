@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_client::Client;
+use synod_client::{Client, Credentials};
 use synod_types::{MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -59,6 +59,15 @@ pub enum WaitError {
 }
 
 impl Replica {
+    /// The member's credentials, unless it runs without a log node.
+    pub fn credentials(&self) -> Option<&Credentials> {
+        match &self.log {
+            Log::Node(client) => Some(client.credentials()),
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => None,
+        }
+    }
+
     /// This member's number.
     pub fn member(&self) -> MemberId {
         self.member

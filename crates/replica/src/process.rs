@@ -28,13 +28,15 @@ impl Replica {
     pub async fn start(config: &Config, metrics: Metrics) -> Result<Self, Error> {
         let (config, counts) = (Arc::new(config.clone()), Counts::new(&metrics));
         let credentials = credentials(&config)?;
+        credentials.maintain(&metrics)?;
         let folder = Arc::new(Folder::take(&config.store.dir, config.cluster)?);
-        let listener = Listener::bind(&credentials, &config.store.listen.to_string()).await?;
+        let listener = Listener::bind(&credentials, &config.store.listen.to_string(), &metrics).await?;
         let rows = Rows::new(folder.clone(), &config, counts.clone());
         let store = rows.open().await?;
 
         let log = || Client::of_member(credentials.clone(), &config.store.log, config.member);
-        let state = Arc::new(State::new(store, log().watch()));
+        let views = log().watch();
+        let state = Arc::new(State::new(store, views.clone()));
         let binlog = start_binlog(&folder, &config, &counts, state.clone())?;
         let lender = Arc::new(blocking(move || Lender::open(folder.outgoing())).await?);
 
@@ -44,7 +46,10 @@ impl Replica {
             let cannot = |error| Error::Setup(format!("cannot serve metrics on {address}: {error}"));
             spawn_for_life(&state, endpoints.bind(address).map_err(cannot)?.serve());
         }
-        spawn_for_life(&state, port::serve(listener, state.clone(), lender.clone()));
+        spawn_for_life(
+            &state,
+            port::serve(listener, credentials.clone(), views, state.clone(), lender.clone()),
+        );
 
         let replica = Self { member: config.member, state: state.clone(), log: Log::Node(log()) };
         let (log, sessions) = (log(), tokio::runtime::Handle::current());

@@ -52,6 +52,7 @@ pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> an
     })?;
     let (publish, route) = watch::channel(Route::default());
     let metrics = Metrics::new();
+    credentials.maintain(&metrics)?;
     let router = Router::new(route.clone(), config.lease, config.max_connections, &metrics);
     if let Some(address) = config.metrics {
         let endpoints = Endpoints::new(metrics).check("/health", move || route.borrow().health());

@@ -10,7 +10,7 @@ use std::task::Poll;
 use synod_client::{Client, Credentials, View};
 use synod_config::Peer;
 use synod_telemetry::Health;
-use synod_types::{Addresses, Epoch, MemberId};
+use synod_types::{Addresses, Epoch, MemberId, Revocations};
 use tokio::sync::watch;
 
 /// The newest epoch that a reachable log node knows of.
@@ -38,11 +38,14 @@ impl Route {
 
 /// Keeps `publish` up to date, for ever.
 pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Sender<Route>) {
-    let mut directory = Directory::new(peers);
+    let (mut directory, mut revoked) = (Directory::new(peers), Revocations::default());
     let mut watches = BTreeMap::<MemberId, (String, watch::Receiver<Option<View>>)>::new();
     loop {
         let views = watches.values_mut().filter_map(|(_, view)| view.borrow_and_update().clone());
-        let route = directory.route(views.collect());
+        let views: Vec<View> = views.collect();
+        learn_revocations(&mut revoked, &views);
+        credentials.set_revoked(&revoked);
+        let route = directory.route(views);
         if *publish.borrow() != route {
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
             publish.send_replace(route);
@@ -60,6 +63,17 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
             false => Poll::Pending,
         })
         .await;
+    }
+}
+
+/// Adds the revocations that at least two log nodes report. A removed member could otherwise name
+/// itself primary; and if one node's word were enough, it could say that the others were removed.
+pub fn learn_revocations(known: &mut Revocations, views: &[View]) {
+    for (holder, serial) in views.iter().flat_map(|view| view.membership.revoked().iter()) {
+        let agree = views.iter().filter(|view| view.membership.revoked().oldest_valid(holder) >= serial);
+        if agree.count() >= 2 {
+            known.revoke_before(holder, serial);
+        }
     }
 }
 

@@ -146,3 +146,19 @@ fn the_highest_epoch_wins_and_the_file_holds_until_a_member_moves() {
     assert_eq!(leads_to(vec![view(22, B, 2000), view(11, A, 2000)]), "127.0.0.1:2002");
     assert_eq!(leads_to(vec![view(31, A, 3000)]), "127.0.0.1:3001");
 }
+
+#[test]
+fn a_revocation_counts_once_two_log_nodes_report_it() {
+    let both = Membership::founding([A, B].map(|id| (id, Default::default())));
+    let without = |member| View {
+        epoch: Epoch(11),
+        primary: None,
+        membership: both.removing(member),
+        lease: Duration::from_secs(1),
+    };
+    let mut known = Default::default();
+    crate::route::learn_revocations(&mut known, &[without(A), without(B)]);
+    assert_eq!(known, Default::default());
+    crate::route::learn_revocations(&mut known, &[without(A), without(B), without(B)]);
+    assert_eq!(&known, both.removing(B).revoked());
+}

@@ -55,6 +55,12 @@ pub fn report_file_size_limit() {
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
 }
 
+/// Covers the time until a server listens for SIGHUP itself, to reload its certificates.
+pub fn survive_hangups() {
+    // SAFETY: ignoring a signal installs no handler, so there is no code to run at a bad moment.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+}
+
 /// Does a process's `job` on a runtime with that many worker threads, or one a core if that is fewer.
 pub fn run(workers: usize, job: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let workers = workers.min(std::thread::available_parallelism().map_or(1, usize::from));

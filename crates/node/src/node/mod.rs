@@ -83,6 +83,7 @@ impl Node {
             store: self.seat.as_ref().and_then(Seat::report),
             followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
             standbys: self.core.standbys(now).collect(),
+            certificate: context.credentials.status(),
             history: context.history.state().status,
             holdings: Holdings {
                 flushed: self.seat.as_ref().and_then(Seat::report).unwrap_or_default().flushed,

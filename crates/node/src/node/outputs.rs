@@ -108,6 +108,8 @@ impl Node {
         (self.refresh_at, self.refreshed_through) = (now + REFRESH_EVERY, base.slot);
         self.disk.submit(Vec::new(), base.slot);
 
+        // Only what is chosen: a member whose removal may yet be undone is still needed in elections.
+        shared.credentials.set_revoked(base.membership.revoked());
         let peers = self.peers(config);
         self.links.connect(&peers, &shared.credentials, config.lease, shared);
 

@@ -6,60 +6,61 @@ mod outcome;
 mod questions;
 mod store;
 mod subscription;
+mod vetting;
+mod watch;
 
 use std::rc::Rc;
 
 use synod_client::protocol::Call;
-use synod_net::{Connection, Error, Identity, Listener};
+use synod_net::{Caller, Connection, Error, Identity, Listener};
 use tokio::task::spawn_local;
-use tokio::time::timeout;
 use tracing::warn;
 
 pub use self::orders::retire;
 use crate::links::Inbox;
 use crate::node::Shared;
 
-/// Callers hold a certificate of this cluster, so this guards only against one that leaks
-/// connections. Peers and the store are let in regardless.
-const MAX_CLIENTS: usize = 512;
-
 pub async fn accept(node: Shared, mut listener: Listener<Call>) {
-    let (clients, relay) = (Rc::new(()), Rc::new(orders::Relay::default()));
+    let (relay, routers) = (Rc::new(orders::Relay::default()), watch::Routers::default());
     loop {
-        let (connection, call) = listener.accept().await;
-        let is_client = matches!(call, Call::Subscribe { .. } | Call::Watch | Call::Ask);
-        if is_client && Rc::strong_count(&clients) > MAX_CLIENTS {
-            continue;
-        }
-        let (node, relay, counted) = (node.clone(), relay.clone(), is_client.then(|| clients.clone()));
+        let (caller, call) = listener.accept().await;
+        let (node, relay, routers) = (node.clone(), relay.clone(), routers.clone());
         spawn_local(async move {
-            let caller = connection.peer;
+            let identity = caller.identity;
             if let Err(error @ (Error::Frame(_) | Error::Refused(_))) =
-                serve(node, relay, connection, call).await
+                serve(node, relay, routers, caller, call).await
             {
-                warn!("dropped a connection from {caller}: {error}");
+                warn!("dropped a connection from {identity}: {error}");
             }
-            drop(counted);
         });
     }
 }
 
+/// Routers and history are served in the background, where they cannot delay a commit.
 async fn serve(
     node: Shared,
     relay: Rc<orders::Relay>,
-    connection: Connection,
+    routers: watch::Routers,
+    caller: Caller,
     call: Call,
 ) -> Result<(), Error> {
     match call {
-        Call::Peer { bulk } => peer(&node, connection, bulk).await,
-        Call::Attach => store::attach(&node, connection).await,
-        Call::Append { attachment } => store::append(&node, connection, attachment).await,
-        Call::Subscribe { after } => subscription::serve(&node, connection, after).await,
-        Call::Watch => watch(&node, connection).await,
-        Call::Ask => questions::serve(&node, &relay, connection).await,
+        Call::Peer { bulk } => peer(&node, caller.into_connection(), bulk).await,
+        Call::Attach => store::attach(&node, caller.into_connection()).await,
+        Call::Append { attachment } => store::append(&node, caller.into_connection(), attachment).await,
+        Call::Subscribe { after } => subscription::serve(&node, caller.into_connection(), after).await,
+        Call::Ask => questions::serve(&node, &relay, caller).await,
+        Call::Watch => {
+            let views = node.look(|node, _| node.view.subscribe());
+            if caller.identity != Identity::Router {
+                return watch::serve(caller, views, None).await;
+            }
+            node.background.spawn(watch::serve(caller, views, Some(routers)));
+            Ok(())
+        }
         Call::History => {
             let history = node.history.clone();
-            node.background.spawn(async move { history.serve(connection).await });
+            node.background.spawn(async move { history.serve(caller.into_connection()).await });
             Ok(())
         }
     }
@@ -74,16 +75,4 @@ async fn peer(
     let sender = Rc::new(sender);
     node.update(|node, _| node.links.greet(member, bulk, &sender));
     Err(node.receive(member, receiver).await)
-}
-
-async fn watch(node: &Shared, mut connection: Connection) -> Result<(), Error> {
-    let mut views = node.look(|node, _| node.view.subscribe());
-    loop {
-        let view = views.borrow_and_update().clone();
-        connection.sender.send(&view).await?;
-        tokio::select! {
-            _ = timeout(view.lease, views.changed()) => {}
-            hung_up = connection.receiver.recv::<()>() => return hung_up,
-        }
-    }
 }

@@ -41,7 +41,7 @@ impl Relay {
         }
     }
 
-    fn client(&self, node: &Shared, member: MemberId) -> Option<Client> {
+    pub fn client(&self, node: &Shared, member: MemberId) -> Option<Client> {
         let peers = node.look(|state, _| state.peers(&node.config));
         let (_, address) = peers.into_iter().find(|(id, _)| *id == member)?;
         let mut clients = self.0.borrow_mut();
@@ -79,6 +79,7 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
     let is_done = match order {
         Order::Switchover(to) => switch_over(node, to).await?,
         Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await?,
+        Order::Revoke(holder, keep) => change(node, Change::Revoke(holder, keep)).await?,
         Order::Remove(id) => change(node, Change::Remove(id)).await?,
     };
     Ok(if is_done { done(node) } else { Answer::NotYet })
@@ -157,6 +158,9 @@ async fn change(node: &Shared, change: Change) -> Result<bool, String> {
     let is_done = chosen.await == Some(true);
     match change {
         Change::Add(id, _) if is_done => info!("member {id} is in the cluster"),
+        Change::Revoke(holder, keep) if is_done => {
+            info!("the certificates of {holder} before {keep} are revoked")
+        }
         Change::Remove(id) if is_done => info!("member {id} is out of the cluster"),
         _ => {}
     }

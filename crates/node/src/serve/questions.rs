@@ -4,12 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use synod_client::protocol::{Answer, Question};
-use synod_net::{Connection, Error, Identity};
-use synod_types::Position;
+use synod_net::{Caller, Connection, Error, Identity};
+use synod_types::{Position, Serial};
 use tokio::task::JoinSet;
 
 use super::orders::{self, Relay};
-use super::outcome;
+use super::{outcome, vetting};
 use crate::node::Shared;
 
 /// Enough for every SQL session of a store to ask about a commit after a failover.
@@ -21,8 +21,9 @@ const MAX_BACKLOG: usize = 1 << 20;
 /// No question is held longer, whatever it asks for.
 const MAX_WAIT: Duration = Duration::from_secs(3600);
 
-pub async fn serve(node: &Shared, relay: &Rc<Relay>, connection: Connection) -> Result<(), Error> {
-    let Connection { peer, mut receiver, sender, .. } = connection;
+pub async fn serve(node: &Shared, relay: &Rc<Relay>, caller: Caller) -> Result<(), Error> {
+    let shown = caller.serial;
+    let Connection { peer, mut receiver, sender } = caller.into_connection();
     let (sender, mut open) = (Rc::new(sender), JoinSet::new());
     loop {
         let (number, question): (u64, Question) = receiver.recv().await?;
@@ -35,13 +36,21 @@ pub async fn serve(node: &Shared, relay: &Rc<Relay>, connection: Connection) -> 
             sender.post(&(number, Err::<Answer, _>(refusal)));
         } else {
             let (node, relay, sender) = (node.clone(), relay.clone(), sender.clone());
-            open.spawn_local(async move { sender.post(&(number, answer(&node, &relay, question).await)) });
+            open.spawn_local(
+                async move { sender.post(&(number, answer(&node, &relay, shown, question).await)) },
+            );
         }
         sender.drain_to(MAX_BACKLOG).await?;
     }
 }
 
-async fn answer(node: &Shared, relay: &Relay, question: Question) -> Result<Answer, String> {
+/// `shown` is the serial of the asker's certificate.
+async fn answer(
+    node: &Shared,
+    relay: &Relay,
+    shown: Option<Serial>,
+    question: Question,
+) -> Result<Answer, String> {
     Ok(match question {
         Question::Confirm => Answer::Position(confirm(node).await),
         Question::ClosedAt { epoch, wait } => {
@@ -58,7 +67,10 @@ async fn answer(node: &Shared, relay: &Relay, question: Question) -> Result<Answ
             })))
         }
         Question::Force { keep } => orders::force(node, relay, keep).await?,
-        Question::Order(order) => orders::route(node, order).await?,
+        Question::Order(order) => {
+            vetting::check(node, relay, shown, &order).await?;
+            orders::route(node, order).await?
+        }
         Question::Fence(id, user) => orders::fence(node, id, user).await,
     })
 }

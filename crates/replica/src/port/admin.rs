@@ -1,7 +1,7 @@
 //! Asking a store about itself.
 
 use serde::{Deserialize, Serialize};
-use synod_net::{Credentials, Error, dial};
+use synod_net::{CertificateStatus, Credentials, Error, dial};
 use synod_types::{DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
@@ -32,6 +32,8 @@ pub struct StoreStatus {
     pub disk: Option<DiskSpace>,
     /// Set while it is a primary that holds writes back for want of room.
     pub throttling: Option<Throttling>,
+    /// The certificate that it uses, unless there is no TLS.
+    pub certificate: Option<CertificateStatus>,
 }
 
 /// Asks `member`'s store, at `address`. Give it a timeout: the store may be frozen.

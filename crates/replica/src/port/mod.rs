@@ -7,8 +7,11 @@ pub(crate) mod protocol;
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_net::{Connection, Identity, Listener};
+use synod_client::View;
+use synod_net::{Connection, Credentials, Identity, Listener};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use self::admin::StoreStatus;
 use self::protocol::Call;
@@ -16,38 +19,78 @@ use crate::checkpoint::Lender;
 use crate::state::State;
 use crate::verify;
 
-/// A verify pins a snapshot, and a loan a thread. Callers beyond this are hung up on.
-const MAX_CALLS: usize = 64;
+/// A verify pins a snapshot, and a loan a thread. Callers beyond this many of either are hung up on.
+const MAX_CALLS: usize = 32;
+
+/// How long a call for rows waits for the store to learn which certificates are revoked.
+const WAIT_FOR_REVOCATIONS: Duration = Duration::from_secs(1);
 
 /// How often checkpoints that nobody fetches any more are looked for.
 const EXPIRE_EVERY: Duration = Duration::from_secs(10);
 
 /// Answers calls until dropped.
-pub(crate) async fn serve(mut listener: Listener<Call>, state: Arc<State>, lender: Arc<Lender>) {
-    let mut calls = JoinSet::new();
+pub(crate) async fn serve(
+    mut listener: Listener<Call>,
+    credentials: Credentials,
+    mut views: watch::Receiver<Option<View>>,
+    state: Arc<State>,
+    lender: Arc<Lender>,
+) {
+    let (mut verifies, mut loans) = (JoinSet::new(), JoinSet::new());
+    let knows_revocations = watch::Sender::new(false);
     let mut expiry = tokio::time::interval(EXPIRE_EVERY);
     loop {
         tokio::select! {
-            (connection, call) = listener.accept() => if calls.len() < MAX_CALLS {
-                calls.spawn(answer(connection, call, state.clone(), lender.clone()));
-            },
-            Some(_) = calls.join_next() => {}
+            (caller, call) = listener.accept() => {
+                let connection = caller.into_connection();
+                let calls = match call {
+                    Call::Status => {
+                        connection.sender.post(&status(&state, &credentials));
+                        continue;
+                    }
+                    Call::Verify => &mut verifies,
+                    Call::Borrow => &mut loans,
+                };
+                if calls.len() < MAX_CALLS {
+                    calls.spawn(give_rows(connection, call, knows_revocations.subscribe(), state.clone(), lender.clone()));
+                }
+            }
+            Ok(()) = views.changed() => {
+                // A log node with an empty disk has no membership yet, and knows nothing of revocations.
+                let membership = views.borrow_and_update().as_ref().map(|view| view.membership.clone());
+                if let Some(membership) = membership.filter(|membership| !membership.members().is_empty()) {
+                    credentials.set_revoked(membership.revoked());
+                    knows_revocations.send_replace(true);
+                }
+            }
+            Some(_) = verifies.join_next() => {}
+            Some(_) = loans.join_next() => {}
             _ = expiry.tick(), if lender.oldest().is_some() => lender.expire().await,
         }
     }
 }
 
-async fn answer(connection: Connection, call: Call, state: Arc<State>, lender: Arc<Lender>) {
+async fn give_rows(
+    connection: Connection,
+    call: Call,
+    mut knows_revocations: watch::Receiver<bool>,
+    state: Arc<State>,
+    lender: Arc<Lender>,
+) {
+    // By the time they are known, the connection of a removed member has been cut.
+    let known = timeout(WAIT_FOR_REVOCATIONS, knows_revocations.wait_for(|known| *known));
+    if !known.await.is_ok_and(|known| known.is_ok()) {
+        return;
+    }
     // The caller sees a broken connection too, and is the one who can do something about it.
     let _ = match (call, connection.peer) {
-        (Call::Status, _) => connection.sender.send(&status(&state)).await,
         (Call::Verify, _) => verify::serve(connection, state.store()).await,
         (Call::Borrow, Identity::Member(borrower)) => lender.serve(connection, borrower, &state).await,
-        (Call::Borrow, _) => Ok(()),
+        _ => Ok(()),
     };
 }
 
-fn status(state: &State) -> StoreStatus {
+fn status(state: &State, credentials: &Credentials) -> StoreStatus {
     let (store, lag, pressure) = (state.store(), state.lag.lock(), state.pressure.lock());
     StoreStatus {
         role: state.role(),
@@ -57,6 +100,7 @@ fn status(state: &State) -> StoreStatus {
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         regained: lag.regained,
+        certificate: credentials.status(),
         rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
         lacks_lender: *state.unlent_at.lock() == Some(store.position()),
         disk: pressure.disk,

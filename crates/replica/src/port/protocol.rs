@@ -14,12 +14,11 @@ pub(crate) enum Call {
 }
 
 impl Purpose for Call {
-    const PROTOCOL: &'static str = "store/1";
+    const PROTOCOL: &'static str = "store/2";
 
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {
-            Self::Status => true,
-            Self::Verify => caller != Identity::Router,
+            Self::Status | Self::Verify => caller != Identity::Router,
             Self::Borrow => matches!(caller, Identity::Member(_)) && caller != listener,
         }
     }

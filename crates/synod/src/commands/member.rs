@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use synod_config::{Ports, units};
-use synod_types::{Addresses, MemberId};
+use synod_types::{Addresses, Identity, MemberId};
 
 use super::options::parse_ports;
 use super::{Target, Usage, force, switchover};
@@ -156,7 +156,8 @@ fn prepare(folder: Option<&Folder>, survey: &Survey, id: MemberId, newcomer: &Ne
     let Some(folder) = folder else {
         return Ok(host.peer(id, newcomer.port.unwrap_or(Ports(4400))).addresses());
     };
-    folder.lay_out_member(id, &host, &newcomer.aliases)?;
+    let serial = survey.membership().map(|it| it.revoked().oldest_valid(Identity::Member(id)));
+    folder.lay_out_member(id, &host, &newcomer.aliases, serial.unwrap_or_default())?;
     Ok(host.peer(id, folder.ports()?).addresses())
 }
 

@@ -1,7 +1,7 @@
 //! `synod log`, `synod store` and `synod router`: one server each, in the foreground.
 //!
 //! Each runs until SIGTERM or SIGINT and then exits with 0, or until it cannot safely go on and
-//! then exits with 1, having said why.
+//! then exits with 1, having said why. SIGHUP makes it read its certificates again.
 
 use std::path::{Path, PathBuf};
 
@@ -79,6 +79,7 @@ pub fn router(args: Args) -> Result<()> {
 }
 
 fn begin(pid_file: Option<&Path>) -> Result<Option<PidFile>> {
+    system::survive_hangups();
     logging::init();
     pid_file.map(PidFile::claim).transpose()
 }

@@ -1,63 +1,140 @@
 //! The certificate files in a cluster's folder.
+//!
+//! `tls/authority/` holds the key and certificate of the authority that issues, and in `ca.pem` all
+//! that are trusted. Each holder's folder has a copy of that file beside its own certificate and key.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
-use synod_net::{Authority, Certificate, Identity};
-use synod_types::ClusterId;
+use synod_net::{Authority, Certificate, Details, Identity, Terms};
+use synod_types::{ClusterId, Serial};
 
 use super::Folder;
 
 const AUTHORITY: &str = "tls/authority";
 
 impl Folder {
-    pub(super) fn create_authority(&self, cluster: ClusterId) -> Result<Authority> {
-        let authority = Authority::generate(cluster)?;
-        let files = TlsFiles::in_folder(self.path().join(AUTHORITY));
+    /// Everyone whose certificate is kept here.
+    pub fn holders(&self) -> Vec<Identity> {
+        let members = self.members().into_iter().map(Identity::Member);
+        members.chain([Identity::Router, Identity::Admin]).collect()
+    }
+
+    /// The folder with a holder's certificate, its key, and the authorities that it trusts.
+    pub fn tls_folder(&self, holder: Identity) -> PathBuf {
+        match holder {
+            Identity::Member(member) => self.member_folder(member).join("tls"),
+            Identity::Admin => self.path().join("tls/admin"),
+            Identity::Router => self.path().join("tls/router"),
+        }
+    }
+
+    /// Whether the key that issues certificates is here.
+    pub fn has_authority(&self) -> bool {
+        self.authority_files().key.exists()
+    }
+
+    /// The authority that issues certificates.
+    pub fn authority(&self, cluster: ClusterId) -> Result<Authority> {
+        let files = self.authority_files();
+        Ok(Authority::load(cluster, Certificate { certificate: read(&files.cert)?, key: read(&files.key)? })?)
+    }
+
+    /// Makes an authority that issues all certificates from now on. Earlier ones stay trusted.
+    pub fn create_authority(&self, cluster: ClusterId) -> Result<Authority> {
+        let (authority, files) = (Authority::generate(cluster)?, self.authority_files());
+        let earlier = if files.ca.exists() { read(&files.ca)? } else { String::new() };
+        write_secret(&files.ca, &(earlier + &authority.own().certificate))?;
         write_secret(&files.cert, &authority.own().certificate)?;
         write_secret(&files.key, &authority.own().key)?;
         Ok(authority)
     }
 
-    pub(super) fn authority(&self, cluster: ClusterId) -> Result<Authority> {
-        let files = TlsFiles::in_folder(self.path().join(AUTHORITY));
-        let read = |file: &Path| {
-            fs::read_to_string(file).with_context(|| {
-                format!("cannot read {}; use the folder that `synod init` wrote", file.display())
-            })
+    /// Whether an earlier authority is still trusted beside the one that issues.
+    pub fn is_replacing_authority(&self) -> Result<bool> {
+        let files = self.authority_files();
+        Ok(read(&files.ca)? != read(&files.cert)?)
+    }
+
+    /// Trusts no authority but the one that issues.
+    pub fn drop_earlier_authorities(&self) -> Result<()> {
+        let files = self.authority_files();
+        write_secret(&files.ca, &read(&files.cert)?)
+    }
+
+    /// Gives `holder` the present list of trusted authorities.
+    pub fn hand_out_trust(&self, holder: Identity) -> Result<()> {
+        write_secret(&self.files_of(holder).ca, &read(&self.authority_files().ca)?)
+    }
+
+    /// What the certificate that is kept here for `holder` says.
+    pub fn certificate(&self, holder: Identity) -> Result<Details> {
+        Ok(Details::from_pem(&read(&self.files_of(holder).cert)?)?)
+    }
+
+    /// Replaces a holder's certificate and key. The new serial is higher than the old, and `at_least`.
+    pub fn renew(
+        &self,
+        authority: &Authority,
+        holder: Identity,
+        at_least: Serial,
+        lifetime: Duration,
+    ) -> Result<()> {
+        let next = Terms::renewing(&read(&self.files_of(holder).cert)?)?;
+        self.issue(authority, holder, &Terms { serial: next.serial.max(at_least), lifetime, ..next })
+    }
+
+    pub(super) fn issue(&self, authority: &Authority, holder: Identity, terms: &Terms) -> Result<()> {
+        let (issued, files) = (authority.issue(holder, terms)?, self.files_of(holder));
+        self.hand_out_trust(holder)?;
+        write_secret(&files.cert, &issued.certificate)?;
+        write_secret(&files.key, &issued.key)
+    }
+
+    /// Copies what the machine of `holder` needs to the same place in `to`: one configuration file
+    /// and one certificate, but no data and nobody else's key.
+    pub fn export(&self, holder: Identity, to: &Folder) -> Result<()> {
+        let files = |folder: &Folder| {
+            let TlsFiles { ca, cert, key } = folder.files_of(holder);
+            let config = match holder {
+                Identity::Member(member) => folder.member_file(member),
+                Identity::Admin => folder.admin_file(),
+                Identity::Router => folder.router_file(),
+            };
+            [config, ca, cert, key]
         };
-        Ok(Authority::load(cluster, Certificate { certificate: read(&files.cert)?, key: read(&files.key)? })?)
+        files(self).iter().zip(files(to)).try_for_each(|(from, to)| write_secret(&to, &read(from)?))
+    }
+
+    fn files_of(&self, holder: Identity) -> TlsFiles {
+        TlsFiles::in_folder(self.tls_folder(holder))
+    }
+
+    fn authority_files(&self) -> TlsFiles {
+        TlsFiles::in_folder(self.path().join(AUTHORITY))
     }
 }
 
-/// Issues a certificate into `base/relative`, and returns its files as seen from `base`.
-pub(super) fn issue(
-    authority: &Authority,
-    identity: Identity,
-    hosts: &[String],
-    base: &Path,
-    relative: &str,
-) -> Result<TlsFiles> {
-    let issued = authority.issue(identity, hosts)?;
-    let files = TlsFiles::in_folder(base.join(relative));
-    write_secret(&files.ca, &authority.own().certificate)?;
-    write_secret(&files.cert, &issued.certificate)?;
-    write_secret(&files.key, &issued.key)?;
-    Ok(TlsFiles::in_folder(relative))
+fn read(file: &Path) -> Result<String> {
+    fs::read_to_string(file)
+        .with_context(|| format!("cannot read {}; use the folder that `synod init` wrote", file.display()))
 }
 
-/// Durably writes a file that only its owner can read.
+/// Durably and atomically writes a file that only its owner can read.
 pub(super) fn write_secret(path: &Path, text: &str) -> Result<()> {
     let write = || {
-        let folder = path.parent().expect("it is inside the cluster's folder");
+        let (folder, draft) =
+            (path.parent().expect("it is inside the cluster's folder"), path.with_extension("new"));
         fs::create_dir_all(folder)?;
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
+        fs::rename(&draft, path)?;
         fs::File::open(folder)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))

@@ -12,10 +12,10 @@ use synod_config::{
     Access, AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, TlsFiles, User,
     VERSION,
 };
-use synod_net::{Authority, Identity};
-use synod_types::{ClusterId, MemberId};
+use synod_net::{Authority, Identity, Terms};
+use synod_types::{ClusterId, MemberId, Serial};
 
-use super::certificates::{issue, write_secret};
+use super::certificates::write_secret;
 use super::{Folder, edit};
 
 /// Stands in for the operator in `admin.toml`, so that a chosen password is never written down.
@@ -145,17 +145,19 @@ impl Folder {
         let template = plan.template(&login)?;
         let authority = plan.tls.then(|| self.create_authority(template.cluster)).transpose()?;
         for (peer, host) in template.peers.iter().zip(&plan.hosts) {
-            self.write_member(template.clone(), peer.id, host, plan, authority.as_ref())?;
+            self.write_member(template.clone(), peer.id, host, plan, authority.as_ref(), Serial::default())?;
         }
         if plan.password.is_none() {
             write_secret(&self.password_file(), &format!("{}\n", login.password))?;
         }
 
         let certificate = |identity, folder| {
+            let issue = |authority| self.issue(authority, identity, &Terms::default());
             authority
                 .as_ref()
-                .map(|authority| issue(authority, identity, &[], self.path(), folder))
+                .map(issue)
                 .transpose()
+                .map(|issued| issued.map(|()| TlsFiles::in_folder(folder)))
         };
         let mut router = RouterConfig::local(&template, plan.ports);
         router.tls = certificate(Identity::Router, "tls/router")?;
@@ -175,8 +177,9 @@ impl Folder {
         Ok(Ports(RouterConfig::load(self.router_file())?.listen.port()))
     }
 
-    /// Writes the files of a member that is to join, with the settings of an existing one.
-    pub fn lay_out_member(&self, id: MemberId, host: &Host, aliases: &[Host]) -> Result<()> {
+    /// Writes the files of a member that is to join, with the settings of an existing one. Its
+    /// certificate gets `serial`, which must be above those of any former member with its number.
+    pub fn lay_out_member(&self, id: MemberId, host: &Host, aliases: &[Host], serial: Serial) -> Result<()> {
         let model = *self.members().first().with_context(|| format!("{self} has no member to copy from"))?;
         let mut template = Config::load_as_written(self.member_file(model))?;
         let plan = Plan { aliases: aliases.into(), ..Plan::local(0, self.ports()?) };
@@ -184,7 +187,7 @@ impl Folder {
         template.founders.clear();
         template.peers = self.admin()?.peers;
         (template.log.dir, template.store.dir) = ("log".into(), "store".into());
-        self.write_member(template, id, host, &plan, authority.as_ref())?;
+        self.write_member(template, id, host, &plan, authority.as_ref(), serial)?;
         self.set_peer(id, Some(host.peer(id, plan.ports)))
     }
 
@@ -201,6 +204,7 @@ impl Folder {
         host: &Host,
         plan: &Plan,
         authority: Option<&Authority>,
+        serial: Serial,
     ) -> Result<()> {
         let folder = self.member_folder(id);
         fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
@@ -208,8 +212,9 @@ impl Folder {
         place(&mut config, host, plan.ports);
         if let Some(authority) = authority {
             let names = [host.clone(), Host::loopback(), Host("localhost".into())];
-            let names: Vec<String> = names.iter().chain(&plan.aliases).map(Host::to_string).collect();
-            config.tls = Some(issue(authority, Identity::Member(id), &names, &folder, "tls")?);
+            let hosts = names.iter().chain(&plan.aliases).map(Host::to_string).collect();
+            self.issue(authority, Identity::Member(id), &Terms { hosts, serial, ..Terms::default() })?;
+            config.tls = Some(TlsFiles::in_folder("tls"));
         }
         Ok(config.save(self.member_file(id))?)
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, setsid};
 use synod_config::{ConfigFile, RouterConfig};
-use synod_types::MemberId;
+use synod_types::{Identity, MemberId};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -36,6 +36,20 @@ impl Folder {
         command.args([process.command(), "--config"]).arg(std::path::absolute(self.config_file(process))?);
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         Ok(command)
+    }
+
+    /// Has those of a holder's processes that run on this machine read their certificates again.
+    pub fn reload(&self, holder: Identity) -> Result<()> {
+        let processes = match holder {
+            Identity::Member(member) => Process::of(member).into(),
+            Identity::Router => vec![Process::Router],
+            Identity::Admin => Vec::new(),
+        };
+        for (process, pid) in processes.into_iter().filter_map(|process| Some((process, self.pid(process)?)))
+        {
+            kill_process(pid, Signal::HUP).with_context(|| format!("cannot send SIGHUP to {process}"))?;
+        }
+        Ok(())
     }
 
     /// The address at which a process is called once it has started.

@@ -5,6 +5,7 @@
 
 pub mod support;
 
+mod access;
 mod addresses;
 mod advice;
 mod catch_up;

@@ -189,7 +189,7 @@ enum Call {
 }
 
 impl Purpose for Call {
-    const PROTOCOL: &'static str = "store/1";
+    const PROTOCOL: &'static str = "store/2";
 
     fn permits(&self, _: Identity, _: Identity) -> bool {
         true

@@ -22,14 +22,18 @@ struct Story {
 impl Story {
     async fn attached() -> Self {
         let credentials = Credentials::plaintext(ClusterId(1), Identity::Member(A));
-        let mut listener = Listener::<Call>::bind(&credentials, "127.0.0.1:0").await.unwrap();
+        let mut listener =
+            Listener::<Call>::bind(&credentials, "127.0.0.1:0", &synod_telemetry::Metrics::new())
+                .await
+                .unwrap();
         let address = listener.address().to_string();
         let (store, (node, _)) =
             tokio::join!(dial(&credentials, &address, None, &Call::Attach, None), listener.accept());
         let mut cluster = Cluster::led_by_a(3, Cluster::config());
         // From here on only the seat speaks for A's store.
         cluster.machine(A).store = None;
-        let (seat, epoch) = (Seat::new(1, node.sender, cluster.now), cluster.core(A).promised());
+        let (seat, epoch) =
+            (Seat::new(1, node.into_connection().sender, cluster.now), cluster.core(A).promised());
         Self { cluster, seat, store: store.unwrap().receiver, epoch }
     }
 

@@ -43,7 +43,7 @@ async fn a_stranger_can_do_nothing_and_each_certificate_only_its_own_job() {
     // The same cluster ID and the same names, from another authority.
     let forger = Authority::generate(config.cluster).unwrap();
     for identity in [Identity::Member(config.member), TWO, Identity::Admin] {
-        let forged = forger.issue(identity, &[]).unwrap();
+        let forged = forger.issue(identity, &Default::default()).unwrap();
         for stranger in [
             Credentials::plaintext(config.cluster, identity),
             Authority::generate(ClusterId(1)).unwrap().credentials(identity).unwrap(),

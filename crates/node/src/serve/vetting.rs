@@ -1,0 +1,66 @@
+//! Refusing an order that would lock out those whom the cluster needs, even from an administrator.
+
+use std::time::Duration;
+
+use synod_client::protocol::Order;
+use synod_net::Identity;
+use synod_types::{Addresses, MemberId, Serial};
+use tokio::time::timeout;
+
+use super::orders::Relay;
+use crate::node::Shared;
+
+/// The longest DNS name, and a port. Addresses travel in every membership, view and election.
+const MAX_ADDRESS_BYTES: usize = 253 + 6;
+
+/// Nobody can say which certificate the routers use, so one order may skip only so many.
+const MAX_ROUTER_RENEWALS: u32 = 1000;
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
+/// `shown` is the serial of the administrator's own certificate.
+pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &Order) -> Result<(), String> {
+    match *order {
+        Order::Switchover(_) | Order::Remove(_) => Ok(()),
+        Order::Add(_, Addresses { ref log, ref store, ref sql }) => {
+            let is_address = |address: &&String| {
+                let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+                has_port && address.len() <= MAX_ADDRESS_BYTES
+            };
+            let are_addresses = [log, store, sql].iter().all(is_address);
+            are_addresses
+                .then_some(())
+                .ok_or_else(|| "each of a member's addresses must be a host:port".into())
+        }
+        Order::Revoke(holder, keep) => {
+            let shown = shown.ok_or("this cluster uses no certificates")?;
+            let oldest = node.look(|node, _| node.core.membership().revoked().oldest_valid(holder));
+            let in_use = match holder {
+                _ if keep <= oldest => return Ok(()),
+                Identity::Admin => shown,
+                Identity::Router => {
+                    Serial { renewal: oldest.renewal.saturating_add(MAX_ROUTER_RENEWALS), ..oldest }
+                }
+                Identity::Member(member) => serial_in_use(node, relay, member).await.ok_or_else(|| {
+                    format!(
+                        "member {member} does not answer; if it is lost, removing it revokes its certificates"
+                    )
+                })?,
+            };
+            if keep > in_use {
+                return Err(format!("that would revoke the certificate that {holder} still uses"));
+            }
+            Ok(())
+        }
+    }
+}
+
+async fn serial_in_use(node: &Shared, relay: &Relay, member: MemberId) -> Option<Serial> {
+    let certificate = if member == node.config.member {
+        node.credentials.status()
+    } else {
+        let client = relay.client(node, member)?;
+        timeout(ANSWER_WITHIN, client.status()).await.ok()?.ok()?.certificate
+    };
+    Some(certificate?.own.serial)
+}

@@ -1,0 +1,89 @@
+//! Routers and strangers in any number take nothing that members and administrators need.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use synod_client::Client;
+use synod_net::frame;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use super::*;
+
+#[tokio::test]
+async fn five_thousand_routers_lock_nobody_out() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    limit.current = limit.maximum;
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    // A log node gives routers half of its descriptors at most.
+    let count = limit.maximum.map_or(5_000, |descriptors| (descriptors / 3).min(5_000));
+
+    let router = credentials_in(&cluster, Identity::Router, "tls/router");
+    let client = Client::new(router, cluster.config(1).log.listen.to_string());
+    let mut routers = Vec::new();
+    for _ in 0..count {
+        routers.push(client.watch());
+        if routers.len() % 50 == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+    let all_know = async |primary: u8| {
+        let knows = |view: &synod_client::View| view.primary.is_some_and(|id| id.get() == primary);
+        let all = async || routers.iter().all(|view| view.borrow().as_ref().is_some_and(knows));
+        wait_until("every router to know the primary", all).await;
+    };
+    all_know(cluster.primary().await).await;
+
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    let next = if cluster.primary().await == 1 { 2 } else { 1 };
+    cluster.synod(&format!("switchover --to {next}")).await.ok();
+    all_know(next).await;
+    payments.wait_for_more(50).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+/// Knocks without the secret and asks for TLS, again and again, and hangs on whenever it is given a turn.
+async fn flood(address: SocketAddr, attempts: Arc<AtomicU64>) {
+    let knock = [&b"synod\0"[..], &[frame::VERSION, 1], &[0; 32], b"\x16\x03\x01"].concat();
+    loop {
+        let Ok(mut stream) = TcpStream::connect(address).await else { continue };
+        let _ = stream.write_all(&knock).await;
+        let _ = stream.read_to_end(&mut Vec::new()).await;
+        attempts.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_flood_of_strangers_gets_fifty_handshakes_a_second_and_delays_no_member() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    let (began, attempts, mut strangers) = (Instant::now(), Arc::new(AtomicU64::new(0)), JoinSet::new());
+    for address in [cluster.config(1).log.listen, cluster.config(1).store.listen] {
+        (0..400).for_each(|_| drop(strangers.spawn(flood(address, attempts.clone()))));
+    }
+    wait_until("the flood", async || attempts.load(Relaxed) > 2_000).await;
+
+    let member = cluster.credentials(2);
+    for _ in 0..10 {
+        assert_eq!(open_doors(&cluster, &member, 1).await.len(), 8);
+    }
+    for process in [log(1), store(1)] {
+        let count = async |name: &str, callers: &str| {
+            cluster.metric(process, &format!("synod_handshakes_{name}{{callers=\"{callers}\"}}")).await
+        };
+        assert_eq!(count("shed_total", "members").await, 0.0);
+        assert!(count("shed_total", "strangers").await > 0.0);
+        // Turns are given out up to two seconds ahead.
+        let served = count("total", "strangers").await;
+        assert!(served <= 50.0 * (began.elapsed().as_secs_f64() + 2.0) + 1.0, "{served} handshakes");
+    }
+    payments.finish().await.check(&cluster).await;
+}

@@ -1,0 +1,54 @@
+//! A removal revokes the member's certificates, and nobody else's.
+
+use synod_client::Client;
+use synod_net::Error;
+use synod_types::MemberId;
+
+use super::*;
+
+const THREE: Identity = Identity::Member(MemberId::new(3));
+
+#[tokio::test]
+async fn a_removed_member_is_refused_everywhere_even_after_its_number_is_used_again() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    let former = credentials_in(&cluster, THREE, "m3/tls");
+    assert_eq!(open_doors(&cluster, &former, 1).await.len(), 8);
+    let eavesdropper = Client::new(former.clone(), cluster.config(1).log.listen.to_string());
+    let mut subscription = eavesdropper.subscribe(Position(0)).await.unwrap();
+
+    cluster.synod("member remove 3").await.ok();
+    let ends = async { while subscription.next().await.is_ok() {} };
+    tokio::time::timeout(PATIENCE, ends).await.expect("a connection from before the removal stays open");
+    wait_until_shut_out(&cluster, &former, &[1, 2]).await;
+
+    cluster.synod("member add 3").await.ok();
+    assert_eq!(open_doors(&cluster, &credentials_in(&cluster, THREE, "m3/tls"), 1).await.len(), 8);
+    wait_until_shut_out(&cluster, &former, &[1, 2, 3]).await;
+    payments.finish().await.check(&cluster).await;
+
+    // A store that cannot ask its log node does not know who was removed, and gives rows to no one.
+    cluster.kill_member(1);
+    cluster.restart(store(1)).await;
+    let address = cluster.config(1).store.listen.to_string();
+    let mut borrower = dial(&former, &address, None, &StoreCall::Borrow, None).await.unwrap();
+    // The first kind of request, "open", with no transfer to resume.
+    borrower.sender.post(&(0u8, None::<u64>));
+    assert!(matches!(borrower.receiver.recv::<()>().await, Err(Error::Closed | Error::Io(_))));
+    cluster.restart(log(1)).await;
+    wait_until_shut_out(&cluster, &former, &[1]).await;
+}
+
+#[tokio::test]
+async fn a_member_that_slept_through_the_changes_follows_a_leader_it_has_never_heard_of() {
+    let cluster = Cluster::of(5).start().await;
+    let payments = cluster.pay().await;
+    let former = credentials_in(&cluster, THREE, "m3/tls");
+    cluster.kill_member(5);
+    for change in ["member remove 3", "member add 3", "member add 6", "switchover --to 3"] {
+        cluster.synod(change).await.ok();
+    }
+    cluster.restart_member(5).await;
+    payments.finish().await.check(&cluster).await;
+    wait_until_shut_out(&cluster, &former, &[5]).await;
+}
