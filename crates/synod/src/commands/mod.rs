@@ -1,5 +1,6 @@
 //! The command line. Exit status 0 is success, 1 a failure, 2 wrong usage.
 
+mod cert;
 mod down;
 mod fleet;
 mod force;
@@ -78,6 +79,9 @@ enum Command {
     /// Change who belongs to a cluster
     #[command(subcommand)]
     Member(member::Command),
+    /// Renew and revoke certificates, and replace their authority
+    #[command(subcommand)]
+    Cert(cert::Command),
     /// Run the open-loop payment benchmark, and check the books afterwards
     Load(load::Args),
     /// Measure the log alone, on log nodes of its own, and check what it reads back
@@ -124,6 +128,7 @@ fn run(command: Command) -> Result<()> {
         Command::Verify(args) => block_on(verify::run(args)),
         Command::Switchover(args) => block_on(switchover::run(args)),
         Command::Member(command) => block_on(member::run(command)),
+        Command::Cert(command) => block_on(cert::run(command)),
         Command::Load(args) => load::run(args),
         Command::LoadLog(args) => system::run(4, load_log::run(args)),
         Command::Fleet(command) => system::run(16, fleet::run(command)),

@@ -4,6 +4,7 @@
 
 mod advice;
 mod disks;
+mod expiry;
 mod glance;
 mod obstacle;
 mod report;

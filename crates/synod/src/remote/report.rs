@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use synod_replica::Throttling;
 use synod_types::{Epoch, MemberId, Position};
 
-use super::{ANSWER_WITHIN, Disks, Obstacle, Remote, Sighting, Survey, advice, disks};
+use super::{ANSWER_WITHIN, Disks, Obstacle, Remote, Sighting, Survey, advice, disks, expiry};
 
 /// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
 const SECOND_LOOK: Duration = Duration::from_millis(600);
@@ -149,7 +149,12 @@ impl Report {
         Self {
             epoch: best.map(|status| status.view.epoch).unwrap_or_default(),
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
-            advice: [disks::advice(&members), advice::on(primary, votes, &members)].concat(),
+            advice: [
+                disks::advice(&members),
+                advice::on(primary, votes, &members),
+                Vec::from_iter(expiry::warning(survey)),
+            ]
+            .concat(),
             primary,
             health,
             members,

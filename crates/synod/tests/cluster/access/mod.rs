@@ -1,5 +1,6 @@
 //! Who gets in: removed members, certificates over their life, and crowds at the ports.
 
+mod certificates;
 mod crowds;
 mod removal;
 
