@@ -43,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
     for (member, host) in folder.members().into_iter().zip(&plan.hosts) {
         say!("  {} to {host}", folder.member_folder(member).display());
     }
+    say!("Keep the rest of {folder} off the members: it has the authority's and the administrator's keys.");
     say!("In each copy, run:");
     say!("  synod log --config synod.toml --create    # once, and never again");
     say!("  synod log --config synod.toml");

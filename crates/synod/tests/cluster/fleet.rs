@@ -53,3 +53,25 @@ async fn a_fleet_is_spread_over_zones_and_started_host_by_host() {
     start(3).await;
     wait_until("health", async || health(&home).await == ["c001 healthy", "c002 healthy"]).await;
 }
+
+#[tokio::test]
+async fn a_machine_gets_its_own_members_keys_and_no_others() {
+    let (home, share) = (Home::new(2), Home::new(1));
+    let init = format!("fleet init --dir {home} --clusters 2 --members 1 --port {}", home.port());
+    let advice = synod(&format!("{init} --hosts 127.0.0.2,db2.invalid")).await.ok();
+    assert!(advice.contains("fleet export"), "{advice}");
+    synod(&format!("fleet up --dir {home} --host db2.invalid --create"))
+        .await
+        .fails(1, "belong on no member");
+
+    synod(&format!("fleet export --dir {home} --host 127.0.0.2 --routers --to {share}")).await.ok();
+    let listing = run("find", &[&share.to_string(), "-name", "key.pem", "-printf", "%P\n"]).await.ok();
+    let mut keys: Vec<&str> = listing.lines().collect();
+    keys.sort();
+    assert_eq!(keys, ["c001/m1/tls/key.pem", "c001/tls/router/key.pem", "c002/tls/router/key.pem"]);
+
+    synod(&format!("fleet up --dir {share} --host 127.0.0.2 --create")).await.ok();
+    synod(&format!("fleet up --dir {share} --routers")).await.ok();
+    wait_until("health", async || health(&home).await.contains(&"c001 healthy".into())).await;
+    synod(&format!("fleet down --dir {share}")).await.ok();
+}

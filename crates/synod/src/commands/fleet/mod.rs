@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use synod_config::Ports;
+use synod_types::{Identity, MemberId};
 
 use self::placement::Machine;
 use super::options::{ClusterOptions, parse_ports};
@@ -40,7 +41,7 @@ pub enum Command {
         /// With --host: first write their founding state. Only for a fleet that has never run
         #[arg(long, requires = "host")]
         create: bool,
-        /// Start only a router for each cluster, wait for writes, and create the databases
+        /// Start only a router for each cluster; in the fleet's own folder, also create the databases
         #[arg(long, conflicts_with = "host")]
         routers: bool,
     },
@@ -67,6 +68,21 @@ pub enum Command {
         #[arg(long, value_name = "HOST[@ZONE],...", value_delimiter = ',', required = true)]
         hosts: Vec<Machine>,
     },
+    /// Write the part of a fleet that one machine needs, without anybody else's keys
+    Export {
+        /// The fleet's folder
+        #[arg(long, value_name = "F")]
+        dir: PathBuf,
+        /// The members that `fleet init` placed on this host
+        #[arg(long, required_unless_present = "routers")]
+        host: Option<Host>,
+        /// A router for each cluster
+        #[arg(long)]
+        routers: bool,
+        /// The folder to write, which is then copied to that machine
+        #[arg(long, value_name = "FOLDER")]
+        to: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -92,17 +108,21 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Up { shape, host: Some(host), create, .. } => up_on_host(&shape.dir, &host, create).await,
         Command::Up { shape, routers: true, .. } => {
-            each("take writes", clusters(&shape.dir)?, async |folder| {
-                up::start(folder, &[Process::Router]).await
-            })
-            .await
+            // An exported folder has no login with which to create a database.
+            let start = async |folder: &Folder| match folder.exists() {
+                true => up::start(folder, &[Process::Router]).await,
+                false => folder.start(&[Process::Router]).await,
+            };
+            each("have a router running", folders(&shape.dir, |it| it.router_file().exists())?, start).await
         }
         Command::Up { shape, no_tls, .. } => up_locally(&shape, !no_tls).await,
         Command::Status { dir, json } => status::run(&dir, json).await,
         Command::Down { dir } => {
-            each("are stopped", clusters(&dir)?, async |folder| folder.stop(&folder.processes()).await).await
+            let running_here = folders(&dir, |folder| !folder.processes().is_empty())?;
+            each("are stopped", running_here, async |folder| folder.stop(&folder.processes()).await).await
         }
         Command::Init { shape, hosts } => init(&shape, &hosts),
+        Command::Export { dir, host, routers, to } => export(&dir, host.as_ref(), routers, &to),
     }
 }
 
@@ -122,11 +142,16 @@ impl Shape {
     }
 }
 
+/// The clusters whose whole folder is here.
 fn clusters(fleet: &Path) -> Result<Vec<Folder>> {
+    folders(fleet, Folder::exists)
+}
+
+fn folders(fleet: &Path, is_wanted: impl Fn(&Folder) -> bool) -> Result<Vec<Folder>> {
     let entries = std::fs::read_dir(fleet).into_iter().flatten().flatten();
     let mut paths: Vec<PathBuf> = entries.map(|entry| entry.path()).collect();
     paths.sort();
-    let folders: Vec<Folder> = paths.into_iter().map(Folder::new).filter(Folder::exists).collect();
+    let folders: Vec<Folder> = paths.into_iter().map(Folder::new).filter(is_wanted).collect();
     ensure!(!folders.is_empty(), "{} holds no fleet: check --dir, or run `synod fleet up`", fleet.display());
     Ok(folders)
 }
@@ -149,16 +174,54 @@ async fn up_locally(shape: &Shape, tls: bool) -> Result<()> {
     each("take writes", clusters(&shape.dir)?, start).await
 }
 
+/// The clusters with a member on `host`.
+fn clusters_on(fleet: &Path, host: &Host) -> Result<Vec<Folder>> {
+    let mut found = folders(fleet, |folder| !folder.members().is_empty())?;
+    found.retain(|folder| !members_on(folder, host).is_ok_and(|members| members.is_empty()));
+    ensure!(!found.is_empty(), "no member is placed on {host}: spell it as `fleet init` was given it");
+    Ok(found)
+}
+
+fn members_on(folder: &Folder, host: &Host) -> Result<Vec<MemberId>> {
+    let mut found = Vec::new();
+    for member in folder.members() {
+        found.extend(
+            folder.member(member)?.peer(member).filter(|it| Host::of(&it.log) == *host).map(|it| it.id),
+        );
+    }
+    Ok(found)
+}
+
+fn export(fleet: &Path, host: Option<&Host>, routers: bool, to: &Path) -> Result<()> {
+    let mut wanted = Vec::new();
+    if let Some(host) = host {
+        for folder in clusters_on(fleet, host)? {
+            wanted.extend(
+                members_on(&folder, host)?.into_iter().map(|id| (folder.clone(), Identity::Member(id))),
+            );
+        }
+    }
+    if routers {
+        wanted.extend(clusters(fleet)?.into_iter().map(|folder| (folder, Identity::Router)));
+    }
+    for (folder, holder) in &wanted {
+        let name = folder.path().file_name().expect("it was found in a folder");
+        folder.export(*holder, &Folder::new(to.join(name)))?;
+    }
+    say!("Wrote the files of {} members and routers to {}.", wanted.len(), to.display());
+    Ok(())
+}
+
 async fn up_on_host(fleet: &Path, host: &Host, create: bool) -> Result<()> {
-    let members_here = |folder: &Folder| -> Result<Vec<_>> {
-        let peers = folder.admin()?.peers.into_iter();
-        Ok(peers.filter(|peer| Host::of(&peer.log) == *host).map(|peer| peer.id).collect())
-    };
-    let mut folders = clusters(fleet)?;
-    folders.retain(|folder| !members_here(folder).is_ok_and(|members| members.is_empty()));
-    ensure!(!folders.is_empty(), "no member is placed on {host}: spell it as `fleet init` was given it");
+    let folders = clusters_on(fleet, host)?;
+    ensure!(
+        host.is_loopback() || !folders.iter().any(Folder::has_authority),
+        "{} has the keys of the clusters' authorities, which belong on no member: \
+         copy here only what `synod fleet export --host {host}` writes",
+        fleet.display()
+    );
     let start = async |folder: &Folder| {
-        let members = members_here(folder)?;
+        let members = members_on(folder, host)?;
         if create {
             members.iter().try_for_each(|&member| folder.found(&std::env::current_exe()?, member))?;
         }
@@ -181,14 +244,14 @@ fn init(shape: &Shape, machines: &[Machine]) -> Result<()> {
         );
     }
     let dir = shape.dir.display();
-    say!(
-        "Laid out {} clusters on {} machines. Copy {dir} to each, and run there:",
-        sizes.len(),
-        machines.len()
-    );
-    say!("  synod fleet up --dir {dir} --host HOST --create    # later starts go without --create");
-    say!("Then, wherever clients are to connect:");
+    say!("Laid out {} clusters on {} machines.", sizes.len(), machines.len());
+    say!("Keep {dir} off those machines: it has every authority's key. For each machine, run here:");
+    say!("  synod fleet export --dir {dir} --host HOST --to SHARE");
+    say!("Copy SHARE to that machine, and run there:");
+    say!("  synod fleet up --dir SHARE --host HOST --create    # later starts go without --create");
+    say!("Then, here, to create the databases and route to them:");
     say!("  synod fleet up --dir {dir} --routers");
+    say!("For routers on other machines, export with --routers, and run that command on the copy.");
     Ok(())
 }
 
