@@ -31,7 +31,8 @@ impl Client {
         self.carry_out(Question::Order(Order::Add(id, addresses))).await
     }
 
-    /// Removes a member other than the primary. Returns once the change is chosen. Harmless to repeat.
+    /// Removes a member other than the primary. Returns once the change is chosen, or with
+    /// [`Error::TooFewCopies`] while it has to wait. Harmless to repeat.
     pub async fn remove_member(&self, id: MemberId) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Remove(id))).await
     }
@@ -62,6 +63,7 @@ impl Client {
         for _ in 0..MAX_REDIRECTS {
             match asked.ask(&question).await? {
                 Answer::Done(view) => return Ok(view),
+                Answer::TooFewCopies => return Err(Error::TooFewCopies),
                 Answer::AskLeader(leader, address) => asked = self.redirected(leader, address),
                 _ => return Err(Error::unexpected_answer()),
             }

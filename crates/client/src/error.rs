@@ -11,6 +11,10 @@ pub enum Error {
     /// The log node will not do that; the text says why.
     #[error("{0}")]
     Refused(String),
+    /// A removal would leave too few copies of the data. Ask again: it waits for them, but only for
+    /// a lease period after it was last asked for.
+    #[error("too few of the remaining voters hold a copy of the data yet")]
+    TooFewCopies,
     /// What a subscription needs next is gone from every log node. Start from a checkpoint.
     #[error("the log has been trimmed: a subscription can start only after position {oldest} or later")]
     Trimmed {

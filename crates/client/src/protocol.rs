@@ -177,6 +177,8 @@ pub enum Answer {
     Survivor(Box<Survivor>),
     /// The cluster after an order was carried out.
     Done(View),
+    /// See [`Error::TooFewCopies`](crate::Error::TooFewCopies).
+    TooFewCopies,
     /// The order must go to this member, whose log node is at this address.
     AskLeader(MemberId, String),
 }

@@ -6,7 +6,6 @@
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_segments::{Seek, Span};
@@ -38,7 +37,8 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
             failed_on.clear();
         } else {
             // A vote may be waiting for this, so a peer that comes back is found soon.
-            let longest = if shared.state.borrow().whole { MAX_PAUSE } else { 5 * TICK };
+            let can_wait = holes.iter().all(|hole| shared.is_flushed(Position(hole.through.key)));
+            let longest = if can_wait { MAX_PAUSE } else { 5 * TICK };
             pause = if holes == failed_on { (2 * pause).min(longest) } else { TICK };
             (failed_on, next_attempt) = (holes, shared.host.now() + pause);
         }
@@ -47,16 +47,13 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
 
 fn wanted_holes(shared: &Shared<impl Host>, policy: &Policy) -> Vec<Span> {
     let mut holes = shared.files.holes();
-    holes.retain(|&hole| policy.has_room_to_fill() && is_wanted(shared, policy, hole));
+    holes.retain(|&hole| policy.has_room_to_fill() && shared.is_wanted(policy, hole));
     holes
-}
-
-fn is_wanted(shared: &Shared<impl Host>, policy: &Policy, span: Span) -> bool {
-    !span.is_empty() && span.through.index > shared.trimmed.load(Relaxed) && policy.keeps(span.through)
 }
 
 /// Fills what it can from the first peer that has anything to offer. Returns whether one had.
 async fn round(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
+    let (holes, mut is_answered) = (wanted_holes(shared, &shared.policy()), false);
     for address in shared.peers() {
         let Some(mut peer) = Peer::dial(shared, &address).await else { continue };
         let Some(Response::Inventory(inventory)) = peer.ask(Request::Inventory).await else { continue };
@@ -74,6 +71,11 @@ async fn round(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
             tracing::info!("filled in history between slots {first} and {last} from member {}", peer.member);
             return Ok(true);
         }
+        is_answered = true;
+    }
+    if is_answered {
+        *shared.unobtainable.lock() = holes;
+        shared.publish();
     }
     Ok(false)
 }
@@ -84,7 +86,7 @@ fn next_piece(shared: &Shared<impl Host>, inventory: &[Span]) -> Option<Span> {
     let overlap =
         |a: &Span, b: &Span| Span { after: a.after.max(b.after), through: a.through.min(b.through) };
     let pieces = holes.iter().flat_map(|hole| inventory.iter().map(move |held| overlap(hole, held)));
-    let pieces = pieces.filter(|&piece| is_wanted(shared, &policy, piece));
+    let pieces = pieces.filter(|&piece| shared.is_wanted(&policy, piece));
     let first_beyond = |limit: Position| pieces.clone().filter(|piece| piece.through.key > limit.0).min();
     first_beyond(policy.retention.flushed)
         .or_else(|| first_beyond(policy.retention.needed))

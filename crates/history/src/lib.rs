@@ -25,9 +25,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use synod_paxos::{Core, Retention};
+use parking_lot::Mutex;
+use synod_paxos::{Core, Coverage, Retention};
+use synod_segments::Span;
 use synod_storage::{Lookup, Outcomes};
-use synod_types::{Base, DiskSpace, Entry, HistoryStatus, MemberId, Outcome, Position, Slot, TxnId};
+use synod_types::{Base, DiskSpace, Entry, HistoryStatus, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 
 pub use host::{Host, Link};
@@ -70,17 +72,15 @@ struct Facts {
     peers: Vec<(MemberId, String)>,
     /// How far the stores have got.
     retention: Retention,
+    /// The cluster can do without this node's entries up to here, since stores have flushed them.
+    in_stores: Position,
 }
 
 /// How history stands.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct State {
-    /// Whether it has every entry that is not yet safe in a majority's stores.
-    pub whole: bool,
-    /// The last slot that `whole` speaks for.
-    pub as_of: Slot,
-    /// For `synod status`.
-    pub status: HistoryStatus,
+#[derive(Clone, Copy, Debug, Default)]
+struct State {
+    coverage: Coverage,
+    status: HistoryStatus,
 }
 
 /// The log node's handle on its history. Clones share it.
@@ -93,8 +93,10 @@ struct Shared<H> {
     outcomes: Arc<Outcomes>,
     facts: watch::Sender<Facts>,
     state: watch::Sender<State>,
-    /// The highest position known to have been flushed by a majority's stores, at any time.
-    flushed: AtomicU64,
+    /// The holes that the peers had nothing for, when they were last asked.
+    unobtainable: Mutex<Vec<Span>>,
+    /// A majority was asked for the outcomes that are missing here, and nobody had them.
+    outcomes_are_unobtainable: AtomicBool,
     /// The last slot trimmed by this process. Nothing up to it is fetched back.
     trimmed: AtomicU64,
     /// Requests to peers that have timed out since the last that did not.
@@ -124,7 +126,8 @@ impl<H: Host> History<H> {
             files,
             facts: watch::Sender::new(Facts { chosen, ..Facts::default() }),
             state: watch::Sender::default(),
-            flushed: 0.into(),
+            unobtainable: Mutex::default(),
+            outcomes_are_unobtainable: false.into(),
             trimmed: 0.into(),
             timeouts: 0.into(),
             has_joined: false.into(),
@@ -145,19 +148,26 @@ impl<H: Host> History<H> {
         error
     }
 
-    /// Takes note of what the core knows now. `peers` are the other members, with their addresses.
-    pub fn learn_from(&self, core: &Core, peers: Vec<(MemberId, String)>) {
+    /// Tells the core what the files hold, and takes note of what it knows. Call this several times
+    /// in a lease period. `peers` are the other members, with their addresses.
+    pub fn exchange_with(&self, core: &mut Core, peers: Vec<(MemberId, String)>) {
         self.0.has_joined.fetch_or(core.has_joined_leader(), Relaxed);
-        let facts =
-            Facts { chosen: core.base().clone(), leader: core.leader(), peers, retention: core.retention() };
+        core.handle_coverage(self.0.state.borrow().coverage);
+        let facts = Facts {
+            chosen: core.base().clone(),
+            leader: core.leader(),
+            peers,
+            retention: core.retention(),
+            in_stores: core.in_stores(),
+        };
         if *self.0.facts.borrow() != facts {
             self.0.facts.send_replace(facts);
         }
     }
 
-    /// How history stands.
-    pub fn state(&self) -> State {
-        *self.0.state.borrow()
+    /// For `synod status`.
+    pub fn status(&self) -> HistoryStatus {
+        self.0.state.borrow().status
     }
 
     /// The stretches of positions in the files, up to `chosen`.
@@ -202,15 +212,28 @@ impl<H: Host> History<H> {
 impl<H: Host> Shared<H> {
     fn policy(&self) -> Policy {
         let retention = self.facts.borrow().retention;
-        self.flushed.fetch_max(retention.flushed.0, Relaxed);
         let disk = self.files.space().ok();
         let disk = disk.map(|disk| DiskSpace::new(disk.total, disk.free, self.settings.disk_reserve));
         Policy::new(&self.settings, retention, self.files.files(), disk)
     }
 
-    /// Whether a majority's stores have had `position`, so that the cluster can do without its entry.
+    /// Whether stores have flushed `position`, so that the cluster can do without its entry here.
     fn is_flushed(&self, position: Position) -> bool {
-        position.0 <= self.flushed.load(Relaxed)
+        position <= self.facts.borrow().in_stores
+    }
+
+    /// Whether a hole, or a part of one, should be filled.
+    fn is_wanted(&self, policy: &Policy, span: Span) -> bool {
+        !span.is_empty() && span.through.index > self.trimmed.load(Relaxed) && policy.keeps(span.through)
+    }
+
+    /// Whether a hole is wanted, and either matters or can be filled. Old entries are kept for the
+    /// sake of members that lag, but once every peer has trimmed them there is nothing to wait for.
+    fn is_missing(&self, policy: &Policy, hole: Span) -> bool {
+        let holds = |other: &Span| other.after <= hole.after && hole.through <= other.through;
+        let is_gone =
+            self.is_flushed(Position(hole.through.key)) && self.unobtainable.lock().iter().any(holds);
+        self.is_wanted(policy, hole) && !is_gone
     }
 
     /// The other members, the leader last: it has the least time to spare.
@@ -233,17 +256,19 @@ impl<H: Host> Shared<H> {
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);
         let trimmed = Position(leading.map_or(0, |hole| hole.through.key));
         let needed = policy.retention.needed.0;
-        let wanted = holes.iter().filter(|hole| policy.keeps(hole.through));
+        let missing = holes.iter().filter(|&&hole| self.is_missing(&policy, hole));
         let status = HistoryStatus {
             trimmed,
-            missing: wanted.map(|hole| hole.through.key.saturating_sub(hole.after.key.max(needed))).sum(),
+            missing: missing.map(|hole| hole.through.key.saturating_sub(hole.after.key.max(needed))).sum(),
             bytes: policy.bytes(),
             disk: policy.disk,
             profile: policy.profile(trimmed),
         };
-        let whole = as_of >= Base::FOUNDING_SLOT
-            && holes.iter().all(|hole| self.is_flushed(Position(hole.through.key)));
-        self.state.send_replace(State { whole, as_of, status });
+        // The outcomes of a hole cannot be worked out from these files, so they must be saved already.
+        let last_hole = holes.last().map_or(synod_storage::FOUNDING, |hole| hole.through);
+        let has_outcomes = self.outcomes.saved() >= last_hole || self.outcomes_are_unobtainable.load(Relaxed);
+        let coverage = Coverage { after: has_outcomes.then_some(Position(last_hole.key)), as_of };
+        self.state.send_replace(State { coverage, status });
     }
 
     /// Waits until there may be new work.

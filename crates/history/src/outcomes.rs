@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_segments::{Seek, Span};
@@ -30,6 +31,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         let outcomes = &shared.outcomes;
         if outcomes.through().index >= shared.files.chosen().0 {
             reader = None;
+            shared.outcomes_are_unobtainable.store(false, Relaxed);
             shared.rest(&mut facts).await;
         } else if !advance(shared, reader.get_or_insert_with(|| Reader::new(shared.clone()))).await? {
             shared.host.sleep(5 * TICK).await;
@@ -63,35 +65,56 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
         Read::Entries(entries) => entries,
         Read::End => Vec::new(),
         Read::Hole => {
-            adopt(shared).await?;
+            let asked = adopt(shared).await?;
             if shared.outcomes.through() != before {
                 return Ok(true);
             }
             match (reader.fetch(from).await, reader.hole_at(from)) {
                 (Fetched::Entries(entries), _) => entries,
                 (Fetched::Nowhere, Some(hole)) => return give_up(shared, hole).await,
+                (Fetched::Unlikely, _) => {
+                    shared.outcomes_are_unobtainable.store(asked.is_majority, Relaxed);
+                    Vec::new()
+                }
                 _ => Vec::new(),
             }
         }
     };
+    if !entries.is_empty() {
+        shared.outcomes_are_unobtainable.store(false, Relaxed);
+    }
     entries.iter().for_each(|entry| shared.outcomes.record(entry));
     Ok(shared.outcomes.through() != before)
 }
 
-/// Takes over the outcomes of the first peer that has got further. Returns whether all answered.
-async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
-    let (before, mut all_answered) = (shared.outcomes.through(), shared.knows_every_peer());
-    for address in shared.peers() {
-        all_answered &= match Peer::dial(shared, &address).await {
-            Some(peer) => adopt_from(shared, peer).await?,
-            None => false,
-        };
+/// Who has said that it has no more outcomes than this node, which counts as one of them.
+#[derive(Default)]
+struct Asked {
+    is_majority: bool,
+    is_everyone: bool,
+}
+
+/// Takes over the outcomes of the first peer that has got further.
+async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
+    let (before, knows_all, peers) = (shared.outcomes.through(), shared.knows_every_peer(), shared.peers());
+    let mut answered = 0;
+    for address in &peers {
+        let Some(peer) = Peer::dial(shared, address).await else { continue };
+        answered += usize::from(adopt_from(shared, peer).await?);
         if shared.outcomes.through() != before {
             tracing::info!("took over the outcomes of member {}", address.0);
-            break;
+            shared.outcomes_are_unobtainable.store(false, Relaxed);
+            // A vote may be waiting for them to be durable.
+            let moved = shared.clone();
+            shared.host.blocking(move || save(&moved)).await?;
+            shared.publish();
+            return Ok(Asked::default());
         }
     }
-    Ok(all_answered)
+    Ok(Asked {
+        is_majority: knows_all && 2 * answered >= peers.len(),
+        is_everyone: knows_all && answered == peers.len(),
+    })
 }
 
 async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Result<bool> {
@@ -124,8 +147,9 @@ async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Resul
 async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool> {
     let (adoption, last) = (shared.outcomes.adoption(), Slot(hole.through.index));
     let chosen = shared.facts.borrow().chosen.clone();
-    let is_lost =
-        chosen.slot >= last && adopt(shared).await? && shared.outcomes.through() == adoption.after();
+    let is_lost = chosen.slot >= last
+        && adopt(shared).await?.is_everyone
+        && shared.outcomes.through() == adoption.after();
     if is_lost {
         let epoch = chosen.epoch_at(last);
         tracing::warn!(

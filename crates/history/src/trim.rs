@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use synod_segments::{Point, Seek};
+use synod_segments::Point;
 use synod_types::Slot;
 
 use crate::{Host, Shared, outcomes};
@@ -25,13 +25,12 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
 }
 
 fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::Result<()> {
-    if shared.outcomes.saved() < spent.min(shared.outcomes.through()) {
+    if shared.outcomes.saved() < spent {
         outcomes::save(shared)?;
     }
-    // Outcomes that are held up at a hole will come from a peer. They must not fill the disk meanwhile.
-    let next = Seek::Index(shared.outcomes.through().index + 1);
-    let is_held_up = shared.files.holes().iter().any(|hole| hole.covers(next));
-    let through = if is_held_up && is_over_budget { spent } else { spent.min(shared.outcomes.saved()) };
+    // Outcomes that wait for a member that is away must not fill the disk meanwhile.
+    let is_held_up = is_over_budget && shared.outcomes_are_unobtainable.load(Relaxed);
+    let through = if is_held_up { spent } else { spent.min(shared.outcomes.saved()) };
     shared.trimmed.fetch_max(through.index, Relaxed);
     shared.files.trim(Slot(through.index))
 }

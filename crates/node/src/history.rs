@@ -58,7 +58,7 @@ impl History {
         let inner = synod_history::History::open(host, settings, files, chosen)?;
         let watched = inner.clone();
         metrics.computed("synod_log_missing_transactions", "History still to be fetched", move || {
-            watched.state().status.missing as f64
+            watched.status().missing as f64
         });
         Ok(Self { inner, lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)) })
     }

@@ -10,9 +10,10 @@ use crate::follower::Following;
 use crate::leader::Leader;
 use crate::log::Log;
 use crate::loyalty::Loyalty;
+use crate::retention::Retained;
 use crate::store::LocalStore;
 use crate::witness::Witnesses;
-use crate::{Config, Envelope, Event, Message, Output, Reason, Retention, Time, WriteId};
+use crate::{Config, Envelope, Event, Message, Output, Reason, Time, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum State {
@@ -59,9 +60,8 @@ pub struct Core {
     pub(crate) witnesses: Witnesses,
     pub(crate) store: LocalStore,
     pub(crate) asking: Asking,
-    pub(crate) retention: Retention,
+    pub(crate) retained: Retained,
     pub(crate) headroom: Headroom,
-    pub(crate) history_whole: bool,
     pub(crate) out: Vec<Output>,
 }
 
@@ -92,9 +92,8 @@ impl Core {
             witnesses: Witnesses(durable.witnesses),
             store: LocalStore::default(),
             asking: Asking::default(),
-            retention: Retention::default(),
+            retained: Retained::default(),
             headroom: Headroom::UNLIMITED,
-            history_whole: false,
             out: Vec::new(),
             config,
         };
@@ -159,11 +158,6 @@ impl Core {
         if self.loyalty.leader == Some(member) {
             self.loyalty.end(now);
         }
-    }
-
-    /// Whether this node's history has no hole left to fill. A learner gets no vote until then.
-    pub fn set_history_whole(&mut self, whole: bool) {
-        self.history_whole = whole;
     }
 
     /// Acts on the calls since the last poll and on the passing of time, and adds the results to `out`.

@@ -60,8 +60,8 @@ impl Core {
         self.following.owes_ack = true;
         self.loyalty.hear(now, &self.config, leader, beat.lease);
         self.loyalty.heir = beat.heir;
-        self.retention = beat.retention;
         self.learn(beat.chosen);
+        self.retained.allow(beat.retention, self.log.base().tip.position);
         if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.loyalty)) {
             self.state = State::Follower;
         }
@@ -148,6 +148,7 @@ impl Core {
         let keep = self.log.chosen();
         if keep < base.slot {
             self.out.push(Output::Skipped { after: keep, through: base.slot });
+            self.retained.skip_to(base.slot);
             self.log = Log::new(base);
             let durable = self.snapshot(now);
             self.disk.write(Write::Skip { keep, durable });
@@ -173,7 +174,7 @@ impl Core {
                 round: self.following.round,
                 matched: self.following.matched,
                 accepted,
-                whole: self.history_whole,
+                kept_after: self.retained.kept_after(),
                 headroom: self.headroom,
                 store: self.store.progress(now),
             };

@@ -29,7 +29,8 @@
 //! The core never reads the disk. It holds every unchosen entry and a window of chosen ones; a
 //! follower behind that window skips ahead to a base. Filling the hole that this leaves, trimming
 //! and remembering outcomes concern only chosen entries, so they need no consensus and live
-//! outside.
+//! outside. The core only decides how far trimming may go, and lets no change of voters leave too few
+//! copies of the data (`leader::copies`).
 
 mod config;
 mod confirm;
@@ -43,6 +44,7 @@ mod loyalty;
 mod message;
 mod output;
 mod quorum;
+mod retention;
 mod status;
 mod store;
 mod witness;
@@ -54,5 +56,6 @@ pub use driver::Core;
 pub use leader::{Change, ChangeRefused};
 pub use message::{Accept, Ack, Beat, Envelope, Held, LeaseState, Message, Piece, Summary};
 pub use output::{Event, Halt, Output, Reason};
+pub use retention::{Coverage, Retention};
 pub use status::{PeerStatus, Role, Status};
-pub use store::{Retention, StoreProgress, StoreReport};
+pub use store::{StoreProgress, StoreReport};

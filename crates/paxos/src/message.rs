@@ -167,8 +167,8 @@ pub struct Ack {
     pub matched: Slot,
     /// ...and fsynced up to here.
     pub accepted: Slot,
-    /// Its history has no hole left to fill.
-    pub whole: bool,
+    /// It has every chosen entry after this position, and no leave to trim any. `None` if it cannot say.
+    pub kept_after: Option<Position>,
     /// How much more its disk can take.
     pub headroom: Headroom,
     /// How its store is doing.

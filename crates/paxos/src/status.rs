@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use synod_types::{Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Slot, Tip};
 
 use crate::driver::State;
-use crate::{Config, Core, Retention, StoreProgress, Time};
+use crate::{Config, Core, StoreProgress, Time};
 
 /// What a log node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -95,11 +95,6 @@ impl Core {
     /// that one has left memory. The first batch may begin earlier.
     pub fn chosen_since(&self, position: Position) -> Option<impl Iterator<Item = &Entry>> {
         self.log.chosen_since(position)
-    }
-
-    /// How far the log may be trimmed, as of the leader's last beat.
-    pub fn retention(&self) -> Retention {
-        self.retention
     }
 
     /// The leader of the promised epoch, if it has been heard from. It may have failed since.

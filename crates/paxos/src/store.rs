@@ -27,15 +27,6 @@ pub struct StoreProgress {
     pub live: bool,
 }
 
-/// How far the log may be trimmed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Retention {
-    /// The stores of a majority of voters have flushed this. Never trim beyond it.
-    pub flushed: Position,
-    /// No member needs anything up to here. Trim beyond it only when short of space.
-    pub needed: Position,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct LocalStore {
     report: StoreReport,
@@ -46,9 +37,24 @@ impl LocalStore {
     pub fn progress(&self, now: Time) -> StoreProgress {
         StoreProgress { report: self.report, live: now < self.live_until }
     }
+
+    /// How far it had flushed when it last reported.
+    pub fn flushed(&self) -> Position {
+        self.report.flushed
+    }
 }
 
 impl StoreProgress {
+    /// How far the store has applied. A silent one counts for nothing, since its disk may be gone.
+    pub(crate) fn applied(&self) -> Position {
+        if self.live { self.report.applied } else { Position(0) }
+    }
+
+    /// Likewise how far it has flushed.
+    pub(crate) fn flushed(&self) -> Position {
+        if self.live { self.report.flushed } else { Position(0) }
+    }
+
     /// Whether the store could take over a log that is chosen up to `chosen` without a long wait.
     pub(crate) fn is_ready(&self, chosen: Position, ready_lag: u64) -> bool {
         self.live && self.report.stands && chosen.since(self.report.applied) <= ready_lag

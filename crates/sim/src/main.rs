@@ -42,8 +42,15 @@ enum Command {
 mod planted {
     use synod_types::planted::Bug::{self, *};
 
-    const ALL: [Bug; 6] =
-        [AckBeforeFsync, ShortQuorum, NoPreviousIdCheck, NoEpochCheck, CountInherited, ForgetPromise];
+    const ALL: [Bug; 7] = [
+        AckBeforeFsync,
+        ShortQuorum,
+        NoPreviousIdCheck,
+        NoEpochCheck,
+        CountInherited,
+        ForgetPromise,
+        VoteIsACopy,
+    ];
 
     pub fn parse(name: &str) -> Result<Bug, String> {
         ALL.into_iter().find(|bug| format!("{bug:?}") == name).ok_or(format!("choose one of {ALL:?}"))

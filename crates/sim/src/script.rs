@@ -10,7 +10,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, Envelope, Message, Output, Role, StoreReport, Ticket, Time, WriteId};
+use synod_paxos::{
+    Config, Core, Coverage, Envelope, Message, Output, Role, StoreReport, Ticket, Time, WriteId,
+};
 use synod_types::{
     Base, Batch, BatchBuilder, Durable, Incarnation, MemberId, Membership, Position, Recovered, Write,
 };
@@ -44,6 +46,8 @@ pub struct Machine {
     pub disk_is_stalled: bool,
     /// What the store reports at every step. A frozen store, `None`, neither reports nor renews.
     pub store: Option<StoreReport>,
+    /// The position after which its files are said to have no hole, at every step.
+    pub log_after: Option<Position>,
     /// All that the core has put out since it started, oldest first.
     pub outputs: Vec<Output>,
     unsynced: Vec<(WriteId, Write)>,
@@ -125,11 +129,12 @@ impl Cluster {
     /// Cuts the member's power, and starts it again on `disk`.
     pub fn start_on(&mut self, member: MemberId, disk: Recovered) {
         self.drawn += 1;
-        let mut core = Core::new(self.config.clone(), disk.clone(), self.drawn << 32, self.now);
-        core.set_history_whole(disk.durable.base != Base::default());
+        let core = Core::new(self.config.clone(), disk.clone(), self.drawn << 32, self.now);
+        let log_after = (disk.durable.base != Base::default()).then_some(Position(0));
         let store = Some(StoreReport { stands: true, ..StoreReport::default() });
         let (outputs, unsynced, chain) = Default::default();
-        let machine = Machine { core, disk, disk_is_stalled: false, store, outputs, unsynced, chain };
+        let machine =
+            Machine { core, disk, disk_is_stalled: false, store, log_after, outputs, unsynced, chain };
         self.machines.insert(member, machine);
         self.oracle.forget_reads(member);
         self.poll(member);
@@ -148,7 +153,8 @@ impl Cluster {
 
     /// The member has fetched all the history that it lacked.
     pub fn fill(&mut self, member: MemberId) {
-        self.step(member, |core, _| core.set_history_whole(true));
+        self.machine(member).log_after = Some(Position(0));
+        self.poll(member);
     }
 
     /// Stalls the member's disk, or lets it go on and sync all that has waited.
@@ -167,6 +173,7 @@ impl Cluster {
         let result = call(core, now);
         loop {
             let mut outputs = Vec::new();
+            core.handle_coverage(Coverage { after: machine.log_after, as_of: core.base().slot });
             core.poll(now, &mut outputs);
             self.oracle.observe(core, &outputs).unwrap_or_else(|why| panic!("{why}"));
             machine.outputs.extend(outputs.iter().cloned());

@@ -25,6 +25,8 @@ pub enum Bug {
     OutcomesAhead,
     /// Let a forced recovery take all that the survivors know of for held, holes or not.
     ForceIgnoresHoles,
+    /// Change the voters without asking which of them hold the data.
+    VoteIsACopy,
 }
 
 #[cfg(feature = "planted")]

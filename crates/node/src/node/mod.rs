@@ -48,8 +48,6 @@ pub struct Node {
     refresh_at: Time,
     /// The chosen point when they last were.
     refreshed_through: Slot,
-    /// Where the last skip landed. History's word that it is whole counts only if it knows of that.
-    skipped_to: Slot,
 }
 
 impl Node {
@@ -67,7 +65,6 @@ impl Node {
             outputs: Vec::new(),
             refresh_at: Time::ZERO,
             refreshed_through: Slot(0),
-            skipped_to: Slot(0),
             core,
         }
     }
@@ -84,7 +81,7 @@ impl Node {
             followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
             standbys: self.core.standbys(now).collect(),
             certificate: context.credentials.status(),
-            history: context.history.state().status,
+            history: context.history.status(),
             holdings: Holdings {
                 flushed: self.seat.as_ref().and_then(Seat::report).unwrap_or_default().flushed,
                 log: context.history.positions(self.core.base().tip.position),

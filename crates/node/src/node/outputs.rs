@@ -62,8 +62,6 @@ impl Node {
             }
             Output::Skipped { after, through } => {
                 info!("far behind: skipping from slot {after} to {through}, and filling in from peers");
-                self.skipped_to = through;
-                self.core.set_history_whole(false);
                 self.refresh_at = now;
             }
             Output::Granted { epoch, tip } => {
@@ -113,19 +111,16 @@ impl Node {
         let peers = self.peers(config);
         self.links.connect(&peers, &shared.credentials, config.lease, shared);
 
-        shared.history.learn_from(&self.core, peers);
-
         meters.chosen.set(base.tip.position.0);
         meters.epoch.set(base.epoch().0);
         meters.leader.set((self.core.leader() == Some(config.member)).into());
         meters.voter.set(self.is_voter().into());
         meters.has_primary.set(self.core.primary(now).is_some().into());
 
-        let history = shared.history.state();
-        self.core.set_headroom(Headroom::of(history.status.disk));
+        shared.history.exchange_with(&mut self.core, peers);
+        self.core.set_headroom(Headroom::of(shared.history.status().disk));
         if let Some(seat) = &mut self.seat {
             seat.tell_headroom(self.core.headroom(now));
         }
-        self.core.set_history_whole(history.whole && history.as_of >= self.skipped_to);
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::questions::confirm;
-use crate::node::Shared;
+use crate::node::{Node, Shared};
 
 /// How many lease periods an order may take: enough for a failover or two on the way.
 const ORDER_PERIODS: u32 = 10;
@@ -76,13 +76,12 @@ pub async fn route(node: &Shared, order: Order) -> Result<Answer, String> {
 
 /// One try at an order, here.
 async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
-    let is_done = match order {
-        Order::Switchover(to) => switch_over(node, to).await?,
-        Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await?,
-        Order::Revoke(holder, keep) => change(node, Change::Revoke(holder, keep)).await?,
-        Order::Remove(id) => change(node, Change::Remove(id)).await?,
-    };
-    Ok(if is_done { done(node) } else { Answer::NotYet })
+    match order {
+        Order::Switchover(to) => Ok(if switch_over(node, to).await? { done(node) } else { Answer::NotYet }),
+        Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await,
+        Order::Revoke(holder, keep) => change(node, Change::Revoke(holder, keep)).await,
+        Order::Remove(id) => change(node, Change::Remove(id)).await,
+    }
 }
 
 fn done(node: &Shared) -> Answer {
@@ -143,28 +142,25 @@ pub async fn retire(node: &Shared) {
     info!("stopping");
 }
 
-async fn change(node: &Shared, change: Change) -> Result<bool, String> {
-    let begun =
-        node.update(|node, now| (node.core.change_membership(now, change.clone()), node.core.promised()));
-    let (slot, epoch) = match begun {
-        (Ok(slot), epoch) => (slot, epoch),
-        (Err(ChangeRefused::NotLeader { .. } | ChangeRefused::Busy), _) => return Ok(false),
-        (Err(refused), _) => return Err(refused.to_string()),
-    };
-    let chosen = node.wait_for(node.config.lease * TRY_PERIODS, |node, _| {
-        let base = node.core.base();
-        (base.slot >= slot || base.epoch() > epoch).then(|| base.slot >= slot && base.epoch_at(slot) == epoch)
-    });
-    let is_done = chosen.await == Some(true);
+async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
+    match node.update(|node, now| node.core.change_membership(now, change.clone())) {
+        Ok(()) => {}
+        Err(ChangeRefused::NotLeader { .. } | ChangeRefused::Busy) => return Ok(Answer::NotYet),
+        Err(ChangeRefused::TooFewCopies) => return Ok(Answer::TooFewCopies),
+        Err(refused) => return Err(refused.to_string()),
+    }
+    let is_made = |node: &Node, _| change.is_made_in(&node.core.base().membership).then_some(());
+    if node.wait_for(node.config.lease, is_made).await.is_none() {
+        return Ok(Answer::NotYet);
+    }
     match change {
-        Change::Add(id, _) if is_done => info!("member {id} is in the cluster"),
-        Change::Revoke(holder, keep) if is_done => {
+        Change::Add(id, _) => info!("member {id} is in the cluster"),
+        Change::Revoke(holder, keep) => {
             info!("the certificates of {holder} before {keep} are revoked")
         }
-        Change::Remove(id) if is_done => info!("member {id} is out of the cluster"),
-        _ => {}
+        Change::Remove(id) => info!("member {id} is out of the cluster"),
     }
-    Ok(is_done)
+    Ok(done(node))
 }
 
 /// Makes the disks that now answer for `keep` the only voters.

@@ -85,7 +85,9 @@ impl Core {
 
     /// The other voters that lack nothing and could take over now, and how far their stores have applied.
     pub fn standbys(&self, now: Time) -> impl Iterator<Item = (MemberId, Position)> {
-        self.ready_peers(now).filter(|peer| peer.whole).map(|peer| (peer.member, peer.store.report.applied))
+        let lacks_nothing =
+            |peer: &&Progress| peer.kept_after.is_some_and(|kept_after| peer.store.applied() >= kept_after);
+        self.ready_peers(now).filter(lacks_nothing).map(|peer| (peer.member, peer.store.report.applied))
     }
 
     fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {

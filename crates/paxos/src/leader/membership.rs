@@ -5,12 +5,14 @@
 //! otherwise two leaders could each make one change, and be two apart.
 //!
 //! Operators only add and remove members. Votes follow by themselves: whichever disk answers for
-//! a member gets that member's vote, once it has caught up.
+//! a member gets that member's vote, once it has caught up. Whoever asks for it, a change of voters
+//! also waits until the new voters hold enough copies of the data (`copies`).
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, Identity, Member, MemberId, Membership, NodeId, Record, Serial, Slot};
+use synod_types::{Addresses, Identity, Member, MemberId, Membership, NodeId, Record, Serial};
 
 use super::Leader;
+use super::copies::{Copies, Holdback};
 use super::progress::Progress;
 use crate::driver::State;
 use crate::{Core, Event, Time, quorum};
@@ -26,6 +28,43 @@ pub enum Change {
     Revoke(Identity, Serial),
 }
 
+impl Change {
+    /// Whether `membership` is already as asked.
+    pub fn is_made_in(&self, membership: &Membership) -> bool {
+        self.applied_to(membership) == *membership
+    }
+
+    fn applied_to(&self, current: &Membership) -> Membership {
+        match self.clone() {
+            Self::Add(id, addresses) => {
+                current.with(Member { id, vote: current.get(id).and_then(|member| member.vote), addresses })
+            }
+            Self::Remove(id) => current.removing(id),
+            Self::Revoke(holder, before) => current.revoking_before(holder, before),
+        }
+    }
+}
+
+/// A change of voters that is due as soon as there are enough copies.
+struct Due {
+    next: Membership,
+    copies: usize,
+    event: Option<Event>,
+}
+
+impl Due {
+    /// A removal gives up a copy by choice, so a whole majority of those who stay must hold one.
+    fn removal(next: Membership) -> Self {
+        Self { copies: next.voters().count() / 2 + 1, next, event: None }
+    }
+
+    /// Moving a vote is a repair, so it asks only for what the invariant needs: one copy more than
+    /// the failures that these voters can outvote.
+    fn vote(next: Membership, event: Event) -> Self {
+        Self { copies: next.voters().count().div_ceil(2), next, event: Some(event) }
+    }
+}
+
 /// Why a change was not begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -38,55 +77,100 @@ pub enum ChangeRefused {
     IsLeader,
     #[error("too few of the remaining members are up to form a majority; mend or remove the dead ones first")]
     NoMajority,
+    #[error("too few of the remaining voters hold a copy of the data yet")]
+    TooFewCopies,
 }
 
 impl Core {
-    /// Begins a change. It is done once the slot returned is chosen in the current epoch.
-    /// Asking for what is already so changes nothing, so a request can safely be repeated.
-    pub fn change_membership(&mut self, now: Time, change: Change) -> Result<Slot, ChangeRefused> {
+    /// Begins a change. It is done once the chosen membership [shows it](Change::is_made_in).
+    ///
+    /// A request can safely be repeated, and must be until it is done: the removal of a voter waits
+    /// for [enough copies](ChangeRefused::TooFewCopies) for one lease period after it was last asked for.
+    pub fn change_membership(&mut self, now: Time, change: Change) -> Result<(), ChangeRefused> {
         let State::Leader(leader) = &self.state else {
             return Err(ChangeRefused::NotLeader { leader: self.leader() });
         };
         if !self.may_change(leader) {
             return Err(ChangeRefused::Busy);
         }
-        let current = self.log.membership();
-        let changed = match change {
-            Change::Add(id, addresses) => {
-                current.with(Member { id, vote: current.get(id).and_then(|member| member.vote), addresses })
-            }
-            Change::Remove(id) if id == self.member() => return Err(ChangeRefused::IsLeader),
-            Change::Remove(id) => current.removing(id),
-            Change::Revoke(holder, before) => current.revoking_before(holder, before),
-        };
-        if changed == *current {
-            return Ok(self.log.chosen());
+        if change == Change::Remove(self.member()) {
+            return Err(ChangeRefused::IsLeader);
         }
-        if !self.could_choose(leader, now, &changed) {
+        let (current, next) = (self.log.membership(), change.applied_to(self.log.membership()));
+        if next == *current {
+            return Ok(());
+        }
+        if !self.could_choose(leader, now, &next) {
             return Err(ChangeRefused::NoMajority);
         }
-        Ok(self.propose_membership(now, changed))
+        match change {
+            Change::Remove(id) if next.voters().ne(current.voters()) => {
+                let due = Due::removal(next);
+                let copies = self.copies(leader, now, &due.next, due.copies);
+                if let State::Leader(leader) = &mut self.state {
+                    leader.removal = Some((id, now + self.config.lease));
+                }
+                match copies {
+                    Copies::Lacking | Copies::Flushing(_) => return Err(ChangeRefused::TooFewCopies),
+                    Copies::Trailing(_) | Copies::Enough => self.poll_voters(now),
+                }
+            }
+            _ => self.propose_membership(now, next),
+        }
+        Ok(())
     }
 
-    /// Moves a vote to a disk that has caught up: first from the former disk, then to the new one.
-    pub(super) fn poll_votes(&mut self, now: Time) {
+    /// The voter whose removal is waiting for copies, if this node leads.
+    pub fn waiting_removal(&self) -> Option<MemberId> {
+        let State::Leader(leader) = &self.state else { return None };
+        leader.removal.map(|(member, _)| member)
+    }
+
+    /// Makes a change of voters that is due, or else lets the copies that it waits for catch up.
+    pub(super) fn poll_voters(&mut self, now: Time) {
+        let State::Leader(leader) = &mut self.state else { return };
+        leader
+            .removal
+            .take_if(|&mut (member, until)| now >= until || self.log.membership().get(member).is_none());
         let State::Leader(leader) = &self.state else { return };
+        let (mut holdback, mut ready) = (Holdback::default(), None);
+        for due in self.due_changes(leader, now).filter(|due| self.could_choose(leader, now, &due.next)) {
+            match self.copies(leader, now, &due.next, due.copies) {
+                Copies::Enough => {
+                    (holdback, ready) = (Holdback::default(), Some(due));
+                    break;
+                }
+                waiting => holdback.add(waiting),
+            }
+        }
+        let State::Leader(leader) = &mut self.state else { return };
+        let was_choosing_held = std::mem::replace(&mut leader.holdback, holdback).choosing;
+        if let Some(Due { next, event, .. }) = ready {
+            event.into_iter().for_each(|event| self.tell(event));
+            self.propose_membership(now, next);
+        }
+        if was_choosing_held {
+            self.advance_chosen(now);
+        }
+    }
+
+    fn due_changes(&self, leader: &Leader, now: Time) -> impl Iterator<Item = Due> {
         let current = self.log.membership();
-        let deserving = leader.peers.iter().find_map(|peer| {
-            let node = peer.node().filter(|&node| !current.is_voter(node))?;
-            let has_caught_up = peer.whole && peer.accepted >= leader.recently_chosen && peer.is_live(now);
-            current.get(node.member).filter(|_| has_caught_up).map(|member| (node, member))
-        });
-        let Some((node, member)) = deserving.filter(|_| self.may_change(leader)) else { return };
+        let removal = leader.removal.map(|(member, _)| Due::removal(current.removing(member)));
+        let votes = leader.peers.iter().filter_map(move |peer| self.vote_due(leader, now, peer.node()?));
+        self.may_change(leader).then(|| removal.into_iter().chain(votes)).into_iter().flatten()
+    }
+
+    /// A disk that has caught up gets its member's vote in two steps: the former disk loses it first.
+    fn vote_due(&self, leader: &Leader, now: Time, node: NodeId) -> Option<Due> {
+        let current = self.log.membership();
+        let member = current.get(node.member).filter(|member| member.vote != Some(node.incarnation))?;
+        self.holder(leader, now, node).filter(|holder| holder.has_caught_up(self.retained.horizon()))?;
         let (vote, event) = match member.vote {
             Some(incarnation) => (None, Event::VoteTaken { node: NodeId { incarnation, ..node } }),
             None => (Some(node.incarnation), Event::VoteGiven { node }),
         };
-        let changed = current.with(Member { vote, ..member.clone() });
-        if self.could_choose(leader, now, &changed) {
-            self.tell(event);
-            self.propose_membership(now, changed);
-        }
+        Some(Due::vote(current.with(Member { vote, ..member.clone() }), event))
     }
 
     fn may_change(&self, leader: &Leader) -> bool {
@@ -100,10 +184,9 @@ impl Core {
         })
     }
 
-    pub(super) fn propose_membership(&mut self, now: Time, membership: Membership) -> Slot {
-        let slot = self.propose(Record::Membership(membership));
+    pub(super) fn propose_membership(&mut self, now: Time, membership: Membership) {
+        self.propose(Record::Membership(membership));
         self.track_members(now);
-        slot
     }
 
     /// Keeps a `Progress` for every other member. One that is leaving keeps it until that is

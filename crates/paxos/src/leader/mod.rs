@@ -1,6 +1,7 @@
 //! Leading an epoch, from its epoch record to resignation.
 
 mod append;
+mod copies;
 mod headroom;
 mod lease;
 mod membership;
@@ -9,6 +10,7 @@ mod replication;
 
 use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot};
 
+use self::copies::Holdback;
 use self::lease::Lease;
 pub use self::membership::{Change, ChangeRefused};
 use self::progress::Progress;
@@ -33,6 +35,9 @@ pub(crate) struct Leader {
     notice_at: Option<Time>,
     /// The chosen point at the last heartbeat. A learner that has reached it has caught up.
     recently_chosen: Slot,
+    /// The voter that an operator wants removed, and until when that request stands.
+    removal: Option<(MemberId, Time)>,
+    holdback: Holdback,
 }
 
 impl Leader {
@@ -59,9 +64,12 @@ impl Core {
             beat_at: now,
             notice_at: None,
             recently_chosen: self.log.end().next(),
+            removal: None,
+            holdback: Holdback::default(),
         }));
         self.tell(Event::Leading { epoch, vacant: !has_primary, after });
         self.turn.settle(now);
+        self.retained.allow(Retention::default(), after);
         self.track_members(now);
         self.propose(Record::Epoch {
             previous: self.log.last_epoch(),
@@ -73,7 +81,7 @@ impl Core {
     }
 
     /// Adds a record to the leader's own log. The next poll writes it and sends it, both at once.
-    fn propose(&mut self, record: Record) -> Slot {
+    fn propose(&mut self, record: Record) {
         let (slot, epoch) = (self.log.end().next(), self.promised);
         let position = match &record {
             Record::Batch(batch) => batch.through().position,
@@ -83,11 +91,11 @@ impl Core {
         self.log.push(entry.clone());
         self.disk.append(entry);
         self.disk.vouch(Mark { promised: epoch, slot });
-        slot
     }
 
     pub(crate) fn poll_leader(&mut self, now: Time) {
         self.advance_chosen(now);
+        self.poll_voters(now);
         self.poll_lease(now);
         let State::Leader(leader) = &self.state else { return };
         if now >= leader.beat_at {
@@ -100,7 +108,6 @@ impl Core {
         while self.answer_questions() {
             self.beat(now, Core::send);
         }
-        self.poll_votes(now);
         self.replicate(now);
     }
 
@@ -147,17 +154,8 @@ impl Core {
         let is_idle = leader.recently_chosen == self.log.end();
         leader.beat_at = now + self.config.heartbeat() * if is_idle { 2 } else { 1 };
         leader.recently_chosen = leader.recently_chosen.max(self.log.chosen());
-        let own = self.store.progress(now).report;
-        let report = |member| match leader.peers.iter().find(|peer| peer.member == member) {
-            Some(peer) => peer.store.report,
-            None => own,
-        };
-        let membership = self.log.membership();
-        let flushed =
-            quorum::reached(membership, |voter| Some(report(voter.member).flushed)).unwrap_or_default();
-        let needed =
-            membership.members().iter().map(|member| report(member.id).needed).fold(flushed, Ord::min);
-        self.retention = Retention { flushed, needed };
+        let State::Leader(leader) = &self.state else { return };
+        self.retained.allow(self.allowed_retention(leader, now), self.log.base().tip.position);
         self.beat(now, Core::send_with_witnesses);
         self.probe_for_loss();
         self.spare_full_disks(now);
@@ -178,7 +176,7 @@ impl Core {
             chosen: self.log.chosen(),
             lease,
             heir,
-            retention: self.retention,
+            retention: self.retained.retention(),
         };
         let followers: Vec<_> = leader.peers.iter().map(|peer| peer.member).collect();
         self.loyalty.hear(now, &self.config, self.me.node.member, beat.lease);

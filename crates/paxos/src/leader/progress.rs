@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use synod_types::{Headroom, MemberId, NodeId, Slot, Witness};
+use synod_types::{Headroom, MemberId, NodeId, Position, Slot, Witness};
 
 use crate::{Ack, Config, PeerStatus, StoreProgress, Time};
 
@@ -19,7 +19,7 @@ pub(crate) struct Progress {
     pub told: Slot,
     pub attempt: u32,
     pub round: u64,
-    pub whole: bool,
+    pub kept_after: Option<Position>,
     pub store: StoreProgress,
     pub headroom: Headroom,
     /// It is sent no entries, because its disk is full.
@@ -42,7 +42,7 @@ impl Progress {
             told: Slot(0),
             attempt: 0,
             round: 0,
-            whole: false,
+            kept_after: None,
             store: StoreProgress::default(),
             headroom: Headroom::UNLIMITED,
             is_paused: false,
@@ -104,12 +104,15 @@ impl Progress {
         if ack.matched > self.matched || ack.matched >= self.sent {
             self.live_until = live_until;
         }
+        // An acknowledgement that was overtaken may be from before a skip, and know nothing of the hole.
+        if (ack.matched, ack.round) >= (self.matched, self.round) {
+            (self.kept_after, self.store) = (ack.kept_after, ack.store);
+        }
         self.matched = self.matched.max(ack.matched);
         self.accepted = self.accepted.max(ack.accepted);
         self.sent = self.sent.max(self.matched);
         self.round = self.round.max(ack.round);
         self.headroom = ack.headroom;
-        (self.whole, self.store) = (ack.whole, ack.store);
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= self.accepted) {
             self.in_flight_bytes -= bytes;
         }

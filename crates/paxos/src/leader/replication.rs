@@ -40,6 +40,9 @@ impl Core {
 
     pub(super) fn advance_chosen(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
+        if leader.holdback.choosing {
+            return;
+        }
         let own = self.disk.durable();
         let accepted = quorum::reached(self.log.membership(), |voter| {
             if voter == self.me.node { Some(own.slot) } else { Some(leader.progress_of(voter)?.accepted) }

@@ -31,7 +31,6 @@ impl Node {
         let nonce = disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
         let mut core = Core::new(config, disk.clone(), nonce, NOW);
         core.handle_store(NOW, Some(StoreReport { stands: true, ..StoreReport::default() }));
-        core.set_history_whole(true);
         Self { core, disk, unsynced: Vec::new(), tenure: None }
     }
 

@@ -1,7 +1,7 @@
 //! The states of the model, and the steps between them.
 
-use synod_paxos::{Change, Envelope, Message, Output};
-use synod_types::{Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership};
+use synod_paxos::{Change, Coverage, Envelope, Message, Output};
+use synod_types::{Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, Position};
 
 use super::Bounds;
 use super::node::{NOW, Node, Shared};
@@ -162,7 +162,7 @@ impl State {
                         Some(_) => Change::Remove(other),
                         None => Change::Add(other, Default::default()),
                     };
-                    node.core.change_membership(NOW, change).ok().map(drop)
+                    node.core.change_membership(NOW, change).ok()
                 })
             }
         }
@@ -185,6 +185,8 @@ impl State {
         act(&mut node, &mut oracle)?;
         loop {
             let mut outputs = Vec::new();
+            // Holes and trimming are left to the simulator: here every log counts as complete.
+            node.core.handle_coverage(Coverage { after: Some(Position(0)), as_of: node.core.base().slot });
             node.core.poll(NOW, &mut outputs);
             self.violation = self.violation.take().or(oracle.observe(&node.core, &outputs).err());
             for output in outputs {

@@ -130,7 +130,10 @@ impl World {
         membership.members().iter().all(|member| {
             self.core(member.id).is_some_and(|core| {
                 let status = core.status(Duration::ZERO);
-                status.voter && status.membership == *membership && status.leader.is_some()
+                status.voter
+                    && status.membership == *membership
+                    && core.waiting_removal().is_none()
+                    && status.leader.is_some()
             })
         })
     }
@@ -276,7 +279,8 @@ impl World {
                 if database_runs {
                     let database = database.get_or_insert_default();
                     // Filling holes is no part of consensus: here they just close, sooner or later.
-                    core.set_history_whole(self.random.random_bool(0.8));
+                    let after = self.random.random_bool(0.8).then_some(Default::default());
+                    core.handle_coverage(synod_paxos::Coverage { after, as_of: core.base().slot });
                     core.handle_store(now, Some(database.report(core, &mut self.random)));
                     if let Some(epoch) = database.epoch() {
                         core.renew(now, epoch).ok();

@@ -2,9 +2,9 @@
 
 use synod_paxos::{Change, ChangeRefused, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
-use synod_types::{MemberId, Slot};
+use synod_types::MemberId;
 
-fn remove(cluster: &mut Cluster, leader: MemberId, member: MemberId) -> Result<Slot, ChangeRefused> {
+fn remove(cluster: &mut Cluster, leader: MemberId, member: MemberId) -> Result<(), ChangeRefused> {
     cluster.step(leader, |core, now| core.change_membership(now, Change::Remove(member)))
 }
 
