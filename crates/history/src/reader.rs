@@ -30,9 +30,10 @@ pub(crate) enum Fetched {
     Entries(Vec<Entry>),
     /// Every peer lacks it.
     Nowhere,
-    /// Some lack it, and the others cannot say.
+    /// A majority lacks it, and the others cannot say. A majority can always rebuild the database,
+    /// so one of their stores has it.
     Unlikely,
-    /// None can say.
+    /// Too few can say.
     Unknown,
 }
 
@@ -68,8 +69,7 @@ impl<H: Host> Reader<H> {
                 (Fetched::Entries(entries), _) => return Ok(entries),
                 (Fetched::Nowhere, Some(hole)) => return Err(Trimmed { oldest: Position(hole.through.key) }),
                 (Fetched::Unlikely, Some(hole))
-                    if self.shared.host.now() - started >= SILENT_PEER_PATIENCE
-                        && self.shared.is_flushed(after.next()) =>
+                    if self.shared.host.now() - started >= SILENT_PEER_PATIENCE =>
                 {
                     return Err(Trimmed { oldest: Position(hole.through.key) });
                 }
@@ -108,8 +108,9 @@ impl<H: Host> Reader<H> {
         }
         match lacking {
             all if is_everyone && all == peers.len() => Fetched::Nowhere,
-            0 => Fetched::Unknown,
-            _ => Fetched::Unlikely,
+            // With this node, which lacks it too, half of the peers are a majority.
+            some if is_everyone && 2 * some >= peers.len() => Fetched::Unlikely,
+            _ => Fetched::Unknown,
         }
     }
 
