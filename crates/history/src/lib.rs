@@ -20,6 +20,7 @@ mod scrub;
 mod serve;
 mod trim;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -103,6 +104,8 @@ struct Shared<H> {
     timeouts: AtomicU32,
     /// Whether a leader has borne out this log since the process started.
     has_joined: AtomicBool,
+    /// The peers that failed to answer when they were last tried.
+    silent: Mutex<BTreeSet<MemberId>>,
 }
 
 impl<H> Clone for History<H> {
@@ -131,6 +134,7 @@ impl<H: Host> History<H> {
             trimmed: 0.into(),
             timeouts: 0.into(),
             has_joined: false.into(),
+            silent: Mutex::default(),
         };
         shared.publish();
         Ok(Self(Arc::new(shared)))
@@ -236,11 +240,12 @@ impl<H: Host> Shared<H> {
         self.is_wanted(policy, hole) && !is_gone
     }
 
-    /// The other members, the leader last: it has the least time to spare.
+    /// The other members, in the order in which to ask them. The leader comes late, since it has the
+    /// least time to spare. Those that were silent come last, since each costs seconds of waiting.
     fn peers(&self) -> Vec<(MemberId, String)> {
         let facts = self.facts.borrow();
-        let mut peers = facts.peers.clone();
-        peers.sort_by_key(|(member, _)| Some(*member) == facts.leader);
+        let (mut peers, silent) = (facts.peers.clone(), self.silent.lock());
+        peers.sort_by_key(|(member, _)| (silent.contains(member), Some(*member) == facts.leader));
         peers
     }
 

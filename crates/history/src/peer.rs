@@ -24,8 +24,13 @@ pub struct Peer<H: Host> {
 
 impl<H: Host> Peer<H> {
     pub async fn dial(shared: &Arc<Shared<H>>, (member, address): &(MemberId, String)) -> Option<Self> {
-        let link = timeout(&shared.host, PATIENCE, shared.host.dial(*member, address)).await??;
-        Some(Self { member: *member, link, shared: shared.clone() })
+        let link = timeout(&shared.host, PATIENCE, shared.host.dial(*member, address)).await.flatten();
+        let mut silent = shared.silent.lock();
+        match link {
+            Some(_) => silent.remove(member),
+            None => silent.insert(*member),
+        };
+        Some(Self { member: *member, link: link?, shared: shared.clone() })
     }
 
     pub async fn ask(&mut self, request: Request) -> Option<Response> {
