@@ -9,3 +9,5 @@ file lists those changes.
 | `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | pending |
 | `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | pending |
 | `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | pending |
+| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | pending |
+| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | pending |

@@ -13,6 +13,8 @@ fn five_thousand_seeds_are_safe_and_make_progress() {
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     let Counts { acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed, .. } = counts;
     let reached = [acknowledged, refused, reads, cuts, skips, votes_given, old_disks_exposed];
+    let Counts { disks_lost, trims, bytes_filled, rebuilds, lookups, .. } = counts;
+    let reached = [&reached[..], &[disks_lost, trims, bytes_filled, rebuilds, lookups]].concat();
     assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
 }
 

@@ -5,8 +5,8 @@
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use synod_paxos::{Core, StoreReport};
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip, TxnId};
+use synod_paxos::Core;
+use synod_types::{Batch, BatchBuilder, Epoch, Tip, TxnId};
 
 use crate::oracle::ensure;
 use crate::{Oracle, Verdict};
@@ -16,7 +16,6 @@ const MAX_UNACKNOWLEDGED: usize = 24;
 
 #[derive(Default)]
 pub(super) struct Database {
-    applied: Position,
     tenure: Option<Tenure>,
 }
 
@@ -50,14 +49,6 @@ impl Database {
 
     pub fn grant(&mut self, epoch: Epoch, began: Tip) {
         self.tenure = Some(Tenure { epoch, began, tips: Vec::new(), acknowledged: 0 });
-    }
-
-    /// Applies some or all of what is chosen, and says so.
-    pub fn report(&mut self, core: &Core, random: &mut SmallRng) -> StoreReport {
-        let behind = core.base().tip.position.since(self.applied);
-        self.applied.0 += if random.random_bool(0.7) { behind } else { behind / 2 };
-        let applied = self.applied;
-        StoreReport { stands: self.tenure.is_none(), applied, flushed: applied, needed: applied }
     }
 
     /// Sequences a few transactions, and returns batches that hold them and some earlier ones.

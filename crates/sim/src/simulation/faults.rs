@@ -43,6 +43,8 @@ pub enum Fault {
     BackUp,
     /// The machine comes back with another disk, or a damaged one.
     LoseDisk(DiskFault, Duration),
+    /// The database comes back with no rows.
+    LoseStore(Duration),
     /// If it leads, it is asked to add that member, or to remove it if it is one.
     Toggle(MemberId),
 }
@@ -100,7 +102,13 @@ impl World {
             Fault::LoseDisk(fault, time) => {
                 machine.disk.crash();
                 self.stop(member, time);
+                self.note_loss(member);
                 self.swap_disk(member, fault);
+            }
+            Fault::LoseStore(time) => {
+                self.inject(member, Fault::KillDatabase(time))?;
+                self.note_loss(member);
+                self.machine(member).lose_store();
             }
             Fault::KillDatabase(_) | Fault::Switchover(_) | Fault::Toggle(_) => {
                 return self.operate(member, fault);
@@ -121,6 +129,7 @@ impl World {
             Fault::KillDatabase(time) => {
                 (process.database, machine.database_stopped_until) = (None, true_now + time);
                 core.handle_store(now, None);
+                machine.restart_store();
             }
             Fault::Switchover(to) if core.prefer(now, to) => core.release(now, core.promised()),
             Fault::Toggle(other) if core.membership().get(other).is_none() => {
@@ -138,6 +147,7 @@ impl World {
         let until = self.now + time;
         let machine = self.machine(member);
         (machine.process, machine.down_until, machine.paused_until) = (None, until, Duration::ZERO);
+        machine.restart_store();
         self.oracle.forget_reads(member);
         self.schedule(until, Step::Start(member));
     }
@@ -170,7 +180,14 @@ impl World {
     /// Ends all faults among `members`, for good, and cuts the others off.
     pub fn heal(&mut self, members: &[MemberId]) {
         self.note(|| format!("healing {members:?}"));
-        self.plan = Plan { config: self.plan.config.clone(), seed: self.plan.seed, ..Plan::calm(0) };
+        let Plan { seed, loses_majority_of_disks, history, .. } = self.plan;
+        self.plan = Plan {
+            config: self.plan.config.clone(),
+            seed,
+            loses_majority_of_disks,
+            history,
+            ..Plan::calm(0)
+        };
         let (now, everyone) = (self.now, self.members());
         for (&from, &to) in everyone.iter().flat_map(|from| everyone.iter().map(move |to| (from, to))) {
             let is_healed = members.contains(&from) && members.contains(&to);
@@ -216,7 +233,17 @@ impl World {
             Kind::FreezeDatabase => Fault::FreezeDatabase(time),
             Kind::Switchover => Fault::Switchover(other),
             Kind::ChangeMembers => Fault::Toggle(other),
-            Kind::LoseDisk => self.draw_disk_fault(member, time),
+            Kind::LoseDisk => {
+                let fault = self.draw_disk_fault(member, time);
+                // The log and the store may share a disk, or each have their own.
+                if matches!(fault, Fault::LoseDisk(..)) && self.random.random_bool(0.4) {
+                    self.inject(member, Fault::LoseStore(time))?;
+                    if self.random.random_bool(0.25) {
+                        return Ok(());
+                    }
+                }
+                fault
+            }
             Kind::PowerCutEverywhere => {
                 return self.members().into_iter().try_for_each(|member| self.strike(member, Kind::PowerCut));
             }
@@ -237,7 +264,8 @@ impl World {
     fn draw_disk_fault(&mut self, member: MemberId, time: Duration) -> Fault {
         use DiskFault::*;
         // One disk at a time is what the promises cover: the next goes once the last is mended.
-        let may_lose = self.plan.loses_majority_of_disks || self.everyone_votes();
+        let may_lose =
+            self.plan.loses_majority_of_disks || (self.everyone_votes() && self.every_loss_is_mended());
         if !may_lose || self.machine(member).backup.is_none() {
             return Fault::BackUp;
         }

@@ -11,7 +11,10 @@ use synod_storage::{Error, Options, Storage};
 use synod_types::{ClusterId, Incarnation, MemberId, Write};
 
 use super::Plan;
+use super::copies::Ledger;
 use super::database::Database;
+use super::history::Upkeep;
+use super::store::Store;
 
 /// A monotonic clock that may run at the wrong rate, jump ahead and stand still.
 pub(super) struct Clock {
@@ -56,6 +59,7 @@ pub(super) struct Process {
     pub is_syncing: bool,
     pub wakes_at: Duration,
     pub database: Option<Database>,
+    pub upkeep: Upkeep,
 }
 
 pub(super) struct Machine {
@@ -67,6 +71,8 @@ pub(super) struct Machine {
     /// The disk was tampered with, so the node may rightly give up its identity.
     pub is_tampered: bool,
     pub process: Option<Process>,
+    pub store: Store,
+    pub ledger: Ledger,
     /// Counts starts, so that events meant for a dead process are dropped.
     pub life: u64,
     pub down_until: Duration,
@@ -89,6 +95,8 @@ impl Machine {
             backup: None,
             is_tampered: member.get() > plan.founders,
             process: None,
+            store: Store::default(),
+            ledger: Ledger::default(),
             life: 0,
             down_until: Duration::ZERO,
             paused_until: Duration::ZERO,
@@ -100,6 +108,8 @@ impl Machine {
     /// Starts the log node. Returns whether the disk was given a new identity.
     pub fn start(&mut self, now: Duration, plan: &Plan, random: &mut SmallRng) -> Result<bool, Error> {
         let opened = Storage::open(Arc::new(self.disk.clone()), &self.options, Incarnation(random.random()))?;
+        let upkeep = Upkeep::start(plan, &opened, self.clock.read(now))?;
+        self.ledger.recover(&opened.recovered);
         self.life += 1;
         self.process = Some(Process {
             core: Core::new(plan.config.clone(), opened.recovered, random.random(), self.clock.read(now)),
@@ -108,6 +118,7 @@ impl Machine {
             is_syncing: false,
             wakes_at: Duration::MAX,
             database: None,
+            upkeep,
         });
         Ok(opened.renewal.is_some())
     }

@@ -4,13 +4,22 @@
 //!
 //! 1. **Chaos**, with safety checked at every step.
 //! 2. **A bare majority** is healed, and must commit and confirm reads.
-//! 3. **Everyone** is healed, and must end up voting, with the same log on disk.
+//! 3. **Everyone** is healed, and must end up voting, each with a copy of the data and with the
+//!    same outcomes.
+//!
+//! The Paxos core, the files under it, and all that trims them, fills them and keeps outcomes are
+//! the real code. The disk, the network, the clocks and the database are simulated.
 
+mod copies;
 mod database;
 mod faults;
+mod history;
+mod host;
 mod machine;
 mod network;
+mod outcomes;
 mod plan;
+mod store;
 mod world;
 
 use std::ops::Range;
@@ -37,6 +46,7 @@ pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {
         println!("{:#?}", world.plan);
     }
     let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut world)));
+    world.note(|| format!("at the end:\n{}", world.describe_copies()));
     verdict.unwrap_or_else(|_| Err("an assertion failed".into())).map(|()| world.counts).map_err(|why| {
         let at = world.now.as_secs_f64();
         format!("seed {seed} failed at {at:.6} s: {why}")
@@ -61,18 +71,24 @@ fn play(world: &mut World) -> Verdict {
     world.run_until("every member to vote", PATIENCE * LEASE, World::everyone_votes)?;
     let members: Vec<_> = world.oracle.base().membership.members().iter().map(|member| member.id).collect();
     demand_progress(world, &members)?;
-    members.iter().try_for_each(|&member| world.audit_disk(member))
+    let chosen = world.oracle.base().tip.position;
+    world.run_until("every member to hold a copy", PATIENCE * LEASE, |world| {
+        world.every_loss_is_mended() && members.iter().all(|&member| world.holds_a_copy(member, chosen))
+    })?;
+    members.iter().try_for_each(|&member| world.audit_disk(member, chosen))?;
+    world.audit_outcomes(&members, PATIENCE * LEASE)
 }
 
-/// A new transaction must commit, and each of `members` must learn of it and confirm a read.
+/// A new transaction must commit, and each of `members` must learn of it, apply it and confirm a read.
 fn demand_progress(world: &mut World, members: &[MemberId]) -> Verdict {
     let before = world.counts.acknowledged;
     world.run_until("a commit", PATIENCE * LEASE, |world| world.counts.acknowledged > before)?;
-    let chosen = world.oracle.base().slot;
+    let (chosen, position) = (world.oracle.base().slot, world.oracle.base().tip.position);
     members.iter().try_for_each(|&member| world.read(member))?;
-    world.run_until("everyone to learn and to confirm a read", PATIENCE * LEASE, |world| {
+    world.run_until("everyone to learn, to apply and to confirm a read", PATIENCE * LEASE, |world| {
         members.iter().all(|&member| {
             world.core(member).is_some_and(|core| core.base().slot >= chosen)
+                && world.applied(member) >= position
                 && !world.oracle.is_reading(member)
         })
     })

@@ -8,10 +8,13 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use synod_history::Settings;
 use synod_paxos::Config;
 
 /// The lease period of every simulated cluster.
 pub const LEASE: Duration = Duration::from_secs(1);
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A kind of fault; the details are drawn when it strikes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +44,14 @@ pub struct Plan {
     pub(super) spares: u8,
     /// The settings of every core.
     pub config: Config,
-    pub(super) segment_bytes: u64,
+    /// What every log node keeps.
+    pub history: Settings,
+    /// The size of one file of the log, which is the unit of trimming.
+    pub segment_bytes: u64,
+    /// The mean time between a store's flushes.
+    pub flush_every: Duration,
+    /// The mean time that it takes to copy a checkpoint.
+    pub rebuild: Duration,
     pub(super) chaos: Duration,
     pub(super) kinds: Vec<Kind>,
     /// The mean time between faults.
@@ -69,7 +79,16 @@ impl Plan {
             founders,
             spares: 0,
             config: Config::new(LEASE),
+            history: Settings {
+                retention_minimum: 1 << 20,
+                retention_budget: 1 << 30,
+                disk_reserve: 0,
+                outcome_retention: DAY,
+                scrub_interval: DAY,
+            },
             segment_bytes: 1 << 20,
+            flush_every: LEASE / 2,
+            rebuild: LEASE / 2,
             chaos: Duration::ZERO,
             kinds: Vec::new(),
             gap: LEASE,
@@ -140,6 +159,15 @@ impl Plan {
             fsync: millis(pick(random, &[1, 5, 40])),
             drift: pick(random, &[0.0, 0.05, 0.5]),
             think: millis(pick(random, &[15, 50, 200])),
+            history: Settings {
+                retention_minimum: pick(random, &[0, 0, 4 << 10]),
+                retention_budget: pick(random, &[0, 8 << 10, 1 << 30]),
+                disk_reserve: 0,
+                outcome_retention: DAY,
+                scrub_interval: pick(random, &[LEASE, DAY]),
+            },
+            flush_every: millis(pick(random, &[50, 400, 2000])),
+            rebuild: millis(pick(random, &[50, 1000, 3000])),
         }
     }
 

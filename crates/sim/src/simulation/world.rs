@@ -7,10 +7,10 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use synod_paxos::{Core, Envelope, Event, Message, Output, WriteId};
-use synod_segments::Seek;
-use synod_storage::{Read, Storage};
-use synod_types::{Base, Batch, MemberId, Membership, Slot};
+use synod_storage::Storage;
+use synod_types::{Base, Batch, MemberId, Membership};
 
+use super::host::Call;
 use super::machine::{Machine, Process};
 use super::network::{Network, delays};
 use super::plan::{LEASE, Plan, around};
@@ -31,6 +31,11 @@ pub struct Counts {
     pub skips: u64,
     pub votes_given: u64,
     pub old_disks_exposed: u64,
+    pub disks_lost: u64,
+    pub trims: u64,
+    pub bytes_filled: u64,
+    pub rebuilds: u64,
+    pub lookups: u64,
 }
 
 impl Counts {
@@ -45,6 +50,11 @@ impl Counts {
         self.skips += other.skips;
         self.votes_given += other.votes_given;
         self.old_disks_exposed += other.old_disks_exposed;
+        self.disks_lost += other.disks_lost;
+        self.trims += other.trims;
+        self.bytes_filled += other.bytes_filled;
+        self.rebuilds += other.rebuilds;
+        self.lookups += other.lookups;
     }
 }
 
@@ -58,6 +68,8 @@ pub(super) enum Input {
     Report,
     Work,
     Append(Batch),
+    /// History, or the store's reader, may be able to go on.
+    Upkeep,
 }
 
 pub(super) enum Step {
@@ -65,6 +77,8 @@ pub(super) enum Step {
     Input(MemberId, Option<u64>, Input),
     Start(MemberId),
     Strike,
+    /// A request of one node's history reaches another's, or its response comes back.
+    Call(Call),
 }
 
 /// A cluster, its network and its clients.
@@ -82,6 +96,8 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     queue: BTreeMap<(Duration, u64), Step>,
     scheduled: u64,
+    /// What some member holds, or what is chosen, has changed since the copies were last counted.
+    pub(super) must_count_copies: bool,
 }
 
 impl World {
@@ -102,8 +118,19 @@ impl World {
         }
         let (now, counts, trace, network, queue, scheduled) = Default::default();
         let oracle = Oracle::new(founders);
-        let mut world =
-            Self { now, oracle, counts, trace, plan, random, network, machines, queue, scheduled };
+        let mut world = Self {
+            now,
+            oracle,
+            counts,
+            trace,
+            plan,
+            random,
+            network,
+            machines,
+            queue,
+            scheduled,
+            must_count_copies: false,
+        };
         world.members().into_iter().for_each(|member| world.schedule(now, Step::Start(member)));
         world.schedule(LEASE / 4, Step::Strike);
         world
@@ -143,6 +170,7 @@ impl World {
         let end = self.now + time;
         while self.queue.first_key_value().is_some_and(|((at, _), _)| *at <= end) {
             self.step()?;
+            self.count_copies()?;
         }
         self.now = end;
         Ok(())
@@ -164,29 +192,6 @@ impl World {
         let ticket = process.core.confirm();
         self.oracle.read(member, ticket);
         self.poll(member)
-    }
-
-    /// Checks every entry in that member's history against the true log.
-    pub fn audit_disk(&mut self, member: MemberId) -> Verdict {
-        let Some(process) = &self.machine(member).process else { return Ok(()) };
-        let history = process.storage.history();
-        let (mut reader, mut next) = (history.reader(), Base::FOUNDING_SLOT.next());
-        while next <= history.chosen() {
-            match reader.read(Seek::Index(next.0), 1 << 20).map_err(|error| error.to_string())? {
-                Read::Entries(entries) => {
-                    for entry in entries {
-                        ensure!(
-                            self.oracle.entry(next) == Some(&entry),
-                            "member {member} has a wrong slot {next}"
-                        );
-                        next = next.next();
-                    }
-                }
-                Read::Hole => next = next.next(),
-                Read::End => next = Slot(u64::MAX),
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn machine(&mut self, member: MemberId) -> &mut Machine {
@@ -216,6 +221,7 @@ impl World {
         match step {
             Step::Strike => self.strike_at_random(),
             Step::Start(member) => self.start(member),
+            Step::Call(call) => self.carry_call(call),
             Step::Input(member, life, input) => {
                 let machine = self.machine(member);
                 let paused_until = machine.paused_until;
@@ -245,11 +251,12 @@ impl World {
         self.note(|| format!("{member} starts"));
         self.input_in(Duration::ZERO, member, Input::Report);
         self.input_in(Duration::ZERO, member, Input::Work);
+        self.take_stock(member);
         self.poll(member)
     }
 
     fn handle(&mut self, member: MemberId, input: Input) -> Verdict {
-        if !matches!(input, Input::Wake | Input::Report | Input::Work) {
+        if !matches!(input, Input::Wake | Input::Report | Input::Work | Input::Upkeep) {
             self.note(|| format!("{member} <- {}", describe(&input)));
         }
         let machine = &mut self.machines[usize::from(member.get() - 1)];
@@ -274,17 +281,12 @@ impl World {
                 }
                 *is_syncing = false;
                 core.handle_synced(now, id);
+                machine.ledger.sync();
             }
+            Input::Upkeep => return self.run_upkeep(member),
             Input::Report => {
                 if database_runs {
-                    let database = database.get_or_insert_default();
-                    // Filling holes is no part of consensus: here they just close, sooner or later.
-                    let after = self.random.random_bool(0.8).then_some(Default::default());
-                    core.handle_coverage(synod_paxos::Coverage { after, as_of: core.base().slot });
-                    core.handle_store(now, Some(database.report(core, &mut self.random)));
-                    if let Some(epoch) = database.epoch() {
-                        core.renew(now, epoch).ok();
-                    }
+                    self.run_store(member)?;
                 }
                 self.input_in(self.plan.config.heartbeat(), member, Input::Report);
             }
@@ -301,6 +303,9 @@ impl World {
                     }
                 }
                 self.input_in(think, member, Input::Work);
+                if self.random.random_bool(0.1) {
+                    self.look_up_any(member)?;
+                }
                 return if self.random.random_bool(0.1) { self.read(member) } else { Ok(()) };
             }
         }
@@ -337,6 +342,7 @@ impl World {
         let suspense = outputs.iter().map(suspense).fold(0.0, f64::max);
         outputs.into_iter().try_for_each(|output| self.carry_out(member, output))?;
         self.drive_disk(member)?;
+        self.exchange_with_history(member)?;
         if self.random.random_bool(self.plan.ambush * suspense) { self.ambush(member) } else { Ok(()) }
     }
 
@@ -357,6 +363,10 @@ impl World {
             }
             Output::Write { id, write } => process.queued.push((id, write)),
             Output::Granted { epoch, tip } => process.database.get_or_insert_default().grant(epoch, tip),
+            Output::Chosen(entry) => {
+                process.upkeep.history.chosen(&entry);
+                self.must_count_copies = true;
+            }
             Output::Skipped { .. } => self.counts.skips += 1,
             Output::Confirmed { .. } => self.counts.reads += 1,
             Output::Event(Event::Leading { .. }) => self.counts.epochs += 1,
@@ -378,16 +388,18 @@ impl World {
             return Ok(());
         };
         let Some(&(last, _)) = process.queued.last() else { return Ok(()) };
-        if let Err(error) =
-            std::mem::take(&mut process.queued).iter().try_for_each(|(_, write)| process.storage.write(write))
-        {
-            return self.handle_disk_error(member, &error);
+        for (_, write) in std::mem::take(&mut process.queued) {
+            if let Err(error) = process.storage.write(&write) {
+                return self.handle_disk_error(member, &error);
+            }
+            machine.ledger.write(&write);
         }
         process.is_syncing = true;
         process.storage.mark_chosen(process.core.base().slot);
         let fsync = if self.now < machine.disk_slow_until { LEASE / 3 } else { self.plan.fsync };
         let delay = around(&mut self.random, fsync);
         self.input_in(delay, member, Input::Synced(last));
+        self.take_stock(member);
         Ok(())
     }
 }

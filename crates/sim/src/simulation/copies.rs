@@ -1,0 +1,184 @@
+//! Checking that a vote is never mistaken for a copy.
+//!
+//! After every step: whichever minority of the voters is lost, the others must be able to rebuild
+//! every chosen transaction from what is durable in their logs and stores. A member that has lost a
+//! disk counts as one of that minority until it has got everything back.
+//!
+//! Nothing that a node believes of itself is used here, and none of the core's arithmetic.
+
+use synod_segments::Seek;
+use synod_storage::Read;
+use synod_types::{Base, Entry, Epoch, MemberId, Position, Recovered, Slot, Write};
+
+use super::machine::Machine;
+use super::world::World;
+use crate::oracle::ensure;
+use crate::{Oracle, Verdict};
+
+/// What is on one log node's disk. It outlives the process, as the disk does.
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// The stretches of positions in the files, when they were last looked at.
+    stretches: Vec<(Position, Position)>,
+    /// The saved base. All up to here is chosen.
+    base: Slot,
+    /// The epoch and position of each later entry. Some may never be chosen, and some are not synced.
+    tail: Vec<(Epoch, Position)>,
+    synced: usize,
+    /// It has lost data, none of which lay beyond this position.
+    lost_through: Option<Position>,
+}
+
+impl Ledger {
+    pub fn recover(&mut self, Recovered { durable, entries }: &Recovered) {
+        self.base = durable.base.slot;
+        self.tail = entries.iter().map(|entry| (entry.epoch, entry.position)).collect();
+        self.sync();
+    }
+
+    pub fn write(&mut self, write: &Write) {
+        match write {
+            Write::Append(entries) => {
+                self.tail.extend(entries.iter().map(|entry| (entry.epoch, entry.position)))
+            }
+            Write::Cut { after } => self.tail.truncate(after.since(self.base) as usize),
+            Write::Save(durable) => {
+                self.tail.drain(..durable.base.slot.since(self.base) as usize);
+                self.base = durable.base.slot;
+                self.sync();
+            }
+            Write::Skip { durable, .. } => (self.base, self.tail) = (durable.base.slot, Vec::new()),
+        }
+        self.synced = self.synced.min(self.tail.len());
+    }
+
+    pub fn sync(&mut self) {
+        self.synced = self.tail.len();
+    }
+
+    /// The stretches that are both durable and part of the true log.
+    fn held(&self, oracle: &Oracle) -> impl Iterator<Item = (Position, Position)> {
+        let is_true = |offset: &usize| {
+            let slot = Slot(self.base.0 + *offset as u64);
+            oracle.entry(slot).is_some_and(|entry| entry.epoch == self.tail[offset - 1].0)
+        };
+        let last = Slot(self.base.0 + (1..=self.synced).rfind(is_true).unwrap_or(0) as u64);
+        let limit = oracle.entry(last).map(|entry| entry.position).unwrap_or_default();
+        self.stretches.iter().map(move |&(after, through)| (after, through.min(limit)))
+    }
+}
+
+impl World {
+    /// Looks at that member's files again, after something may have changed them.
+    pub(super) fn take_stock(&mut self, member: MemberId) {
+        let machine = &mut self.machines[usize::from(member.get() - 1)];
+        let Some(process) = &machine.process else { return };
+        let stretches = process.upkeep.history.positions(Position(u64::MAX));
+        self.must_count_copies |= stretches != machine.ledger.stretches;
+        machine.ledger.stretches = stretches;
+    }
+
+    /// That member's log or store is about to lose data.
+    pub(super) fn note_loss(&mut self, member: MemberId) {
+        let chosen = self.oracle.base().tip.position;
+        let ledger = &mut self.machine(member).ledger;
+        let accepted = ledger.tail.last().map(|&(_, position)| position);
+        ledger.lost_through = ledger.lost_through.max(accepted).max(Some(chosen));
+        self.counts.disks_lost += 1;
+    }
+
+    /// Whether every member that lost data has all of it in its store again.
+    pub(super) fn every_loss_is_mended(&self) -> bool {
+        self.oracle.base().membership.members().iter().all(|member| !self.has_lost_data(member.id))
+    }
+
+    fn has_lost_data(&self, member: MemberId) -> bool {
+        let machine = &self.machines[usize::from(member.get() - 1)];
+        machine.ledger.lost_through.is_some_and(|lost| machine.store.flushed < lost)
+    }
+
+    /// Whether that member alone could rebuild everything through `position`.
+    pub fn holds_a_copy(&self, member: MemberId, position: Position) -> bool {
+        self.rebuilt_by([member].into_iter()) >= position
+    }
+
+    pub(super) fn count_copies(&mut self) -> Verdict {
+        if !std::mem::take(&mut self.must_count_copies) || self.plan.loses_majority_of_disks {
+            return Ok(());
+        }
+        let (membership, chosen) = (&self.oracle.base().membership, self.oracle.base().tip.position);
+        let voters = membership.voters().map(|voter| voter.member);
+        let sound: Vec<_> = voters.filter(|&member| !self.has_lost_data(member)).collect();
+        let majority = membership.voters().count() / 2 + 1;
+        for set in (0..1u32 << sound.len()).filter(|set| set.count_ones() as usize == majority) {
+            let survivors = (0..sound.len()).filter(|index| set >> index & 1 == 1).map(|index| sound[index]);
+            let reached = self.rebuilt_by(survivors.clone());
+            ensure!(
+                reached >= chosen,
+                "too few copies: members {:?} are a majority, and have only {reached} of {chosen} transactions",
+                survivors.map(MemberId::get).collect::<Vec<_>>()
+            );
+        }
+        Ok(())
+    }
+
+    /// What each member holds, a line each.
+    pub(super) fn describe_copies(&self) -> String {
+        let describe = |machine: &Machine| {
+            let (member, store) = (machine.options.member, &machine.store);
+            let log: Vec<_> =
+                machine.ledger.held(&self.oracle).map(|(after, through)| (after.0, through.0)).collect();
+            format!(
+                "{member} has applied {} and flushed {}; its log holds {log:?}\n",
+                store.applied, store.flushed
+            )
+        };
+        self.machines.iter().map(describe).collect()
+    }
+
+    /// How far these members could rebuild the database by themselves.
+    fn rebuilt_by(&self, members: impl Iterator<Item = MemberId> + Clone) -> Position {
+        let machines = members.map(|member| &self.machines[usize::from(member.get() - 1)]);
+        let mut reached = machines.clone().map(|machine| machine.store.flushed).max().unwrap_or_default();
+        loop {
+            let stretches = machines.clone().flat_map(|machine| machine.ledger.held(&self.oracle));
+            match stretches.filter(|&(after, _)| after <= reached).map(|(_, through)| through).max() {
+                Some(through) if through > reached => reached = through,
+                _ => return reached,
+            }
+        }
+    }
+
+    /// Checks every entry in that member's history against the true log. Up to `through`, a hole is
+    /// in order only where its store has flushed what is missing.
+    pub fn audit_disk(&mut self, member: MemberId, through: Position) -> Verdict {
+        let machine = &self.machines[usize::from(member.get() - 1)];
+        let Some(process) = &machine.process else { return Ok(()) };
+        let history = process.storage.history();
+        let (mut reader, mut next) = (history.reader(), Base::FOUNDING_SLOT.next());
+        while next <= history.chosen() {
+            match reader.read(Seek::Index(next.0), 1 << 20).map_err(|error| error.to_string())? {
+                Read::Entries(entries) => {
+                    for entry in entries {
+                        ensure!(
+                            self.oracle.entry(next) == Some(&entry),
+                            "member {member} has a wrong slot {next}"
+                        );
+                        next = next.next();
+                    }
+                }
+                Read::Hole => {
+                    let batch = self.oracle.entry(next).and_then(Entry::batch);
+                    let position = batch.map(|batch| batch.through().position).unwrap_or_default();
+                    ensure!(
+                        position <= machine.store.flushed || position > through,
+                        "member {member} has slot {next} neither in its log nor in its store"
+                    );
+                    next = next.next();
+                }
+                Read::End => break,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Looking transactions up, and holding each answer against the true log.
+
+use std::time::Duration;
+
+use rand::Rng;
+use synod_types::{MemberId, Outcome, Slot, TxnId};
+
+use super::plan::LEASE;
+use super::world::World;
+use crate::Verdict;
+use crate::oracle::ensure;
+
+/// How many IDs every member must settle at the end of a run.
+const AUDITED: usize = 40;
+
+impl World {
+    /// Asks that member about an ID. It may not know yet, but what it says must be true.
+    pub fn look_up(&mut self, member: MemberId, id: TxnId) -> Result<Outcome, String> {
+        let Some(process) = &self.machine(member).process else { return Ok(Outcome::Pending) };
+        let last_chance = process.core.base().last_chance(id.epoch);
+        // As in a real node, a file that cannot be read leaves the question open.
+        let outcome = process.upkeep.history.outcome(id, last_chance).unwrap_or(Outcome::Pending);
+        let is_true = match outcome {
+            Outcome::Committed => self.oracle.is_committed(id),
+            Outcome::Aborted => {
+                !self.oracle.is_committed(id) && self.oracle.base().last_chance(id.epoch).is_some()
+            }
+            Outcome::Pending => true,
+            // No run lasts as long as outcomes are kept.
+            Outcome::Forgotten => self.plan.loses_majority_of_disks,
+        };
+        ensure!(is_true, "member {member} calls transaction {id} {outcome}");
+        self.counts.lookups += 1;
+        Ok(outcome)
+    }
+
+    pub(super) fn look_up_any(&mut self, member: MemberId) -> Verdict {
+        self.draw_id().map_or(Ok(()), |id| self.look_up(member, id).map(drop))
+    }
+
+    /// Each of `members` must come to a final answer about IDs whose fate the log has settled.
+    pub(super) fn audit_outcomes(&mut self, members: &[MemberId], patience: Duration) -> Verdict {
+        let mut ids: Vec<_> = (0..AUDITED).filter_map(|_| self.draw_id()).collect();
+        ids.retain(|&id| self.oracle.is_committed(id) || self.oracle.base().closed_at(id.epoch).is_some());
+        let end = self.now + patience;
+        for (&member, &id) in members.iter().flat_map(|member| ids.iter().map(move |id| (member, id))) {
+            while self.look_up(member, id)? == Outcome::Pending {
+                ensure!(self.now < end, "no progress: member {member} never settles transaction {id}");
+                self.run_for(LEASE / 10)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A chosen ID, or one soon after it, which may well have been refused.
+    fn draw_id(&mut self) -> Option<TxnId> {
+        let slot = Slot(self.random.random_range(0..=self.oracle.base().slot.0));
+        let id = self.oracle.entry(slot)?.batch()?.through().id;
+        let later = if self.random.random() { self.random.random_range(0..30) } else { 0 };
+        Some(TxnId { number: id.number + later, ..id })
+    }
+}
