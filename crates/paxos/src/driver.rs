@@ -62,6 +62,8 @@ pub struct Core {
     pub(crate) asking: Asking,
     pub(crate) retained: Retained,
     pub(crate) headroom: Headroom,
+    /// How far refused messages have widened what is [plausible](Self::is_plausible).
+    pub(crate) stretched: u64,
     pub(crate) out: Vec<Output>,
 }
 
@@ -94,6 +96,7 @@ impl Core {
             asking: Asking::default(),
             retained: Retained::default(),
             headroom: Headroom::UNLIMITED,
+            stretched: 0,
             out: Vec::new(),
             config,
         };
@@ -104,7 +107,10 @@ impl Core {
     /// A peer's message has arrived. The caller has checked that it comes from `envelope.from`.
     pub fn handle_message(&mut self, now: Time, envelope: Envelope) {
         let is_mine = envelope.from.node.member == self.member();
-        if is_mine || !self.disk.has_synced(self.identity_saved) || !self.hear_witnesses(now, &envelope) {
+        if is_mine || !self.disk.has_synced(self.identity_saved) {
+            return;
+        }
+        if !self.is_plausible(&envelope) || !self.hear_witnesses(now, &envelope) {
             return;
         }
         let Envelope { from, message, .. } = envelope;

@@ -43,6 +43,7 @@ mod log;
 mod loyalty;
 mod message;
 mod output;
+mod plausibility;
 mod quorum;
 mod retention;
 mod status;

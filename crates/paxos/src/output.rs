@@ -63,6 +63,7 @@ pub enum Event {
     VoteTaken { node: NodeId },
     Renounced { old: NodeId, new: NodeId },
     Rejoined,
+    Implausible { from: MemberId },
 }
 
 impl fmt::Display for Event {
@@ -83,6 +84,9 @@ impl fmt::Display for Event {
                 "peers have seen this disk further on than it is: it was {old} and is now {new}, \
                  without a vote until it has caught up"
             ),
+            Self::Implausible { from } => {
+                write!(f, "ignored a message from member {from} that is malformed or implausibly far ahead")
+            }
             Self::Rejoined => write!(f, "level with a majority of the other members; voting again"),
         }
     }

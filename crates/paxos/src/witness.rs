@@ -11,7 +11,7 @@ use crate::driver::State;
 use crate::{Core, Envelope, Event, Message, Output, Reason, Time};
 
 /// Room for every member's disk and a few former ones each. Non-voters are forgotten first.
-const MAX_WITNESSES: usize = 32;
+pub(crate) const MAX_WITNESSES: usize = 32;
 
 /// What two accounts of one node say together.
 fn merge(a: Witness, b: Witness) -> Witness {

@@ -37,6 +37,7 @@ pub const D: MemberId = MemberId::new(4);
 pub const E: MemberId = MemberId::new(5);
 
 /// One member: a core, its disk, and as much of a store as the core can see.
+#[derive(Clone)]
 pub struct Machine {
     /// Its core.
     pub core: Core,
@@ -56,6 +57,7 @@ pub struct Machine {
 }
 
 /// Some machines, and the messages between them.
+#[derive(Clone)]
 pub struct Cluster {
     /// The time on every machine.
     pub now: Time,

@@ -3,6 +3,7 @@
 //! Each script is named for the rule it protects. Where breaking the rule loses a commit, the script
 //! goes on to the step that would lose it, so that it also shows why the rule is there.
 
+mod absurd_numbers;
 mod appends;
 mod bad_messages;
 mod disks;

@@ -1,0 +1,105 @@
+//! Refusing messages that no sound peer can have sent.
+//!
+//! Paxos trusts its members, and a member that lies plausibly can forge the log. But a bug or a bad
+//! memory cell should not be able to stop a cluster for good with one message. Epochs, slots and boot
+//! numbers only ever rise, so a single one near the end of its range would leave no room above it.
+//!
+//! No fixed limit helps, since a number just below it does the same harm. The limit here is relative:
+//! no count in a message may be more than a [`STRIDE`] beyond this node's own. A node that really is
+//! further behind than that must still catch up, so each message refused widens the limit by one
+//! stride. It takes millions of messages, and not one, to use up the range.
+
+use synod_types::{Base, Entry, Epoch, Mark, Membership, Record, Witness};
+
+use crate::witness::MAX_WITNESSES;
+use crate::{Core, Envelope, Event, Held, Message, Piece, StoreReport, Summary};
+
+/// More than a year of positions at 30,000 a second, and 2^-24 of the range.
+const STRIDE: u64 = 1 << 40;
+
+impl Core {
+    /// Whether the message may be acted on. If not, it counts as lost.
+    pub(crate) fn is_plausible(&mut self, envelope: &Envelope) -> bool {
+        let own = max([self.promised.0, self.log.end().0, self.log.tip().position.0, self.me.boot]);
+        let is_in_reach = largest_count(envelope) <= own.max(self.stretched).saturating_add(STRIDE);
+        if !is_in_reach {
+            self.stretched = own.max(self.stretched).saturating_add(STRIDE);
+        }
+        let is_plausible = is_in_reach && is_well_formed(envelope);
+        if !is_plausible {
+            self.tell(Event::Implausible { from: envelope.from.node.member });
+        }
+        is_plausible
+    }
+}
+
+fn max(counts: impl IntoIterator<Item = u64>) -> u64 {
+    counts.into_iter().max().unwrap_or(0)
+}
+
+/// The largest epoch, slot, position, boot or round. Nonces and incarnations are random, and are not counts.
+fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
+    let mark = |mark: Mark| mark.promised.0.max(mark.slot.0);
+    let witness = |seen: &Witness| max([seen.boot, mark(seen.began), mark(seen.reached)]);
+    let in_summary = |summary: &Summary| max([summary.last_epoch.0, summary.end.0, summary.chosen.0]);
+    let in_held = |held: &Held| max([held.agreed.0, held.end.0, held.last_epoch.0]);
+    let in_message = match message {
+        Message::Probe { .. } | Message::Survey | Message::Testimony | Message::Confirm { .. } => 0,
+        Message::Willing { summary } => in_summary(summary),
+        Message::Prepare { epoch, .. } | Message::Outranked { promised: epoch } => epoch.0,
+        Message::Promise { epoch, summary, .. } | Message::Surveyed { promised: epoch, summary, .. } => {
+            epoch.0.max(in_summary(summary))
+        }
+        Message::Fetch { epoch, held } | Message::Reject { epoch, held, .. } => epoch.0.max(in_held(held)),
+        Message::Fetched { epoch, piece, .. } => epoch.0.max(largest_in_piece(piece)),
+        Message::Accept(accept) => max([accept.epoch.0, accept.chosen.0, largest_in_piece(&accept.piece)]),
+        Message::Beat(beat) => {
+            max([beat.epoch.0, beat.round, beat.chosen.0, beat.retention.flushed.0, beat.retention.needed.0])
+        }
+        Message::Ack(ack) => {
+            let StoreReport { applied, flushed, .. } = ack.store.report;
+            max([ack.epoch.0, ack.round, ack.matched.0, ack.accepted.0, applied.0, flushed.0])
+        }
+        Message::Confirmed { position, .. } => position.0,
+    };
+    max(witnesses.iter().chain([from]).map(witness)).max(in_message)
+}
+
+/// Entries are taken only if they continue the log one by one, and a well-formed base has no
+/// number above its own slot, position and epoch.
+fn largest_in_piece(piece: &Piece) -> u64 {
+    max([piece.after.0, piece.base.as_ref().map_or(0, |base| base.tip.position.0)])
+}
+
+fn is_well_formed(Envelope { witnesses, message, .. }: &Envelope) -> bool {
+    witnesses.len() <= MAX_WITNESSES
+        && match message {
+            Message::Accept(accept) => is_sound_piece(&accept.piece, accept.epoch),
+            Message::Fetched { epoch, piece, .. } => is_sound_piece(piece, *epoch),
+            _ => true,
+        }
+}
+
+/// Whether a node that has promised `epoch` could hold this piece.
+fn is_sound_piece(piece: &Piece, epoch: Epoch) -> bool {
+    let follows = |base: &Base| (base.slot, base.epoch()) == (piece.after, piece.after_epoch);
+    let is_sound_entry = |entry: &Entry| match &entry.record {
+        Record::Membership(membership) => can_govern(membership),
+        Record::Epoch { .. } | Record::Batch(_) => true,
+    };
+    piece.after_epoch <= epoch
+        && piece.base.as_ref().is_none_or(|base| is_sound_base(base) && follows(base))
+        && piece.entries.iter().all(is_sound_entry)
+}
+
+fn is_sound_base(base: &Base) -> bool {
+    can_govern(&base.membership)
+        && base.epochs.is_sorted_by(|a, b| a.epoch < b.epoch && a.slot < b.slot && a.after <= b.after)
+        && base.epochs.last().is_none_or(|last| last.slot <= base.slot && last.after <= base.tip.position)
+        && base.tip.id.epoch <= base.epoch()
+}
+
+/// Without a voter no later record could be chosen, and a member listed twice would vote twice.
+fn can_govern(membership: &Membership) -> bool {
+    membership.voters().next().is_some() && membership.members().is_sorted_by(|a, b| a.id < b.id)
+}
