@@ -27,8 +27,9 @@ use crate::{Caller, Credentials, Error, Identity, Purpose, connection};
 /// The kernel's queue: enough for a burst of routers that all call a restarted node at once.
 const BACKLOG: u32 = 4096;
 
-/// Handshakes under way, before the knock and in each queue after it.
-const MAX_HANDSHAKES: usize = 1024;
+/// Handshakes under way, before the knock and in each queue after it. What strangers can hold in all
+/// fits in the thousand descriptors that a store keeps for the cluster's own use.
+const MAX_HANDSHAKES: usize = 512;
 
 /// A handshake takes a few hundred microseconds of CPU. So routers get about a quarter of a core
 /// while thousands reconnect, and strangers about a hundredth.
