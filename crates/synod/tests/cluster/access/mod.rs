@@ -2,6 +2,7 @@
 
 mod certificates;
 mod crowds;
+mod messages;
 mod removal;
 
 use std::path::Path;
