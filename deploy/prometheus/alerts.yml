@@ -76,3 +76,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damaged data and repaired it from a peer. Suspect its disk."
+
+      - alert: SynodSessionMemoryShort
+        expr: increase(synod_sql_memory_refusals_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses large statements for want of memory. See SHOW PROCESSLIST."
+
+      - alert: SynodLoginsDenied
+        expr: increase(synod_sql_denied_logins_total[10m]) > 100
+        labels: {severity: ticket}
+        annotations:
+          summary: "Someone keeps giving {{ $labels.instance }} wrong passwords. Its log says for which user."
+
+      - alert: SynodStatementPanicked
+        expr: synod_sql_panics_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A statement met a bug on {{ $labels.instance }}, and its session was closed. See the store's log."

@@ -3,8 +3,9 @@
 use std::sync::LazyLock;
 
 use synod_replica::Replica;
-use synod_sql::{Column, ColumnType, Disconnected, Done, Error, Login, Session, Sink, Status, Value};
+use synod_sql::{Column, ColumnType, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value};
 use synod_store::{Options, Store};
+use synod_telemetry::Metrics;
 use synod_types::Position;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
@@ -21,6 +22,7 @@ pub struct Fixture {
     pub runtime: Runtime,
     pub replica: Replica,
     pub store: Store,
+    sessions: Sessions,
     /// The position at which the store last held just [`SCHEMA`].
     tidy_at: Mutex<Option<Position>>,
 }
@@ -29,12 +31,13 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let store = Store::open(&tempfile::tempdir().unwrap().keep(), Options::default()).unwrap();
     let replica = runtime.block_on(async { Replica::solo(store.clone()) });
-    Fixture { runtime, replica, store, tidy_at: Mutex::default() }
+    let sessions = Sessions::new(Limits::default(), &Metrics::new());
+    Fixture { runtime, replica, store, sessions, tidy_at: Mutex::default() }
 });
 
 impl Fixture {
     pub fn session(&self) -> Session {
-        Session::open(self.replica.clone(), self.replica.admit().unwrap(), Login::default())
+        Session::open(self.replica.clone(), self.replica.admit().unwrap(), Login::default(), &self.sessions)
     }
 
     /// Undoes whatever the last input committed. That this works shows that it left no lock behind.

@@ -133,6 +133,15 @@ pub struct StoreConfig {
     /// SQL connections beyond this are refused.
     #[serde(default = "default::max_connections")]
     pub max_connections: usize,
+    /// Bytes of memory that all SQL sessions share, for requests, plans, results and prepared statements.
+    #[serde(default = "default::memory", with = "units::size")]
+    pub session_memory: u64,
+    /// A statement that takes longer is interrupted.
+    #[serde(default = "default::statement_timeout", with = "units::duration")]
+    pub statement_timeout: Duration,
+    /// A client that stays silent for longer in an open transaction is disconnected.
+    #[serde(default = "default::idle_transaction_timeout", with = "units::duration")]
+    pub idle_transaction_timeout: Duration,
     /// Whether SQL clients are refused unless they use TLS.
     #[serde(default)]
     pub require_tls: bool,
@@ -169,6 +178,12 @@ pub(crate) mod default {
     }
     pub fn max_connections() -> usize {
         10_000
+    }
+    pub fn statement_timeout() -> Duration {
+        Duration::from_secs(300)
+    }
+    pub fn idle_transaction_timeout() -> Duration {
+        Duration::from_secs(60)
     }
     pub fn flush_interval() -> Duration {
         Duration::from_secs(10)
@@ -213,6 +228,9 @@ impl Config {
                 disk_reserve: default::disk_reserve(),
                 threads: 0,
                 max_connections: default::max_connections(),
+                session_memory: default::memory(),
+                statement_timeout: default::statement_timeout(),
+                idle_transaction_timeout: default::idle_transaction_timeout(),
                 require_tls: false,
                 flush_interval: default::flush_interval(),
                 scrub_interval: default::day(),
@@ -335,6 +353,9 @@ impl StoreConfig {
         if self.max_connections == 0 {
             return Err("`store.max_connections` is 0: allow at least 1".into());
         }
+        check_size("store.session_memory", self.session_memory, MIB, 16 << 40)?;
+        check_interval("store.statement_timeout", self.statement_timeout)?;
+        check_interval("store.idle_transaction_timeout", self.idle_transaction_timeout)?;
         check_interval("store.flush_interval", self.flush_interval)?;
         check_interval("store.scrub_interval", self.scrub_interval)
     }

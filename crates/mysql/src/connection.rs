@@ -62,7 +62,7 @@ async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> 
     let (mut link, login) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login).await.and_then(|session| {
-        let place = client.shared.sessions.clone().try_acquire_owned();
+        let place = client.shared.places.clone().try_acquire_owned();
         Ok((session, place.map_err(|_| errors::too_many_connections())?))
     });
     match admitted {
@@ -88,6 +88,7 @@ impl Connection {
         let mut closing = pin!(self.session.closing());
         subscribe(closing.as_mut()).await;
         while !self.session.must_close() {
+            self.session.rest();
             self.link.flush().await?;
             let Some(request) = self.next_request().await? else { break };
             if let Some((&command::CHANGE_USER, body)) = request.payload.split_first() {
@@ -150,7 +151,7 @@ impl Connection {
         match command {
             command::STMT_PREPARE => statements.prepare(body, session, &mut answer).await?,
             // These two have no answer.
-            command::STMT_SEND_LONG_DATA => statements.add_long_data(body),
+            command::STMT_SEND_LONG_DATA => statements.add_long_data(body, session),
             command::STMT_CLOSE => statements.close(body),
             command::STMT_RESET => {
                 statements.reset(body)?;

@@ -13,6 +13,7 @@ mod denials;
 mod errors;
 mod link;
 mod login;
+mod peer;
 mod server;
 mod sink;
 mod statements;

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use synod_sql::{Charge, Session};
 use synod_wire::{Inbox, Outbox, Packet, ServerError, Stream};
 use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
 use crate::errors;
+use crate::peer::Loan;
 
 /// A client that takes this long over one buffer of answers is dropped, so that it cannot pin a
 /// snapshot or hold locks for ever. MySQL's `net_write_timeout`.
@@ -43,14 +46,31 @@ impl From<ServerError> for End {
     }
 }
 
-#[derive(Debug)]
 pub struct Link {
+    /// Declared before the stream, so that it is dropped first.
+    loan: Loan,
     pub stream: Stream,
     pub inbox: Inbox,
     pub outbox: Outbox,
+    /// For the request being served, and any that have arrived behind it.
+    received: Charge,
+    unsent: Charge,
 }
 
 impl Link {
+    pub fn new(socket: TcpStream, inbox: Inbox) -> Self {
+        let (loan, outbox, received, unsent) = Default::default();
+        Self { loan, stream: Stream::Plain(socket), inbox, outbox, received, unsent }
+    }
+
+    /// From now on the buffers count against `session`'s memory, and it can be disconnected.
+    pub fn attach(&mut self, session: &Session) {
+        // SAFETY: the stream is replaced only before a login. From here on it is closed only along
+        // with this link or by `hang_up`, and both drop the loan first.
+        session.attach(unsafe { self.loan.lend(self.stream.socket()) });
+        (self.received, self.unsent) = (session.charge(), session.charge());
+    }
+
     /// The next packet that has already arrived. What is sent next is numbered as its answer.
     pub fn buffered(&mut self) -> Result<Option<Packet>, End> {
         let packet = self.inbox.next_packet().map_err(|packet| {
@@ -63,6 +83,7 @@ impl Link {
     /// Waits for the next packet. Safe to cancel.
     pub async fn receive(&mut self) -> Result<Packet, End> {
         loop {
+            self.charge_for_inbox()?;
             match self.buffered()? {
                 Some(packet) => return Ok(packet),
                 None => self.stream.receive(&mut self.inbox).await?,
@@ -86,10 +107,17 @@ impl Link {
         }
     }
 
+    fn charge_for_inbox(&mut self) -> Result<(), ServerError> {
+        self.received.resize(self.inbox.pending()).map_err(|error| errors::from_sql(&error))
+    }
+
     /// Takes in all that the client has sent so far.
     pub async fn gather(&mut self) {
         let began = Instant::now();
-        while self.inbox.pending() < GATHER_BYTES && began.elapsed() < GATHER_TIME {
+        while self.inbox.pending() < GATHER_BYTES
+            && began.elapsed() < GATHER_TIME
+            && self.charge_for_inbox().is_ok()
+        {
             match timeout(QUIET, self.stream.receive(&mut self.inbox)).await {
                 Ok(Ok(())) => {}
                 // A process that wakes from a freeze may see its timers fire before its sockets.
@@ -100,7 +128,10 @@ impl Link {
     }
 
     pub async fn flush(&mut self) -> Result<(), End> {
-        Ok(timeout(WRITE_TIMEOUT, self.stream.send(&mut self.outbox)).await.map_err(|_| End::Gone)??)
+        self.unsent.force(self.outbox.bytes().len());
+        timeout(WRITE_TIMEOUT, self.stream.send(&mut self.outbox)).await.map_err(|_| End::Gone)??;
+        self.unsent.force(0);
+        Ok(())
     }
 
     pub fn error(&mut self, error: &ServerError) {
@@ -118,7 +149,7 @@ impl Link {
     }
 
     pub async fn hang_up(self) {
-        drop((self.inbox, self.outbox));
+        drop((self.loan, self.inbox, self.outbox, self.received, self.unsent));
         self.stream.hang_up().await;
     }
 

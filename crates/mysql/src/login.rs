@@ -10,8 +10,7 @@ use synod_config::Access;
 use synod_replica::Seat;
 use synod_sql::{SERVER_VERSION, Session};
 use synod_wire::{
-    AuthSwitch, Challenge, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Outbox, Stream,
-    capability,
+    AuthSwitch, Challenge, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Stream, capability,
 };
 use tokio::net::TcpStream;
 
@@ -32,7 +31,7 @@ pub struct Client {
 }
 
 pub fn new_link(socket: TcpStream) -> Link {
-    Link { stream: Stream::Plain(socket), inbox: Inbox::new(MAX_LOGIN_BYTES), outbox: Outbox::default() }
+    Link::new(socket, Inbox::new(MAX_LOGIN_BYTES))
 }
 
 impl Client {
@@ -88,7 +87,9 @@ impl Client {
 
         let (user, host) = (login.user.into(), self.host.to_string());
         let who = synod_sql::Login { user, access, host, connection_id: self.id };
-        let mut session = Session::open(self.shared.replica.clone(), self.seat.clone(), who);
+        let mut session =
+            Session::open(self.shared.replica.clone(), self.seat.clone(), who, &self.shared.sessions);
+        link.attach(&session);
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;
         } else if let Some(database) = &self.shared.default_database {

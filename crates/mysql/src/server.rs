@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_config::{Config, Descriptors, User};
+use synod_config::{Config, Descriptors, StoreConfig, User};
 use synod_replica::Replica;
+use synod_sql::{Limits, Sessions};
 use synod_telemetry::Metrics;
 use synod_wire::Door;
 use tokio::sync::Semaphore;
@@ -21,6 +22,10 @@ const FAREWELL: Duration = Duration::from_secs(1);
 
 /// Sockets that may wait to be closed, even where sessions are few.
 const MANY_CLOSING: usize = 1024;
+
+/// Each member numbers its connections in a range of its own, so that a `KILL` which a failover sends
+/// to another member finds no one.
+const IDS_PER_MEMBER: u32 = 100_000_000;
 
 /// Why the server cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -43,8 +48,9 @@ pub(crate) struct Shared {
     /// With none, anyone may log in. The configuration allows that only on loopback.
     pub users: Vec<User>,
     pub default_database: Option<String>,
+    pub sessions: Sessions,
     /// One permit for each session that may still be opened.
-    pub sessions: Arc<Semaphore>,
+    pub places: Arc<Semaphore>,
     /// One permit for each ended session whose socket may wait for its client to close it.
     pub closing: Semaphore,
     pub denials: Denials,
@@ -76,8 +82,8 @@ impl Server {
                  `store.max_connections`; raise it with `ulimit -n` or LimitNOFILE"
             );
         }
-        let sessions = Arc::new(Semaphore::new(limit));
-        let free = sessions.clone();
+        let places = Arc::new(Semaphore::new(limit));
+        let free = places.clone();
         metrics.computed("synod_sql_sessions", "Clients logged in", move || {
             (limit - free.available_permits()) as f64
         });
@@ -87,24 +93,37 @@ impl Server {
             require_tls: config.store.require_tls,
             users: config.users,
             default_database: config.database,
-            sessions,
+            sessions: Sessions::new(limits(&config.store), metrics),
+            places,
             closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
             denials: Denials::new(metrics),
         });
 
         let accept = async {
-            for id in (1..=u32::MAX).cycle() {
+            let first = u32::from(config.member.get()) * IDS_PER_MEMBER;
+            for id in (first..first + IDS_PER_MEMBER).cycle() {
                 let (socket, peer, visit) = door.accept().await;
                 tokio::spawn(connection::run(shared.clone(), socket, peer.ip().to_canonical(), id, visit));
             }
         };
         tokio::select! {
             () = accept => {}
+            () = shared.sessions.watch() => {}
             () = shutdown => {}
         }
         drop(door);
-        if timeout(FAREWELL, shared.sessions.acquire_many(limit as u32)).await.is_err() {
+        if timeout(FAREWELL, shared.places.acquire_many(limit as u32)).await.is_err() {
             tracing::warn!("stopping while SQL sessions are still open");
         }
+    }
+}
+
+fn limits(config: &StoreConfig) -> Limits {
+    Limits {
+        statement_timeout: config.statement_timeout,
+        idle_transaction_timeout: config.idle_transaction_timeout,
+        memory_bytes: config.session_memory.try_into().unwrap_or(usize::MAX),
+        // The other half is left to short statements, however many long ones there are.
+        long_step_cores: config.thread_count().div_ceil(2),
     }
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
-use synod_sql::{Prepared, Session, Value};
+use synod_sql::{Charge, Prepared, Session, Value};
 use synod_wire::{self as wire, Execute, MAX_PACKET_BYTES, ParameterType, Reader, ServerError, ValueRef};
 
 use crate::errors;
@@ -14,6 +14,9 @@ const MAX_STATEMENTS: usize = 4096;
 
 /// All the values that a connection has sent ahead may weigh as much as one request.
 const MAX_LONG_DATA_BYTES: usize = MAX_PACKET_BYTES;
+
+/// What a piece may cost beyond its bytes: even an empty one can add an entry to a map.
+const PIECE_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Statements {
@@ -33,7 +36,8 @@ struct Statement {
 struct LongData {
     by_parameter: BTreeMap<usize, Vec<u8>>,
     /// A piece has no answer of its own, so its fault is reported by the execution.
-    fault: Option<&'static str>,
+    fault: Option<ServerError>,
+    charge: Option<Charge>,
 }
 
 impl LongData {
@@ -86,7 +90,7 @@ impl Statements {
             .ok_or_else(|| errors::unknown_statement(request.statement))?;
         let long_data = statement.long_data.take(&mut self.long_data_bytes);
         if let Some(fault) = long_data.fault {
-            return Err(errors::bad_arguments(fault));
+            return Err(fault);
         }
         let count = statement.prepared.parameters();
         let sent_ahead = |index| long_data.by_parameter.get(&index).map(Vec::as_slice);
@@ -101,17 +105,22 @@ impl Statements {
         Ok(())
     }
 
-    pub fn add_long_data(&mut self, body: &[u8]) {
+    pub fn add_long_data(&mut self, body: &[u8], session: &Session) {
         let mut reader = Reader(body);
         let Some(statement) = reader.u32().ok().and_then(|id| self.by_id.get_mut(&id)) else { return };
         let parameter =
             reader.u16().ok().map(usize::from).filter(|&index| index < statement.prepared.parameters());
         match parameter {
-            None => statement.long_data.fault = Some("long data names no parameter"),
+            None => statement.long_data.fault = Some(errors::bad_arguments("long data names no parameter")),
             Some(_) if self.long_data_bytes + reader.0.len() > MAX_LONG_DATA_BYTES => {
-                statement.long_data.fault = Some("long data exceeds 64 MiB");
+                statement.long_data.fault = Some(errors::bad_arguments("long data exceeds 64 MiB"));
             }
             Some(index) => {
+                let charge = statement.long_data.charge.get_or_insert_with(|| session.charge());
+                if let Err(error) = charge.grow(PIECE_OVERHEAD_BYTES + reader.0.len()) {
+                    statement.long_data.fault = Some(errors::from_sql(&error));
+                    return;
+                }
                 self.long_data_bytes += reader.0.len();
                 statement.long_data.by_parameter.entry(index).or_default().extend_from_slice(reader.0);
             }

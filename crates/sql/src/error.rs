@@ -26,13 +26,16 @@ pub struct Error {
 impl Error {
     pub(crate) const CONFLICT: u16 = 1020;
     pub(crate) const OVERLOADED: u16 = 1040;
+    pub(crate) const OUT_OF_MEMORY: u16 = 1041;
     pub(crate) const DISCONNECTED: u16 = 1158;
     pub(crate) const TIMEOUT: u16 = 1205;
     pub(crate) const DEADLOCK: u16 = 1213;
     pub(crate) const NOT_PRIMARY: u16 = 1290;
+    pub(crate) const INTERRUPTED: u16 = 1317;
     pub(crate) const TABLE_CHANGED: u16 = 1412;
     pub(crate) const INTERNAL: u16 = 1815;
     pub(crate) const FENCED: u16 = 1927;
+    pub(crate) const STATEMENT_TIMEOUT: u16 = 3024;
 }
 
 /// Enough of `bytes` to recognise them in a message.
@@ -72,6 +75,18 @@ errors! {
     store_failed(fault: impl Display) = 1040 "08004"
         "This member's store has failed, so nothing was done; try another member: {fault}";
     internal(what: impl Display) = 1815 "HY000" "Internal error; nothing was committed: {what}";
+}
+
+// Limits and interrupts.
+errors! {
+    interrupted() = 1317 "70100" "Query execution was interrupted";
+    statement_timeout() = 3024 "HY000" "Query execution was interrupted, maximum statement execution time exceeded";
+    killed() = 1927 "70100" "Connection was killed";
+    killed_in_commit() = 1180 "HY000" "Connection was killed during a commit, whose outcome is unknown";
+    out_of_memory() = 1041 "HY000"
+        "Out of session memory; send less at once, close prepared statements, or raise store.session_memory";
+    unknown_session(id: u64) = 1094 "HY000" "Unknown thread id: {id}";
+    not_owner(id: u64) = 1095 "HY000" "You are not owner of thread {id}";
 }
 
 // The statement's text and names.

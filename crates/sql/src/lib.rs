@@ -8,10 +8,12 @@
 //! - `session` owns the transaction and the variables, and holds each answer back until what it
 //!   shows is chosen.
 //!
-//! `value` has MySQL's rules for numbers and strings. A server makes one [`Session`] for each
-//! connection and gives it a [`Sink`] to answer into.
+//! Beneath them, `value` has MySQL's rules for numbers and strings, and `limits` bounds the time and
+//! memory that a session can take. A server makes one [`Session`] for each connection and gives it
+//! a [`Sink`] to answer into.
 
 mod error;
+mod limits;
 mod plan;
 mod reply;
 mod run;
@@ -20,6 +22,8 @@ mod syntax;
 mod value;
 
 pub use error::Error;
+pub use limits::work::is_panic_contained;
+pub use limits::{Charge, Limits, Peer, Sessions};
 pub use reply::{Column, ColumnType, Disconnected, Done, Origin, Sink, Status};
 pub use session::{Login, Prepared, Session};
 pub use value::{Decimal, Value};

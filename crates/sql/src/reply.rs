@@ -86,6 +86,14 @@ pub struct Column {
     pub nullable: bool,
 }
 
+impl Column {
+    /// The memory that it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        let origin = |origin: &Origin| origin.database.len() + origin.table.len() + origin.column.len();
+        size_of::<Self>() + self.name.len() + self.origin.as_ref().map_or(0, origin)
+    }
+}
+
 /// The stored column behind a result's column.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Origin {

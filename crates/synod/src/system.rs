@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// A panic is a broken invariant. A process that lived on without the thread might hold the lease
 /// while doing nothing, or vouch for state that it can no longer trust; a dead one is replaced.
+/// The exception is a part of a SQL statement that touches nothing shared: that costs only its session.
 pub fn abort_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         // Through the queue, since a blocked pipe must not keep the process alive.
@@ -22,8 +23,10 @@ pub fn abort_on_panic() {
         let thread = std::thread::current();
         let trace = std::backtrace::Backtrace::force_capture();
         tracing::error!("this is a bug in Synod: thread {} {panic}\n{trace}", thread.name().unwrap_or("?"));
-        logging::flush();
-        std::process::abort();
+        if !synod_sql::is_panic_contained() {
+            logging::flush();
+            std::process::abort();
+        }
     }));
 }
 

@@ -14,7 +14,7 @@ const READ_BYTES: usize = 4096;
 
 /// A buffer that grew past this is given back once empty, so that thousands of connections do
 /// not each keep the largest packet they ever saw.
-const KEPT_BYTES: usize = 256 << 10;
+const KEPT_BYTES: usize = 32 << 10;
 
 /// One whole packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,6 +107,8 @@ impl Inbox {
 #[derive(Debug, Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
+    /// How many of them a send that was cancelled has written.
+    pub(crate) sent: usize,
     sequence: u8,
 }
 
@@ -156,6 +158,7 @@ impl Outbox {
 
     /// Forgets the bytes, once they are sent. Numbering carries on.
     pub fn clear(&mut self) {
+        self.sent = 0;
         self.bytes.clear();
         self.bytes.shrink_to(KEPT_BYTES);
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::mem::MaybeUninit;
 
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -32,15 +32,12 @@ impl Stream {
         }
     }
 
-    /// Writes all of `outbox` and empties it. Cancelling this leaves the stream unusable.
+    /// Writes all of `outbox` and empties it. If it is cancelled, the next call carries on.
     pub async fn send(&mut self, outbox: &mut Outbox) -> io::Result<()> {
         match self {
             _ if outbox.bytes().is_empty() => {}
-            Self::Plain(socket) => socket.write_all(outbox.bytes()).await?,
-            Self::Tls(socket) => {
-                socket.write_all(outbox.bytes()).await?;
-                socket.flush().await?;
-            }
+            Self::Plain(socket) => write_rest(socket, outbox).await?,
+            Self::Tls(socket) => write_rest(socket, outbox).await?,
         }
         outbox.clear();
         Ok(())
@@ -48,11 +45,15 @@ impl Stream {
 
     /// Whether the kernel holds bytes that were not read yet, whatever the runtime has noticed.
     pub fn has_unread(&self) -> bool {
-        let socket = match self {
+        SockRef::from(self.socket()).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+    }
+
+    /// The socket beneath any encryption.
+    pub fn socket(&self) -> &TcpStream {
+        match self {
             Self::Plain(socket) => socket,
             Self::Tls(socket) => socket.get_ref().0,
-        };
-        SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+        }
     }
 
     /// Closes the connection in a way that lets the other end read all that was sent.
@@ -62,4 +63,14 @@ impl Stream {
             Self::Tls(socket) => hang_up(socket).await,
         }
     }
+}
+
+async fn write_rest(socket: &mut (impl AsyncWrite + Unpin), outbox: &mut Outbox) -> io::Result<()> {
+    while outbox.sent < outbox.bytes().len() {
+        match socket.write(&outbox.bytes()[outbox.sent..]).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => outbox.sent += written,
+        }
+    }
+    socket.flush().await
 }

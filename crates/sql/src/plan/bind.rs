@@ -6,8 +6,9 @@ use synod_store::Table;
 
 use super::expr::order_of_like;
 use super::types::{Class, Typed};
-use super::{Context, Expr, same_column};
+use super::{Context, Expr, NAME_COMPARISON, same_column};
 use crate::error::{Error, Result};
+use crate::limits::work;
 use crate::syntax::ast::{self, Aggregate, ColumnName, ExprKind, Function, Listed, TableName, Unary};
 use crate::value::{Number, Strictness};
 use crate::{ColumnType, Value};
@@ -42,6 +43,7 @@ impl<'c, 'q> Binder<'c, 'q> {
     }
 
     pub fn bind(&mut self, expr: &'q ast::Expr<'q>) -> Result<Typed<'q>> {
+        work::allocate(2 * size_of::<Typed<'_>>())?;
         match &expr.kind {
             ExprKind::Literal(value) => Ok(Typed::constant(value.borrowed())),
             ExprKind::Binary(bytes) => Ok(Typed {
@@ -52,7 +54,8 @@ impl<'c, 'q> Binder<'c, 'q> {
                 self.context.parameters.map_or(Value::Null, |given| given[*index].borrowed()),
             )),
             ExprKind::Variable { name, global } => {
-                self.context.variables.variable(name, *global).map(Typed::constant)
+                let value = self.context.variables.variable(name, *global)?;
+                work::allocate(value.string_bytes()).map(|()| Typed::constant(value))
             }
             ExprKind::Column(name) => self.resolve(name).map(|index| self.column(index)),
             ExprKind::Default => Err(Error::unsupported("DEFAULT here")),
@@ -89,6 +92,7 @@ impl<'c, 'q> Binder<'c, 'q> {
     pub fn resolve(&self, name: &ColumnName<'_>) -> Result<usize> {
         let source =
             self.source.filter(|_| name.qualifier.as_ref().is_none_or(|table| self.is_source(table)));
+        work::spend(source.map_or(0, |(table, _)| table.columns.len() * NAME_COMPARISON))?;
         let index = source
             .and_then(|(table, _)| table.columns.iter().position(|it| same_column(&it.name, &name.column)));
         index.ok_or_else(|| match &name.qualifier {

@@ -3,8 +3,9 @@
 use synod_store::{Column, ColumnType, Decimal, Schema, Value as Stored};
 
 use super::rows::MAX_COLUMNS;
-use super::same_column;
+use super::{NAME_COMPARISON, same_column};
 use crate::error::{Error, Result};
+use crate::limits::work;
 use crate::syntax::ast::{ColumnDefinition, CreateTable, Name, TypeName};
 use crate::value::cast;
 
@@ -32,6 +33,8 @@ pub fn schema(database: &str, create: &CreateTable<'_>) -> Result<Schema> {
     }
     let mut columns: Vec<Column> = Vec::new();
     for definition in &create.columns {
+        work::spend(columns.len() * NAME_COMPARISON)?;
+        work::allocate(definition.default.as_ref().map_or(0, |default| default.string_bytes()))?;
         if columns.iter().any(|earlier| same_column(&earlier.name, &definition.name)) {
             return Err(Error::duplicate_column(&definition.name));
         }

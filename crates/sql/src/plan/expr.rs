@@ -6,6 +6,7 @@ use synod_store::Value as Stored;
 
 use super::types::Class;
 use crate::error::{Error, Result};
+use crate::limits::work;
 use crate::syntax::ast::{Arithmetic, Comparison, Listed, Unary};
 use crate::value::{Number, Strictness, calculate};
 use crate::{Decimal, MAX_PACKET_BYTES, Value};
@@ -54,6 +55,14 @@ fn logical(truth: Option<bool>) -> Value<'static> {
 
 impl Expr<'_> {
     pub fn evaluate<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
+        let value = self.compute(scope)?;
+        // This also pays for whatever is done with the value next, which at worst reads all of it.
+        work::spend(work::NODE + value.string_bytes())?;
+        Ok(value)
+    }
+
+    #[inline]
+    fn compute<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
         match self {
             Self::Constant(value) => Ok(value.borrowed()),
             Self::Column(index) => Ok((&scope.row[*index]).into()),
@@ -181,7 +190,7 @@ fn concat(parts: &[Expr<'_>], scope: Scope<'_>) -> Result<Value<'static>> {
     for part in parts {
         match part.evaluate(scope)? {
             Value::Null => return Ok(Value::Null),
-            value => value.write_text(&mut text),
+            value => work::allocate(value.string_bytes()).map(|()| value.write_text(&mut text))?,
         }
         if text.len() > MAX_PACKET_BYTES {
             return Err(Error::result_too_large());

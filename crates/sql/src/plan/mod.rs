@@ -54,6 +54,9 @@ impl<'c> Context<'c, '_> {
     }
 }
 
+/// What [`same_column`] is taken to cost.
+const NAME_COMPARISON: usize = 16;
+
 /// Column names ignore case; the names of tables and databases do not.
 fn same_column(left: &str, right: &str) -> bool {
     let folded = |name| str::chars(name).flat_map(char::to_lowercase);

@@ -6,8 +6,9 @@ use synod_store::Table;
 
 use super::bind::Binder;
 use super::types::Typed;
-use super::{Context, Expr, Slot, same_column, table_column};
+use super::{Context, Expr, NAME_COMPARISON, Slot, same_column, table_column};
 use crate::error::{Error, Result, quote};
+use crate::limits::work;
 use crate::syntax::ast::{self, Action, Aggregate, Count, ExprKind, Item, Selection, Source};
 use crate::{Column, ColumnType, Value};
 
@@ -67,6 +68,7 @@ pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Res
     let (mut columns, mut outputs) = (Vec::new(), Vec::new());
     for item in &select.items {
         for (column, output) in output(&mut binder, item)? {
+            work::allocate(column.bytes())?;
             columns.push(column);
             outputs.push(output);
         }
@@ -159,6 +161,7 @@ fn order_column<'q>(
     columns: &[Column],
     outputs: &[Expr<'q>],
 ) -> Result<usize> {
+    work::spend(columns.len() * NAME_COMPARISON)?;
     let listed = match &by.kind {
         ExprKind::Literal(Value::Int(number)) => {
             let output = outputs.get((*number as usize).wrapping_sub(1));

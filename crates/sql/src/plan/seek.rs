@@ -12,6 +12,7 @@ use synod_store::{Column, ColumnType, Direction, Key, KeyRange, Table, Value as 
 use super::{Expr, Rows, Scope};
 use crate::Value;
 use crate::error::Result;
+use crate::limits::work;
 use crate::syntax::ast::{Comparison, Listed};
 use crate::value::Number;
 
@@ -46,7 +47,7 @@ impl Seek {
         let descending = natural_order(table, &narrowed, &rows.order);
         let mut spans = Vec::new();
         if narrowed.iter().all(|intervals| !intervals.is_empty()) {
-            add_spans(table, &narrowed[..usable(&narrowed)], &mut Vec::new(), &mut spans);
+            add_spans(table, &narrowed[..usable(&narrowed)], &mut Vec::new(), &mut spans)?;
         }
         let direction = if descending == Some(true) {
             spans.reverse();
@@ -82,26 +83,40 @@ fn usable(narrowed: &[Vec<Interval>]) -> usize {
     1 + narrowed[1..].iter().take_while(fits).count()
 }
 
-fn add_spans(table: &Table, narrowed: &[Vec<Interval>], prefix: &mut Vec<Stored>, spans: &mut Vec<Span>) {
+fn add_spans(
+    table: &Table,
+    narrowed: &[Vec<Interval>],
+    prefix: &mut Vec<Stored>,
+    spans: &mut Vec<Span>,
+) -> Result<()> {
+    let prefix_bytes = prefix.iter().map(|part| work::NODE + Value::from(part).string_bytes()).sum::<usize>();
+    let span_bytes = size_of::<Span>() + 2 * prefix_bytes;
     let Some(intervals) = narrowed.get(prefix.len()) else {
+        work::allocate(span_bytes)?;
         // A key that is too long to store has no row.
-        return spans.extend(match prefix.len() == table.key.len() {
+        spans.extend(match prefix.len() == table.key.len() {
             true => table.key(prefix).ok().map(Span::Point),
             false => Some(range(table, prefix, &EVERYTHING)),
         });
+        return Ok(());
     };
     let column = &table.columns[table.key[prefix.len()]];
     for interval in intervals {
+        work::spend(interval.bytes())?;
         match interval.point().map(|part| part.stored(column)) {
             Some(value) if column.check(&value).is_err() => {}
             Some(value) => {
                 prefix.push(value);
-                add_spans(table, narrowed, prefix, spans);
+                add_spans(table, narrowed, prefix, spans)?;
                 prefix.pop();
             }
-            None => spans.push(range(table, prefix, interval)),
+            None => {
+                work::allocate(span_bytes + interval.bytes())?;
+                spans.push(range(table, prefix, interval));
+            }
         }
     }
+    Ok(())
 }
 
 fn range(table: &Table, prefix: &[Stored], Interval(low, high): &Interval) -> Span {
@@ -159,6 +174,12 @@ impl Interval {
         Self(Cut::At(part.clone(), Side::Before), Cut::At(part, Side::After))
     }
 
+    /// The memory that it takes, and so what it may cost to compare.
+    fn bytes(&self) -> usize {
+        let string = |cut: &Cut| if let Cut::At(Part::Bytes(bytes), _) = cut { bytes.len() } else { 0 };
+        size_of::<Self>() + string(&self.0) + string(&self.1)
+    }
+
     fn point(&self) -> Option<&Part> {
         match self {
             Self(Cut::At(low, Side::Before), Cut::At(high, Side::After)) if low == high => Some(low),
@@ -206,9 +227,10 @@ impl Narrower<'_> {
         let mut either = Vec::new();
         match filter {
             Expr::List(Listed::And, terms) => {
-                return terms
-                    .iter()
-                    .try_fold(vec![EVERYTHING], |all, term| Ok(intersection(&all, &self.narrow(term)?)));
+                return terms.iter().try_fold(vec![EVERYTHING], |all, term| {
+                    work::spend(all.iter().map(Interval::bytes).sum())?;
+                    Ok(intersection(&all, &self.narrow(term)?))
+                });
             }
             Expr::List(Listed::Between, list) if is_column(&list[0]) => {
                 let low = self.compared(Comparison::GreaterOrEqual, &list[1])?;
@@ -238,6 +260,7 @@ impl Narrower<'_> {
             }
             _ => either.push(EVERYTHING),
         }
+        work::spend(either.iter().map(Interval::bytes).sum())?;
         Ok(union(either))
     }
 
@@ -264,6 +287,7 @@ impl Narrower<'_> {
     /// The cuts just below and just above `value`, which are one and the same if no key can equal
     /// it. `None` if the comparison does not follow the key's order.
     fn locate(&self, value: &Value<'_>) -> Result<Option<Interval>> {
+        work::allocate(size_of::<Interval>() + value.string_bytes())?;
         let scale = match (self.column.kind, value) {
             (ColumnType::Int | ColumnType::BigInt, &Value::Int(int)) => {
                 return Ok(Some(Interval::around(Part::Number(int.into()))));

@@ -8,6 +8,7 @@ use tokio::task::coop::consume_budget;
 
 use super::Output;
 use crate::error::{Error, Result};
+use crate::limits::{Charge, work};
 use crate::plan::{Rows, Scope, Seek, Select, Span, order_of_like};
 use crate::{Sink, Value};
 
@@ -23,26 +24,28 @@ pub async fn read_rows(
     scope: Scope<'_>,
     output: &mut Output<'_, impl Sink>,
 ) -> Result<()> {
-    let seek = Seek::new(table, &select.rows, scope)?;
+    let (seek, _charge) = work::build(|| Seek::new(table, &select.rows, scope)).await?;
     let mut sorter = (!seek.ordered && !select.aggregated).then(|| Sorter::new(&select.rows));
     let first_decides = select.aggregated && seek.ordered && !select.rows.order.is_empty();
     let (mut cursor, mut values) = (Cursor::new(table, seek), Vec::new());
     while !output.is_complete()
         && let Some(row) = cursor.next(txn).await?
     {
-        if !matches(&row, select.width, &select.rows, scope, &mut values)? {
+        if !matches(&row, select.width, &select.rows, scope, &mut values).await? {
             continue;
         }
         match &mut sorter {
-            Some(sorter) => sorter.push(std::mem::take(&mut values), ())?,
+            Some(sorter) => sorter.push(std::mem::take(&mut values), ()).await?,
             None => output.push(scope.at(&values)).await?,
         }
         if first_decides {
             break;
         }
     }
-    for (values, ()) in sorter.map(Sorter::finish).unwrap_or_default() {
-        output.push(scope.at(&values)).await?;
+    if let Some(sorter) = &mut sorter {
+        for (values, ()) in Box::pin(sorter.finish()).await? {
+            output.push(scope.at(&values)).await?;
+        }
     }
     Ok(())
 }
@@ -85,7 +88,7 @@ impl<'c> Cursor<'c> {
 }
 
 /// Decodes `width` columns of `row` into `values`, and applies the filter.
-pub(super) fn matches(
+pub(super) async fn matches(
     row: &Row,
     width: usize,
     rows: &Rows<'_>,
@@ -94,7 +97,8 @@ pub(super) fn matches(
 ) -> Result<bool> {
     values.clear();
     values.extend(row.values().take(width));
-    rows.filter.as_ref().map_or(Ok(true), |filter| Ok(filter.truth(scope.at(values))? == Some(true)))
+    let Some(filter) = &rows.filter else { return Ok(true) };
+    Ok(work::step(|| filter.truth(scope.at(values))).await? == Some(true))
 }
 
 /// Keeps the first `keep` rows of an order. Rows that tie stay in the order in which they came.
@@ -103,31 +107,43 @@ pub(super) struct Sorter<'s, T> {
     keep: u64,
     rows: Vec<(Vec<Stored>, T)>,
     bytes: usize,
+    charge: Charge,
 }
 
-impl<'s, T> Sorter<'s, T> {
+impl<'s, T: Send> Sorter<'s, T> {
     pub fn new(rows: &'s Rows<'_>) -> Self {
-        Self { order: &rows.order, keep: rows.offset.saturating_add(rows.limit), rows: Vec::new(), bytes: 0 }
+        Self {
+            order: &rows.order,
+            keep: rows.offset.saturating_add(rows.limit),
+            rows: Vec::new(),
+            bytes: 0,
+            charge: Charge::default(),
+        }
     }
 
     pub fn keeping(self, keep: u64) -> Self {
         Self { keep, ..self }
     }
 
-    pub fn push(&mut self, values: Vec<Stored>, extra: T) -> Result<()> {
+    pub async fn push(&mut self, values: Vec<Stored>, extra: T) -> Result<()> {
         self.bytes += size_in_memory(&values);
         self.rows.push((values, extra));
         if self.bytes > MAX_SORTED_BYTES {
-            self.sort();
+            Box::pin(self.sort()).await?;
             self.bytes = self.rows.iter().map(|(values, _)| size_in_memory(values)).sum();
             if self.bytes > MAX_SORTED_BYTES / 2 {
                 return Err(Error::sort_too_large());
             }
         }
-        Ok(())
+        self.charge.resize(self.bytes)
     }
 
-    fn sort(&mut self) {
+    async fn sort(&mut self) -> Result<()> {
+        let cost = self.bytes * self.rows.len().max(1).ilog2() as usize;
+        work::step(|| work::spend(cost).map(|()| self.sort_now())).await
+    }
+
+    fn sort_now(&mut self) {
         self.rows.sort_by(|(left, _), (right, _)| {
             let orders = self.order.iter().map(|&(column, descending)| {
                 let order = order_of_like(&Value::from(&left[column]), &Value::from(&right[column]));
@@ -138,9 +154,10 @@ impl<'s, T> Sorter<'s, T> {
         self.rows.truncate(usize::try_from(self.keep).unwrap_or(usize::MAX));
     }
 
-    pub fn finish(mut self) -> Vec<(Vec<Stored>, T)> {
-        self.sort();
-        self.rows
+    /// The rows stay charged for until the sorter is dropped.
+    pub async fn finish(&mut self) -> Result<Vec<(Vec<Stored>, T)>> {
+        self.sort().await?;
+        Ok(std::mem::take(&mut self.rows))
     }
 }
 

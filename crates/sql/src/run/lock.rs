@@ -7,6 +7,7 @@ use tokio::task::coop::consume_budget;
 
 use super::find::{Sorter, matches};
 use crate::error::Result;
+use crate::limits::work;
 use crate::plan::{Rows, Scope, Seek, Span};
 
 /// Rows that a pass has locked cannot tear the next, so a third is rare. More than this many are
@@ -31,15 +32,15 @@ pub async fn lock_rows(
     wanted: u64,
     scope: Scope<'_>,
 ) -> Result<Locked> {
-    let seek = Seek::new(table, rows, scope)?;
+    let (seek, _charge) = work::build(|| Seek::new(table, rows, scope)).await?;
     let mut search = Search { table, rows, scope, seek: &seek, wanted, values: Vec::new(), first_pass: true };
     let mut locked = search.run(txn).await?;
     if !seek.ordered {
         let mut sorter = Sorter::new(rows).keeping(wanted);
         for &lock in &locked.matching {
-            sorter.push(values_of(txn, lock), lock)?;
+            sorter.push(values_of(txn, lock), lock).await?;
         }
-        locked.matching = sorter.finish().into_iter().map(|(_, lock)| lock).collect();
+        locked.matching = Box::pin(sorter.finish()).await?.into_iter().map(|(_, lock)| lock).collect();
     }
     Ok(locked)
 }
@@ -65,6 +66,7 @@ impl Search<'_> {
             // Locked first, these cannot be newer than the scans.
             for span in &self.seek.spans {
                 if let Span::Point(key) = span {
+                    consume_budget().await;
                     txn.lock(self.table, key.clone()).await?;
                 }
             }
@@ -89,8 +91,8 @@ impl Search<'_> {
             match span {
                 Span::Point(key) => {
                     let lock = txn.lock(self.table, key.clone()).await?;
-                    if self.is_match(txn.row(lock))? { &mut locked.matching } else { &mut locked.missed }
-                        .push(lock);
+                    let is_match = self.is_match(txn.row(lock)).await?;
+                    if is_match { locked.matching.push(lock) } else { locked.missed.push(lock) }
                 }
                 Span::Range(range) => {
                     let newest = match &newest {
@@ -118,19 +120,20 @@ impl Search<'_> {
         {
             consume_budget().await;
             // Going back for rows that do not match, out of key order, would invite deadlocks.
-            if !self.first_pass && !self.is_match(Some(&scanned))? {
+            if !self.first_pass && !self.is_match(Some(&scanned)).await? {
                 continue;
             }
             let lock = txn.lock(self.table, key).await?;
-            let is_match = self.is_match(txn.row(lock))?;
-            torn |= txn.row(lock) != Some(&scanned) && (is_match || self.is_match(Some(&scanned))?);
+            let is_match = self.is_match(txn.row(lock)).await?;
+            torn |= txn.row(lock) != Some(&scanned) && (is_match || self.is_match(Some(&scanned)).await?);
             if is_match { locked.matching.push(lock) } else { txn.unlock(lock) }
         }
         Ok(torn)
     }
 
-    fn is_match(&mut self, row: Option<&Row>) -> Result<bool> {
-        row.map_or(Ok(false), |row| matches(row, usize::MAX, self.rows, self.scope, &mut self.values))
+    async fn is_match(&mut self, row: Option<&Row>) -> Result<bool> {
+        let Some(row) = row else { return Ok(false) };
+        matches(row, usize::MAX, self.rows, self.scope, &mut self.values).await
     }
 
     fn has_enough(&self, locked: &Locked) -> bool {

@@ -1,7 +1,8 @@
 //! Carries out plans inside a store transaction.
 //!
 //! Nothing here decides when a reply may be sent, or what a failure does to the transaction: that
-//! is the session's work. Every loop over rows gives way to other sessions as it goes.
+//! is the session's work. All computing is done in [steps](crate::limits::work), so every loop over
+//! rows gives way to other sessions as it goes.
 
 mod find;
 mod lock;

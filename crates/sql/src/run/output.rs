@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use tokio::task::coop::consume_budget;
 
 use crate::error::{Error, Result};
-use crate::plan::{Scope, Select, Slot};
+use crate::limits::{Charge, work};
+use crate::plan::{Expr, Scope, Select, Slot};
 use crate::syntax::ast::{Aggregate, Arithmetic};
 use crate::value::{Decimal, calculate};
 use crate::{MAX_PACKET_BYTES, Sink, Status, Value};
@@ -22,6 +23,9 @@ pub struct Output<'o, S> {
     left: u64,
     /// The statement's slots, with each aggregate's value so far.
     totals: Vec<Value<'static>>,
+    /// The length of the strings among them, which is charged for.
+    total_bytes: usize,
+    charge: Charge,
 }
 
 impl<'o, S: Sink> Output<'o, S> {
@@ -38,6 +42,8 @@ impl<'o, S: Sink> Output<'o, S> {
             heading: Some(status),
             skip: select.rows.offset,
             left: select.rows.limit,
+            total_bytes: totals.iter().map(Value::string_bytes).sum(),
+            charge: Charge::default(),
             totals,
         }
     }
@@ -50,9 +56,9 @@ impl<'o, S: Sink> Output<'o, S> {
     pub async fn push(&mut self, scope: Scope<'_>) -> Result<()> {
         consume_budget().await;
         if self.select.aggregated {
-            return self.accumulate(scope);
+            return self.accumulate(scope).await;
         }
-        self.emit(scope)?;
+        self.emit(scope).await?;
         if self.sink.is_full() {
             self.sink.flush().await.map_err(|_| Error::disconnected())?;
         }
@@ -60,10 +66,10 @@ impl<'o, S: Sink> Output<'o, S> {
     }
 
     /// After this, the result set lacks only its end.
-    pub fn finish(mut self, scope: Scope<'_>) -> Result<()> {
+    pub async fn finish(mut self, scope: Scope<'_>) -> Result<()> {
         if self.select.aggregated {
             let totals = std::mem::take(&mut self.totals);
-            self.emit(Scope::new(&totals, scope.strictness))?;
+            self.emit(Scope::new(&totals, scope.strictness)).await?;
         }
         self.start();
         Ok(())
@@ -75,49 +81,71 @@ impl<'o, S: Sink> Output<'o, S> {
         }
     }
 
-    fn emit(&mut self, scope: Scope<'_>) -> Result<()> {
+    async fn emit(&mut self, scope: Scope<'_>) -> Result<()> {
         if self.skip > 0 {
             self.skip -= 1;
         } else if self.left > 0 {
             self.left -= 1;
-            let (mut row, mut bytes) = (Vec::with_capacity(self.select.outputs.len()), 0);
-            for output in &self.select.outputs {
-                let value = output.evaluate(scope)?;
-                bytes += if let Value::Bytes(string) = &value { string.len() } else { 0 };
-                if bytes > MAX_ROW_BYTES {
-                    return Err(Error::result_too_large());
-                }
-                row.push(value);
-            }
+            let select = self.select;
+            let (row, _charge) = work::build(|| evaluate_row(&select.outputs, scope)).await?;
             self.start();
             self.sink.row(&row);
         }
         Ok(())
     }
 
-    fn accumulate(&mut self, scope: Scope<'_>) -> Result<()> {
+    async fn accumulate(&mut self, scope: Scope<'_>) -> Result<()> {
         for (slot, total) in self.select.slots.iter().zip(&mut self.totals) {
             let Slot::Aggregate(aggregate, argument) = slot else { continue };
-            let value = argument.as_ref().map_or(Ok(Value::Int(1)), |argument| argument.evaluate(scope))?;
-            if value.is_null() {
-                continue;
+            if let Some(next) = work::step(|| next_total(*aggregate, argument.as_ref(), total, scope)).await?
+            {
+                self.total_bytes = self.total_bytes - total.string_bytes() + next.string_bytes();
+                self.charge.resize(self.total_bytes)?;
+                *total = next;
             }
-            let add = |sum: &Value<'_>, term| {
-                calculate(Arithmetic::Add, [sum, term], scope.strictness, b"an aggregate")
-            };
-            let beats = |wanted| {
-                Ok::<_, Error>(value.compare(total, scope.strictness)?.is_none_or(|order| order == wanted))
-            };
-            *total = match aggregate {
-                Aggregate::Count => add(total, &Value::Int(1))?,
-                // Starting from a decimal makes a sum of integers one too, so it cannot overflow.
-                Aggregate::Sum if total.is_null() => add(&Value::Decimal(Decimal::new(0, 0)), &value)?,
-                Aggregate::Sum => add(total, &value)?,
-                Aggregate::Min if beats(Ordering::Less)? => value.into_owned(),
-                Aggregate::Max if beats(Ordering::Greater)? => value.into_owned(),
-                Aggregate::Min | Aggregate::Max => continue,
-            };
         }
         Ok(())
     }
+}
+
+fn evaluate_row<'v>(outputs: &'v [Expr<'_>], scope: Scope<'v>) -> Result<Vec<Value<'v>>> {
+    let (mut row, mut bytes) = (Vec::with_capacity(outputs.len()), 0);
+    for output in outputs {
+        let value = output.evaluate(scope)?;
+        bytes += value.string_bytes();
+        if bytes > MAX_ROW_BYTES {
+            return Err(Error::result_too_large());
+        }
+        // The sink is about to copy it.
+        work::allocate(value.string_bytes())?;
+        row.push(value);
+    }
+    Ok(row)
+}
+
+/// An aggregate's value after one more row, if the row changes it.
+fn next_total(
+    aggregate: Aggregate,
+    argument: Option<&Expr<'_>>,
+    total: &Value<'_>,
+    scope: Scope<'_>,
+) -> Result<Option<Value<'static>>> {
+    work::spend(work::NODE)?;
+    let value = argument.map_or(Ok(Value::Int(1)), |argument| argument.evaluate(scope))?;
+    if value.is_null() {
+        return Ok(None);
+    }
+    let add =
+        |sum: &Value<'_>, term| calculate(Arithmetic::Add, [sum, term], scope.strictness, b"an aggregate");
+    let beats =
+        |wanted| Ok::<_, Error>(value.compare(total, scope.strictness)?.is_none_or(|order| order == wanted));
+    Ok(Some(match aggregate {
+        Aggregate::Count => add(total, &Value::Int(1))?,
+        // Starting from a decimal makes a sum of integers one too, so it cannot overflow.
+        Aggregate::Sum if total.is_null() => add(&Value::Decimal(Decimal::new(0, 0)), &value)?,
+        Aggregate::Sum => add(total, &value)?,
+        Aggregate::Min if beats(Ordering::Less)? => value.into_owned(),
+        Aggregate::Max if beats(Ordering::Greater)? => value.into_owned(),
+        Aggregate::Min | Aggregate::Max => return Ok(None),
+    }))
 }

@@ -9,6 +9,7 @@ use super::find::{Cursor, Sorter, matches};
 use super::{lock_rows, values_of};
 use crate::Value;
 use crate::error::{Error, Result, quote};
+use crate::limits::work;
 use crate::plan::{Change, Expr, Rows, Scope, Seek, Span, Write};
 use crate::value::{Strictness, cast};
 
@@ -31,9 +32,13 @@ pub async fn write(txn: &mut Transaction, change: &Change<'_>, slots: &[Value<'s
             let mut row = blank_row(table, columns)?;
             for number in 1..=*rows {
                 consume_budget().await;
-                for (&column, value) in columns.iter().zip(&values[(number - 1) * columns.len()..]) {
-                    row[column] = assigned(value.as_ref(), &table.columns[column], scope, number)?;
-                }
+                let fill = || {
+                    for (&column, value) in columns.iter().zip(&values[(number - 1) * columns.len()..]) {
+                        row[column] = assigned(value.as_ref(), &table.columns[column], scope, number)?;
+                    }
+                    allocate_row(&row)
+                };
+                let ((), _charge) = work::build(fill).await?;
                 insert(txn, table, &row).await?;
             }
             Ok(Counts::all(*rows))
@@ -109,7 +114,7 @@ async fn ensure_same_in_snapshot(
     scope: Scope<'_>,
     targets: &[Lock],
 ) -> Result<()> {
-    let seek = Seek::new(table, rows, scope)?;
+    let (seek, _charge) = work::build(|| Seek::new(table, rows, scope)).await?;
     // Keys that are named in full are locked even without a matching row, and so are checked already.
     if seek.spans.iter().all(|span| matches!(span, Span::Point(_))) {
         return Ok(());
@@ -121,14 +126,16 @@ async fn ensure_same_in_snapshot(
     while (seen.len() as u64) < wanted
         && let Some(row) = cursor.next(txn).await?
     {
-        if matches(&row, usize::MAX, rows, scope, &mut values)? {
+        if matches(&row, usize::MAX, rows, scope, &mut values).await? {
             match &mut sorter {
-                Some(sorter) => sorter.push(std::mem::take(&mut values), row)?,
+                Some(sorter) => sorter.push(std::mem::take(&mut values), row).await?,
                 None => seen.push(row),
             }
         }
     }
-    seen.extend(sorter.into_iter().flat_map(Sorter::finish).map(|(_, row)| row));
+    if let Some(sorter) = &mut sorter {
+        seen.extend(sorter.finish().await?.into_iter().map(|(_, row)| row));
+    }
     let same = seen.iter().map(Some).eq(targets.iter().map(|&lock| txn.row(lock)));
     if same { Ok(()) } else { Err(Error::conflict()) }
 }
@@ -151,9 +158,18 @@ fn default(column: &Column) -> Result<Stored> {
 
 fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: usize) -> Result<Stored> {
     match value {
-        Some(expr) => cast(&expr.evaluate(scope)?, column, row),
+        Some(expr) => {
+            let value = expr.evaluate(scope)?;
+            work::allocate(value.string_bytes())?;
+            cast(&value, column, row)
+        }
         None => default(column),
     }
+}
+
+/// Pays for the row that is about to be made of `values`.
+fn allocate_row(values: &[Stored]) -> Result<()> {
+    work::allocate(values.iter().map(|value| size_of::<Stored>() + Value::from(value).string_bytes()).sum())
 }
 
 async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Stored]) -> Result<()> {
@@ -176,13 +192,17 @@ async fn update(
     number: u64,
 ) -> Result<bool> {
     txn.ensure_unchanged(lock)?;
-    let mut values = values_of(txn, lock);
     let may_move = assignments.iter().any(|(column, _)| table.key.contains(column));
-    let old_key = may_move.then(|| table.key_of(&values)).transpose()?;
-    for (column, value) in assignments {
-        values[*column] =
-            assigned(value.as_ref(), &table.columns[*column], scope.at(&values), number as usize)?;
-    }
+    let old_key = may_move.then(|| table.key_of(&values_of(txn, lock))).transpose()?;
+    let assign = || {
+        let mut values = values_of(txn, lock);
+        for (column, value) in assignments {
+            values[*column] =
+                assigned(value.as_ref(), &table.columns[*column], scope.at(&values), number as usize)?;
+        }
+        allocate_row(&values).map(|()| values)
+    };
+    let (values, _charge) = work::build(assign).await?;
     if let Some(old_key) = old_key
         && table.key_of(&values)? != old_key
     {

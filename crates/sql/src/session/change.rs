@@ -8,6 +8,7 @@ use synod_types::Position;
 use super::transaction::{Open, State};
 use super::{Call, Session};
 use crate::error::{Error, Result};
+use crate::limits::work;
 use crate::run::{self, Counts};
 use crate::syntax::ast::{self, Action, Define, Statement, TableName};
 use crate::{Done, Sink, Value, plan};
@@ -45,8 +46,9 @@ impl Session {
     pub(super) async fn read_ahead(&mut self, coming: &[Result<Statement<'_>>]) {
         for statement in coming.iter().take(MAX_AHEAD) {
             let Ok(Statement::Change(change)) = statement else { return };
-            let plan = plan::change(&self.context(&self.catalog, Some(&[])), change);
-            let Ok(keys) = plan.and_then(|plan| run::known_keys(&plan, MAX_AHEAD)) else { return };
+            let context = self.context(&self.catalog, Some(&[]));
+            let keys = work::step(|| run::known_keys(&plan::change(&context, change)?, MAX_AHEAD));
+            let Ok(keys) = keys.await else { return };
             let State::Open(open) = &mut self.state else { return };
             for key in keys {
                 if open.txn.read_ahead(key).await.is_err() {
@@ -67,7 +69,8 @@ impl Session {
         open.txn.start_statement();
         self.refresh_catalog();
         let result = async {
-            let plan = plan::change(&self.context(&self.catalog, Some(parameters)), change)?;
+            let context = self.context(&self.catalog, Some(parameters));
+            let (plan, _charge) = work::build(|| plan::change(&context, change)).await?;
             let slots = self.call_functions(&plan.slots, None).await?;
             run::write(&mut open.txn, &plan, &slots).await
         };
@@ -88,7 +91,19 @@ impl Session {
     /// A statement that is wrong in itself leaves the open transaction alone.
     pub(super) async fn define(&mut self, define: &Define<'_>) -> Result<Option<Position>> {
         self.check_writable()?;
-        let (change, tolerant) = match define {
+        let ((change, tolerant), _charge) = work::build(|| self.schema_change(define)).await?;
+        self.commit_implicitly().await?;
+        let result = self.change_schema(change, tolerant).await;
+        self.spend_id();
+        if let (Define::DropDatabase { name, .. }, Ok(_)) = (define, &result) {
+            self.database.take_if(|current| current == name);
+        }
+        result
+    }
+
+    /// The change that `define` asks for, and whether it is tolerant.
+    fn schema_change(&self, define: &Define<'_>) -> Result<(SchemaChange, bool)> {
+        Ok(match define {
             Define::CreateDatabase { name, if_not_exists } => {
                 plan::check_database_name(name)?;
                 (SchemaChange::CreateDatabase(name.to_string()), *if_not_exists)
@@ -103,19 +118,13 @@ impl Session {
             Define::DropTables { names, if_exists } => {
                 (SchemaChange::DropTables(self.distinct(names)?), *if_exists)
             }
-        };
-        self.commit_implicitly().await?;
-        let result = self.change_schema(change, tolerant).await;
-        self.spend_id();
-        if let (Define::DropDatabase { name, .. }, Ok(_)) = (define, &result) {
-            self.database.take_if(|current| current == name);
-        }
-        result
+        })
     }
 
     /// If `tolerant`, finding the schema already as the change would leave it is no error.
     async fn change_schema(&mut self, mut change: SchemaChange, tolerant: bool) -> Result<Option<Position>> {
         loop {
+            self.control().begin_commit()?;
             let refusal = match self.enter().txn.commit_schema(change.clone(), &mut self.reservation).await {
                 Ok(commit) => return self.acknowledge(&commit).await.map(|()| Some(commit.position)),
                 Err(refusal) => refusal,
@@ -155,6 +164,7 @@ impl Session {
     fn qualified(&self, name: &TableName<'_>) -> Result<(String, String)> {
         let database =
             name.database.as_deref().or(self.database.as_deref()).ok_or_else(Error::no_database)?;
+        work::allocate(2 * size_of::<String>() + database.len() + name.table.len())?;
         Ok((database.to_owned(), name.table.to_string()))
     }
 }

@@ -58,11 +58,12 @@ impl Error {
     pub(super) fn ends_transaction(&self) -> bool {
         self.ends_session()
             || self.is_unavailability()
-            || matches!(self.code, Self::DEADLOCK | Self::CONFLICT | Self::TABLE_CHANGED | Self::INTERNAL)
+            || matches!(self.code, Self::DEADLOCK | Self::CONFLICT | Self::TABLE_CHANGED)
+            || matches!(self.code, Self::INTERRUPTED | Self::STATEMENT_TIMEOUT | Self::OUT_OF_MEMORY)
     }
 
     fn ends_session(&self) -> bool {
-        matches!(self.code, Self::FENCED | Self::DISCONNECTED)
+        matches!(self.code, Self::FENCED | Self::DISCONNECTED | Self::INTERNAL)
     }
 
     /// Whether it only says that this member cannot serve the statement now.
@@ -111,6 +112,8 @@ impl Session {
             // There is no half of a payment to protect, and the snapshot is as good as before.
             Stake::Snapshot if error.is_unavailability() => {}
             Stake::Snapshot | Stake::Locks if error.ends_transaction() => self.doom(error),
+            // The statement was stopped before it could end the transaction.
+            Stake::Nothing if matches!(self.state, State::Open(_)) => self.fail(error, self.stake()),
             Stake::Nothing | Stake::Snapshot | Stake::Locks => {}
         }
     }

@@ -2,10 +2,12 @@
 
 use synod_store::Error as StoreError;
 use synod_types::{Position, TxnId};
+use tokio::task::coop::consume_budget;
 
 use super::Session;
 use super::transaction::State;
 use crate::error::{Error, Result, quote};
+use crate::limits::work;
 use crate::plan::{self, Scope, Slot};
 use crate::syntax::ast::{ExprKind, Function, Setting};
 use crate::value::Strictness;
@@ -20,10 +22,12 @@ impl Session {
     ) -> Result<Vec<Value<'static>>> {
         let mut values = Vec::with_capacity(slots.len());
         for slot in slots {
+            consume_budget().await;
             let value = match slot {
                 Slot::Aggregate(..) => Value::Null,
                 Slot::Call(_, Some(id)) => {
-                    let id = id.evaluate(Scope::new(&values, Strictness::Lenient))?;
+                    let scope = Scope::new(&values, Strictness::Lenient);
+                    let (id, _charge) = work::build(|| id.evaluate(scope)).await?;
                     Box::pin(self.txn_status(&id)).await?
                 }
                 Slot::Call(function, None) => self.function(*function, snapshot)?,
@@ -36,9 +40,9 @@ impl Session {
     fn function(&mut self, function: Function, snapshot: Option<Position>) -> Result<Value<'static>> {
         Ok(match function {
             Function::Database => self.database.clone().map_or(Value::Null, Value::from),
-            Function::User => format!("{}@{}", self.login.user, self.login.host).into(),
+            Function::User => format!("{}@{}", self.login().user, self.login().host).into(),
             Function::Version => SERVER_VERSION.into(),
-            Function::ConnectionId => Value::Int(self.login.connection_id.into()),
+            Function::ConnectionId => Value::Int(self.login().connection_id.into()),
             Function::TxnId => self.txn_id()?.to_string().into(),
             Function::TxnStatus => return Err(Error::argument_count("synod_txn_status")),
             Function::Position => snapshot.unwrap_or_else(|| self.seat.store().position()).0.into(),
@@ -48,10 +52,10 @@ impl Session {
     }
 
     fn txn_id(&mut self) -> Result<TxnId> {
-        self.login.check_may_write()?;
+        self.login().check_may_write()?;
         let reservation = match self.reservation.take() {
             Some(reservation) => reservation,
-            None => self.seat.primary().ok_or(StoreError::NotPrimary)?.reserve(self.login.user.clone())?,
+            None => self.seat.primary().ok_or(StoreError::NotPrimary)?.reserve(self.login().user.clone())?,
         };
         Ok(self.reservation.insert(reservation).id())
     }
@@ -63,7 +67,7 @@ impl Session {
         let id = quote(&id.text())
             .parse()
             .map_err(|why| Error::bad_arguments(&format!("synod_txn_status: {why}")))?;
-        Ok(self.replica.outcome(id, self.login.confined_to(), self.variables.wait).await.to_string().into())
+        Ok(self.replica.outcome(id, self.login().confined_to(), self.variables.wait).await.to_string().into())
     }
 
     /// Applies all the settings or none. Returns the position of the commit, if it caused one.
@@ -74,15 +78,18 @@ impl Session {
     ) -> Result<Option<Position>> {
         let mut variables = self.variables.clone();
         for setting in settings {
+            consume_budget().await;
             match setting {
                 Setting::Variable { name, value } if value.kind == ExprKind::Default => {
                     variables.set_default(name)?
                 }
                 Setting::Variable { name, value } => {
                     let catalog = self.seat.store().catalog();
-                    let (expr, slots) = plan::constant(&self.context(&catalog, Some(parameters)), value)?;
+                    let context = self.context(&catalog, Some(parameters));
+                    let ((expr, slots), _charge) = work::build(|| plan::constant(&context, value)).await?;
                     let slots = self.call_functions(&slots, None).await?;
-                    variables.set(name, &expr.evaluate(Scope::new(&slots, Strictness::Strict))?)?;
+                    let scope = Scope::new(&slots, Strictness::Strict);
+                    work::step(|| variables.set(name, &expr.evaluate(scope)?)).await?;
                 }
                 Setting::Names { charset, collation } => {
                     variables.set_names(charset, collation.as_deref())?

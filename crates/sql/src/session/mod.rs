@@ -13,6 +13,7 @@ mod show;
 mod transaction;
 mod variables;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use synod_config::Access;
@@ -20,12 +21,13 @@ use synod_replica::{Replica, Seat};
 use synod_store::{Catalog, Reservation};
 use synod_types::Position;
 
-use failure::Progress;
+use failure::{Progress, Stake};
 pub use prepared::Prepared;
 use transaction::State;
 use variables::Variables;
 
 use crate::error::{Error, Result};
+use crate::limits::{Charge, Control, Interrupt, Peer, Registration, Sessions, work};
 use crate::plan::Context;
 use crate::syntax::Parser;
 use crate::syntax::ast::{Show, Statement};
@@ -50,6 +52,10 @@ impl Login {
         (self.access != Access::Admin).then_some(&self.user)
     }
 
+    pub(crate) fn has_say_over(&self, other: &Self) -> bool {
+        self.confined_to().is_none_or(|user| user == &*other.user)
+    }
+
     fn check_may_write(&self) -> Result<()> {
         if self.access == Access::ReadOnly { Err(Error::read_only_user(&self.user)) } else { Ok(()) }
     }
@@ -63,7 +69,7 @@ pub struct Session {
     seat: Seat,
     /// The store's, as last seen: all sessions would otherwise share a lock for every statement.
     catalog: Arc<Catalog>,
-    login: Login,
+    registration: Registration,
     database: Option<String>,
     variables: Variables,
     state: State,
@@ -89,13 +95,13 @@ struct Call<'c, S> {
 
 impl Session {
     /// Starts a session in the role that `seat` was admitted to.
-    pub fn open(replica: Replica, seat: Seat, login: Login) -> Self {
+    pub fn open(replica: Replica, seat: Seat, login: Login, sessions: &Sessions) -> Self {
         Self {
             variables: Variables::new(seat.primary().is_some()),
             catalog: seat.store().catalog(),
             replica,
             seat,
-            login,
+            registration: sessions.register(login),
             database: None,
             state: State::Idle,
             reservation: None,
@@ -107,9 +113,25 @@ impl Session {
         }
     }
 
+    /// Lets the session be cancelled when its client goes, and disconnected when it is killed.
+    pub fn attach(&self, peer: Arc<dyn Peer>) {
+        self.control().attach(peer);
+    }
+
+    /// An empty charge to this session, for the memory that its connection holds.
+    pub fn charge(&self) -> Charge {
+        Charge::to(self.control().clone())
+    }
+
+    /// Says that the session now waits for its client, which starts the idle timeouts.
+    pub fn rest(&self) {
+        let in_transaction = matches!(self.state, State::Open(_));
+        self.control().rest(in_transaction, self.variables.idle_timeout(in_transaction), &self.database);
+    }
+
     /// Runs a text query, one statement after another, up to the first error.
     pub async fn query(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) {
-        let result = self.run_all(sql, multi_statements, sink).await;
+        let result = self.control().clone().serve(sql, pin!(self.run_all(sql, multi_statements, sink))).await;
         self.end_request(result, sink);
     }
 
@@ -123,7 +145,15 @@ impl Session {
             sink.ok(&Done { status: self.status(), ..Done::default() });
         }
         while !parser.is_finished() {
-            let statements = if multi_statements { parser.next_few() } else { vec![parser.only_statement()] };
+            let parse = || {
+                work::spend(parser.bytes_left())?;
+                let mut ahead = parser.clone();
+                Ok((if multi_statements { ahead.next_few() } else { vec![ahead.only_statement()] }, ahead))
+            };
+            let ((statements, ahead), _charge) = work::build(parse).await.inspect_err(|error| {
+                self.fail(error, if parser.is_at_begin() { Stake::Begin } else { self.stake() });
+            })?;
+            parser = ahead;
             self.run_each(statements, !parser.is_finished(), sink).await?;
         }
         Ok(())
@@ -156,7 +186,20 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
         let stake = self.stake_in(statement);
-        self.dispatch(statement, call).await.inspect_err(|error| self.fail(error, stake))
+        let (control, timeout) = (self.control().clone(), self.variables.statement_timeout());
+        let result = control.run(timeout, pin!(self.dispatch(statement, call))).await;
+        result.inspect_err(|error| self.fail(error, stake))
+    }
+
+    /// Serves a request that runs no statement, under the same limits as one that does.
+    async fn serve_other<T>(
+        &mut self,
+        text: &[u8],
+        request: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let (control, timeout) = (self.control().clone(), self.variables.statement_timeout());
+        let result = control.clone().serve(text, pin!(control.run(timeout, pin!(request(self))))).await;
+        result.inspect_err(|error| self.fail(error, self.stake()))
     }
 
     async fn dispatch(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
@@ -180,6 +223,10 @@ impl Session {
                 let had_database = self.database.is_some();
                 position = Box::pin(self.define(define)).await?;
                 database_changed = had_database && self.database.is_none();
+            }
+            &Statement::Kill { connection, query_only } => {
+                let how = if query_only { Interrupt::KillQuery } else { Interrupt::KillConnection };
+                self.registration.sessions.kill(self.login(), connection, how)?;
             }
             Statement::Use(name) => {
                 Box::pin(self.enter_database(name)).await?;
@@ -222,7 +269,8 @@ impl Session {
 
     /// Makes `name` the default database: `COM_INIT_DB`, or the database named at login.
     pub async fn use_database(&mut self, name: &[u8]) -> Result<()> {
-        self.enter_database(&String::from_utf8_lossy(name)).await
+        let text = String::from_utf8_lossy(name);
+        self.serve_other(name, async |session| session.enter_database(&text).await).await
     }
 
     async fn enter_database(&mut self, name: &str) -> Result<()> {
@@ -280,6 +328,14 @@ impl Session {
                 None => std::future::pending().await,
             }
         }
+    }
+
+    fn control(&self) -> &Arc<Control> {
+        &self.registration.control
+    }
+
+    fn login(&self) -> &Login {
+        &self.control().login
     }
 
     fn is_deposed(&self) -> bool {

@@ -1,7 +1,10 @@
 //! Prepared statements: parsed once, and planned at each execution with that execution's values.
 
+use std::pin::pin;
+
 use super::{Call, Session};
 use crate::error::{Error, Result};
+use crate::limits::{Charge, work};
 use crate::syntax::Parser;
 use crate::syntax::ast::{Statement, TableName};
 use crate::{Column, Sink, Value, plan};
@@ -22,6 +25,7 @@ pub struct Prepared {
     columns: Vec<Column>,
     /// As in MySQL, its names keep the meaning that they had when it was prepared.
     database: Option<String>,
+    _charge: Charge,
 }
 
 impl Prepared {
@@ -40,26 +44,36 @@ impl Prepared {
 impl Session {
     /// Parses `sql` and checks it against the schema.
     pub async fn prepare(&mut self, sql: &[u8]) -> Result<Prepared> {
+        self.serve_other(sql, async |session| session.parse_and_check(sql).await).await
+    }
+
+    async fn parse_and_check(&self, sql: &[u8]) -> Result<Prepared> {
         let mut parameters = 0;
-        let parsed = Parsed::try_new(sql.into(), |text| {
-            let (statement, count) = Parser::prepared(text)?;
-            parameters = count;
-            Ok::<_, Error>(statement)
-        })?;
+        let parse = || {
+            // Strings with escapes are held twice.
+            work::allocate(2 * sql.len())?;
+            Parsed::try_new(sql.into(), |text| {
+                let (statement, count) = Parser::prepared(text)?;
+                parameters = count;
+                Ok::<_, Error>(statement)
+            })
+        };
+        let (parsed, mut charge) = work::build(parse).await?;
         let statement = parsed.borrow_dependent();
         let columns = match statement {
             Statement::Select(select) => {
                 let catalog = self.catalog_for(select.source.as_ref().map(|source| &source.name)).await;
-                plan::select(&self.context(&catalog, None), select)?.columns
+                work::step(|| Ok(plan::select(&self.context(&catalog, None), select)?.columns)).await?
             }
             Statement::Change(change) => {
                 let catalog = self.catalog_for(Some(&change.source.name)).await;
-                plan::change(&self.context(&catalog, None), change).map(|_| Vec::new())?
+                work::step(|| plan::change(&self.context(&catalog, None), change).map(|_| Vec::new())).await?
             }
             Statement::Show(show) => self.shown_columns(show),
             _ => Vec::new(),
         };
-        Ok(Prepared { parsed, parameters, columns, database: self.database.clone() })
+        charge.grow(size_of::<Statement<'_>>() + columns.iter().map(Column::bytes).sum::<usize>())?;
+        Ok(Prepared { parsed, parameters, columns, database: self.database.clone(), _charge: charge })
     }
 
     async fn catalog_for(&self, table: Option<&TableName<'_>>) -> std::sync::Arc<synod_store::Catalog> {
@@ -76,7 +90,9 @@ impl Session {
         let result = if parameters.len() == prepared.parameters && parameters.iter().all(is_number) {
             let moved = self.database != prepared.database && !matches!(statement, Statement::Use(_));
             let current = moved.then(|| std::mem::replace(&mut self.database, prepared.database.clone()));
-            let result = self.run(statement, Call { parameters, sink, more_results: false }).await;
+            let (text, call) =
+                (prepared.parsed.borrow_owner(), Call { parameters, sink, more_results: false });
+            let result = self.control().clone().serve(text, pin!(self.run(statement, call))).await;
             if let Some(current) = current {
                 self.database = current;
             }
@@ -90,7 +106,8 @@ impl Session {
     /// The columns of a table in the default database, for `COM_FIELD_LIST`.
     pub async fn table_columns(&mut self, table: &[u8]) -> Result<Vec<Column>> {
         let name = TableName { database: None, table: crate::error::quote(table) };
-        let catalog = self.catalog_for(Some(&name)).await;
+        let catalog =
+            self.serve_other(table, async |session| Ok(session.catalog_for(Some(&name)).await)).await?;
         let table = self.context(&catalog, None).table(&name)?;
         Ok((0..table.columns.len()).map(|index| plan::table_column(table, index)).collect())
     }

@@ -5,6 +5,7 @@ use synod_types::Position;
 use super::transaction::Open;
 use super::{Call, Session};
 use crate::error::Result;
+use crate::limits::work;
 use crate::plan::{self, Rows, Scope, Select, Slot};
 use crate::run::{self, Output};
 use crate::syntax::ast::{self, Function};
@@ -22,7 +23,8 @@ impl Session {
             self.catch_up_for_snapshot().await?;
         }
         self.refresh_catalog();
-        let mut plan = plan::select(&self.context(&self.catalog, Some(call.parameters)), select)?;
+        let context = self.context(&self.catalog, Some(call.parameters));
+        let (mut plan, _charge) = work::build(|| plan::select(&context, select)).await?;
         if select.selection.limit.is_none() {
             plan.rows.limit = self.variables.select_limit;
         }
@@ -65,7 +67,7 @@ impl Session {
         let scope = Scope::new(&slots, Strictness::Lenient);
         let mut output = Output::new(plan, &slots, status, sink);
         run::read_rows(&mut open.txn, table, plan, scope, &mut output).await?;
-        output.finish(scope).map(|()| position)
+        output.finish(scope).await.map(|()| position)
     }
 
     /// No row is sent before all are locked and proved, so one wait serves them all.
@@ -98,7 +100,7 @@ impl Session {
         for lock in locked.matching {
             output.push(scope.at(&run::values_of(&open.txn, lock))).await?;
         }
-        output.finish(scope).map(|()| position)
+        output.finish(scope).await.map(|()| position)
     }
 }
 
@@ -114,8 +116,10 @@ async fn without_table(
 ) -> Result<()> {
     let (scope, Rows { filter, .. }) = (Scope::new(slots, Strictness::Lenient), &plan.rows);
     let mut output = Output::new(plan, slots, status, sink);
-    if filter.as_ref().map_or(Ok(Some(true)), |filter| filter.truth(scope))? == Some(true) {
+    if work::step(|| filter.as_ref().map_or(Ok(Some(true)), |filter| filter.truth(scope))).await?
+        == Some(true)
+    {
         output.push(scope).await?;
     }
-    output.finish(scope)
+    output.finish(scope).await
 }

@@ -2,10 +2,11 @@
 
 use std::borrow::Cow;
 
-use synod_store::{ColumnType as Stored, Table};
+use synod_store::{Catalog, ColumnType as Stored, Table};
 
 use super::{Call, Session};
 use crate::error::{Error, Result};
+use crate::limits::{Process, work};
 use crate::syntax::ast::Show;
 use crate::{Column, ColumnType, Done, Sink, Value};
 
@@ -18,7 +19,13 @@ impl Session {
             self.catch_up().await?;
             position = Some(self.seat.store().position());
         }
-        let (rows, status) = (self.shown_rows(show)?, self.status_in(&call));
+        let catalog = self.seat.store().catalog();
+        let processes = match show {
+            Show::Processlist => self.registration.sessions.list(self.login()),
+            _ => Vec::new(),
+        };
+        let (rows, _charge) = work::build(|| self.shown_rows(show, &catalog, &processes)).await?;
+        let status = self.status_in(&call);
         call.sink.columns(&self.shown_columns(show), status);
         rows.iter().for_each(|row| call.sink.row(row));
         call.sink.end(&Done { status, position, ..Done::default() });
@@ -27,8 +34,17 @@ impl Session {
 
     pub(super) fn shown_columns(&self, show: &Show<'_>) -> Vec<Column> {
         let column = |name: &str| {
-            let kind = if name == "Code" { ColumnType::Int } else { ColumnType::VarChar(1024) };
-            Column { name: name.to_owned(), origin: None, kind, nullable: name == "Default" }
+            let kind = match name {
+                "Code" => ColumnType::Int,
+                "Id" | "Time" | "Memory_used" => ColumnType::BigInt,
+                _ => ColumnType::VarChar(1024),
+            };
+            Column {
+                name: name.to_owned(),
+                origin: None,
+                kind,
+                nullable: matches!(name, "Default" | "db" | "Info"),
+            }
         };
         let names: &[&str] = match show {
             Show::Databases { .. } => &["Database"],
@@ -40,13 +56,16 @@ impl Session {
             Show::Columns(_) => &["Field", "Type", "Null", "Key", "Default", "Extra"],
             Show::Variables { .. } => &["Variable_name", "Value"],
             Show::Warnings => &["Level", "Code", "Message"],
+            Show::Processlist => {
+                &["Id", "User", "Host", "db", "Command", "Time", "State", "Info", "Memory_used"]
+            }
         };
         names.iter().copied().map(column).collect()
     }
 
-    fn shown_rows(&self, show: &Show<'_>) -> Result<Vec<Row>> {
-        let catalog = self.seat.store().catalog();
-        Ok(match show {
+    fn shown_rows(&self, show: &Show<'_>, catalog: &Catalog, processes: &[Process]) -> Result<Vec<Row>> {
+        let rows: Vec<Row> = match show {
+            Show::Processlist => processes.iter().map(process_row).collect(),
             Show::Databases { like } => {
                 let names = catalog.databases().filter(|name| fits(like, name));
                 names.map(|name| vec![name.to_owned().into()]).collect()
@@ -64,11 +83,12 @@ impl Session {
                     .collect()
             }
             Show::Columns(name) => {
-                let table = self.context(&catalog, None).table(name)?;
+                let table = self.context(catalog, None).table(name)?;
                 (0..table.columns.len()).map(|index| describe(table, index)).collect()
             }
             Show::Variables { global, like, names } => {
                 let like = like.as_ref().map(|pattern| pattern.to_ascii_lowercase().into());
+                work::spend(names.as_ref().map_or(0, Vec::len) * work::NODE * work::NODE)?;
                 let named = |name: &str| {
                     names.iter().all(|it| it.iter().any(|it| it.eq_ignore_ascii_case(name.as_bytes())))
                 };
@@ -82,8 +102,28 @@ impl Session {
                 };
                 self.last_error.iter().map(row).collect()
             }
-        })
+        };
+        work::allocate(
+            rows.iter().flatten().map(|value| size_of_val(value) + 2 * value.string_bytes()).sum(),
+        )?;
+        Ok(rows)
     }
+}
+
+fn process_row(process: &Process) -> Row {
+    let Process { login, database, state, time, request, memory_bytes } = process;
+    let text = |text: &Option<String>| text.clone().map_or(Value::Null, Value::from);
+    vec![
+        u64::from(login.connection_id).into(),
+        login.user.to_string().into(),
+        login.host.clone().into(),
+        text(database),
+        if request.is_some() { "Query" } else { "Sleep" }.into(),
+        time.as_secs().into(),
+        (*state).into(),
+        text(request),
+        (*memory_bytes as u64).into(),
+    ]
 }
 
 fn describe(table: &Table, index: usize) -> Row {
@@ -121,12 +161,19 @@ fn type_name(kind: Stored) -> String {
 /// Whether `name` matches the `LIKE` pattern, if there is one.
 fn fits(like: &Option<Cow<'_, [u8]>>, name: &str) -> bool {
     let Some(pattern) = like else { return true };
+    // If the step is told to stop, its result is not used.
+    if work::spend(pattern.len()).is_err() {
+        return false;
+    }
     let name: Vec<char> = name.chars().collect();
     // `ends[n]`: the pattern so far can match the name's first n characters.
     let mut ends: Vec<bool> = (0..=name.len()).map(|length| length == 0).collect();
     let pattern = String::from_utf8_lossy(pattern);
     let mut pattern = pattern.chars();
     while let Some(next) = pattern.next() {
+        if work::spend(ends.len()).is_err() {
+            return false;
+        }
         if next == '%' {
             (1..ends.len()).for_each(|end| ends[end] |= ends[end - 1]);
             continue;

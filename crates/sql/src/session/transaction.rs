@@ -56,7 +56,7 @@ impl Session {
     }
 
     pub(super) fn check_writable(&self) -> Result<()> {
-        self.login.check_may_write()?;
+        self.login().check_may_write()?;
         let read_only = match &self.state {
             State::Open(open) => open.read_only,
             _ => self.variables.next_is_read_only(),
@@ -120,6 +120,7 @@ impl Session {
         let snapshot = open.txn.snapshot_position().filter(|_| !open.locked);
         open.txn.set_patience(self.variables.wait);
         self.met_contention = open.txn.has_waited();
+        self.control().begin_commit().inspect_err(|_| self.spend_id())?;
         let commit = open.txn.commit(&mut self.reservation).await;
         self.spend_id();
         let commit = commit?;
@@ -136,7 +137,9 @@ impl Session {
 
     /// Waits until `commit` is chosen and visible.
     pub(super) async fn acknowledge(&mut self, commit: &Commit) -> Result<()> {
-        match (commit.chosen().await, commit.id) {
+        let verdict = commit.chosen().await;
+        self.control().end_commit();
+        match (verdict, commit.id) {
             (Ok(()), None) => {}
             (Ok(()), Some(id)) => (self.last_commit, self.progress.committed) = (commit.position, Some(id)),
             (Err(error @ StoreError::NotPrimary), _) | (Err(error), None) => return Err(error.into()),

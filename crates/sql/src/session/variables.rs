@@ -73,6 +73,10 @@ const VARIABLES: &[(&str, Kind)] = &[
     ("collation_server", COLLATION),
     ("default_storage_engine", Agreed("InnoDB", |engine| engine == "innodb")),
     ("foreign_key_checks", Kept(Number(1))),
+    (
+        "idle_transaction_timeout",
+        Count(|it| it.idle_in_transaction.as_secs(), |it, s| it.idle_in_transaction = Duration::from_secs(s)),
+    ),
     ("init_connect", Fixed(Text(""))),
     (
         "innodb_lock_wait_timeout",
@@ -86,6 +90,13 @@ const VARIABLES: &[(&str, Kind)] = &[
     ("license", Fixed(Text("MIT"))),
     ("lower_case_table_names", Fixed(Number(0))),
     ("max_allowed_packet", Fixed(Number(MAX_PACKET_BYTES as i64))),
+    (
+        "max_execution_time",
+        Count(
+            |it| it.execution_time.as_millis() as u64,
+            |it, ms| it.execution_time = Duration::from_millis(ms),
+        ),
+    ),
     ("net_buffer_length", Fixed(Number(16384))),
     ("net_read_timeout", NEVER),
     ("net_write_timeout", NEVER),
@@ -120,7 +131,10 @@ const VARIABLES: &[(&str, Kind)] = &[
     ("unique_checks", Kept(Number(1))),
     ("version", Fixed(Text(SERVER_VERSION))),
     ("version_comment", Fixed(Text("Synod"))),
-    ("wait_timeout", NEVER),
+    (
+        "wait_timeout",
+        Count(|it| it.idle.as_secs(), |it, s| it.idle = Duration::from_secs(s.max(1)).min(MAX_WAIT)),
+    ),
 ];
 
 fn is_charset(name: &str) -> bool {
@@ -150,6 +164,10 @@ pub struct Variables {
     pub min_position: Position,
     pub wait: Duration,
     lock_wait: Option<Duration>,
+    /// Zero leaves these two to the store's limits, which they cannot raise.
+    execution_time: Duration,
+    idle_in_transaction: Duration,
+    idle: Duration,
     pub read_latest: bool,
     /// Whether transactions are `READ ONLY` unless they say otherwise.
     pub read_only: bool,
@@ -167,6 +185,9 @@ impl Variables {
             min_position: Position(0),
             wait: DEFAULT_WAIT,
             lock_wait: None,
+            execution_time: Duration::ZERO,
+            idle_in_transaction: Duration::ZERO,
+            idle: MAX_WAIT,
             read_latest: on_primary,
             read_only: false,
             next_read_only: None,
@@ -177,6 +198,16 @@ impl Variables {
 
     pub fn lock_wait(&self) -> Duration {
         self.lock_wait.unwrap_or(self.wait)
+    }
+
+    pub fn statement_timeout(&self) -> Duration {
+        if self.execution_time.is_zero() { Duration::MAX } else { self.execution_time }
+    }
+
+    /// How long the client may stay silent.
+    pub fn idle_timeout(&self, in_transaction: bool) -> Duration {
+        let is_stricter = in_transaction && !self.idle_in_transaction.is_zero();
+        if is_stricter { self.idle.min(self.idle_in_transaction) } else { self.idle }
     }
 
     pub fn next_is_read_only(&self) -> bool {

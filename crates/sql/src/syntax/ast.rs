@@ -22,6 +22,11 @@ pub enum Statement<'a> {
     Use(Name<'a>),
     Set(Vec<Setting<'a>>),
     Show(Show<'a>),
+    Kill {
+        connection: u64,
+        /// Whether only its current request is to stop.
+        query_only: bool,
+    },
 }
 
 #[derive(Debug, PartialEq)]
@@ -273,4 +278,5 @@ pub enum Show<'a> {
     Columns(TableName<'a>),
     Variables { global: bool, like: Option<Cow<'a, [u8]>>, names: Option<Vec<Cow<'a, [u8]>>> },
     Warnings,
+    Processlist,
 }

@@ -8,6 +8,7 @@ use super::lexer::{self, Kind};
 use super::parser::Parser;
 use crate::Value;
 use crate::error::{Error, Result};
+use crate::limits::work;
 
 /// Parsing, binding, evaluating and dropping all recurse, on a stack of 2 MiB. Chains of `AND`
 /// and `OR` are flat and do not count.
@@ -337,7 +338,7 @@ impl<'a> Parser<'a> {
         if self.nodes > MAX_NODES {
             return Err(Error::unsupported("a statement of over two million values; split it"));
         }
-        Ok(())
+        work::allocate(size_of::<Expr<'_>>())
     }
 }
 

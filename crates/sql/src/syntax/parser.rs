@@ -20,6 +20,7 @@ const EXCERPT_BYTES: usize = 80;
 const LEAD_BYTES: usize = 16;
 
 /// Reads the statements of one query in turn, so that each can run before the next is looked at.
+#[derive(Clone)]
 pub struct Parser<'a> {
     pub(super) text: &'a [u8],
     lexer: Lexer<'a>,
@@ -54,6 +55,16 @@ impl<'a> Parser<'a> {
     /// Whether nothing but blanks and comments is left.
     pub fn is_finished(&self) -> bool {
         self.token.kind == Kind::End
+    }
+
+    /// How many bytes have not been parsed yet.
+    pub fn bytes_left(&self) -> usize {
+        self.text.len() - self.consumed
+    }
+
+    /// Whether the next statement starts a transaction.
+    pub fn is_at_begin(&self) -> bool {
+        self.at(BEGIN) || self.at(START)
     }
 
     /// The next statement, with the `;` after it.
@@ -100,12 +111,13 @@ impl<'a> Parser<'a> {
             Kind::Keyword(DROP) => Self::drop,
             Kind::Keyword(USE) => Self::use_database,
             Kind::Keyword(SET) => Self::set,
+            Kind::Keyword(KILL) => Self::kill,
             Kind::Keyword(SHOW) => Self::show,
             Kind::Keyword(DESCRIBE | DESC) => Self::describe,
             Kind::Keyword(
-                ALTER | ANALYZE | CALL | CHECK | DEALLOCATE | DO | EXECUTE | EXPLAIN | FLUSH | GRANT | KILL
-                | LOAD | LOCK | OPTIMIZE | PREPARE | RELEASE | RENAME | REPLACE | REVOKE | SAVEPOINT
-                | TRUNCATE | UNLOCK | WITH | XA,
+                ALTER | ANALYZE | CALL | CHECK | DEALLOCATE | DO | EXECUTE | EXPLAIN | FLUSH | GRANT | LOAD
+                | LOCK | OPTIMIZE | PREPARE | RELEASE | RENAME | REPLACE | REVOKE | SAVEPOINT | TRUNCATE
+                | UNLOCK | WITH | XA,
             ) => return Err(self.unsupported()),
             _ => return Err(self.syntax_error()),
         };

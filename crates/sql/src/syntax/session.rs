@@ -1,4 +1,4 @@
-//! Transaction control, `USE`, `SET` and `SHOW`. Each rule starts after its first keyword.
+//! Transaction control, `USE`, `SET`, `KILL` and `SHOW`. Each rule starts after its first keyword.
 
 use std::borrow::Cow;
 
@@ -140,6 +140,11 @@ impl<'a> Parser<'a> {
         Ok((self.any_word()?, global))
     }
 
+    pub(super) fn kill(&mut self) -> Result<Statement<'a>> {
+        let query_only = !self.eat(CONNECTION) && self.eat(QUERY);
+        Ok(Statement::Kill { connection: self.unsigned()?, query_only })
+    }
+
     pub(super) fn describe(&mut self) -> Result<Statement<'a>> {
         Ok(Statement::Show(Show::Columns(self.table_name()?)))
     }
@@ -151,6 +156,10 @@ impl<'a> Parser<'a> {
             let full = self.eat(FULL);
             self.advance();
             Show::Tables { full, database: self.in_database()?, like: self.like()? }
+        } else if self.at(PROCESSLIST) || (self.at(FULL) && self.ahead() == [Kind::Keyword(PROCESSLIST)]) {
+            self.eat(FULL);
+            self.advance();
+            Show::Processlist
         } else if self.eat(COLUMNS) || self.eat(FIELDS) {
             if !self.eat(IN) {
                 self.expect(FROM)?;

@@ -66,6 +66,11 @@ impl Value<'_> {
         Cow::Owned(text)
     }
 
+    /// Its length if it is a string, which is all that can make a value large.
+    pub(crate) fn string_bytes(&self) -> usize {
+        if let Self::Bytes(bytes) = self { bytes.len() } else { 0 }
+    }
+
     pub(crate) fn is_null(&self) -> bool {
         matches!(self, Self::Null)
     }

@@ -4,6 +4,7 @@ mod connecting;
 mod deadlocks;
 mod failures;
 mod ids;
+mod interrupts;
 mod lost_updates;
 mod ranges;
 mod rows;

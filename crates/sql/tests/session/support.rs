@@ -1,16 +1,21 @@
 //! A primary without a cluster, and clients that get their answers as text.
 
 use std::pin::Pin;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_replica::Replica;
-use synod_sql::{Column, Disconnected, Done, Error, Login, Session, Sink, Status, Value};
+use synod_sql::{Column, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value};
 use synod_store::{Options, Store};
+use synod_telemetry::Metrics;
 use tempfile::TempDir;
 use tokio::sync::watch;
 
 pub struct Server {
     pub replica: Replica,
+    pub sessions: Sessions,
+    ids: AtomicU32,
     store: Store,
     gate: watch::Sender<bool>,
     _folder: TempDir,
@@ -22,7 +27,8 @@ impl Server {
         let (folder, (gate, open)) = (TempDir::new().unwrap(), watch::channel(true));
         let store = Store::open(folder.path(), Options::default()).unwrap();
         let replica = Replica::solo_with_gate(store.clone(), open);
-        let server = Self { replica, store, gate, _folder: folder };
+        let sessions = Sessions::new(Limits::default(), &Metrics::new());
+        let server = Self { replica, sessions, ids: AtomicU32::new(1), store, gate, _folder: folder };
         let schema = "CREATE DATABASE bank; USE bank; CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL)";
         server
             .login()
@@ -32,7 +38,12 @@ impl Server {
     }
 
     fn login(&self) -> Client {
-        let session = Session::open(self.replica.clone(), self.replica.admit().unwrap(), Login::default());
+        let session = Session::open(
+            self.replica.clone(),
+            self.replica.admit().unwrap(),
+            Login { connection_id: self.ids.fetch_add(1, Relaxed), ..Login::default() },
+            &self.sessions,
+        );
         Client { session, answers: Answers::default() }
     }
 

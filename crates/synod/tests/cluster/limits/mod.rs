@@ -1,7 +1,9 @@
 //! What one client can take from the others, and what it may do to them.
 
 mod descriptors;
+mod memory;
 mod privacy;
+mod time;
 mod users;
 
 use synod_config::{Access, User};
@@ -33,4 +35,29 @@ async fn start(setup: Setup) -> Cluster {
 
 async fn log_in(cluster: &Cluster, member: u8, user: &str) -> Connection {
     Connection::open(&Options { user: user.into(), ..cluster.options(member) }).await.unwrap()
+}
+
+/// Adds the table `big`, whose `rows` each hold 4 MiB in the column `b`.
+async fn add_big_rows(session: &mut Connection, rows: usize) {
+    session.query("CREATE TABLE big (id INT PRIMARY KEY, b LONGBLOB)").await.unwrap();
+    for id in 0..rows {
+        session.query(format!("INSERT INTO big VALUES ({id}, '{}')", "x".repeat(4 << 20))).await.unwrap();
+    }
+}
+
+/// Sends a request, and does not wait for its answer.
+async fn send(session: &mut Connection, sql: &str) {
+    session.send(sql);
+    session.flush().await.unwrap();
+}
+
+/// The number of the error that the request in flight ends in.
+async fn error_of(session: &mut Connection) -> Option<u16> {
+    session.receive().await.unwrap().last().err()?.code()
+}
+
+/// Waits until `asker` sees `count` sessions whose line in the process list has `words`.
+async fn wait_for_processes(asker: &mut Connection, words: &str, count: usize) {
+    let is_so = async || ask(asker, "SHOW PROCESSLIST").await.matches(words).count() == count;
+    wait_until(&format!("{count} sessions with `{words}`"), is_so).await;
 }

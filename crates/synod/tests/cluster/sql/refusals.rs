@@ -80,7 +80,7 @@ const UNSUPPORTED: &[&str] = &[
     "CREATE TABLE u (id INT PRIMARY KEY) ENGINE = MyISAM",
     "CREATE TABLE u (id INT PRIMARY KEY) COLLATE utf8mb4_general_ci",
     "CREATE TABLE u (id INT PRIMARY KEY) PARTITION BY HASH (id)",
-    "SHOW PROCESSLIST",
+    "SHOW PRIVILEGES",
 ];
 
 const WRONG: &[(&str, u16)] = &[

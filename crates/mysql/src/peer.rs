@@ -1,0 +1,58 @@
+//! Lets other threads look at a connection, or break it, while its own task is busy.
+//!
+//! A duplicate of the socket would do, but would cost every session a second file descriptor.
+
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{Shutdown, shutdown};
+use synod_sql::Peer;
+use tokio::net::TcpStream;
+
+/// A loan of a socket, which ends when this is dropped.
+#[derive(Default)]
+pub struct Loan(Arc<Socket>);
+
+#[derive(Default)]
+struct Socket(Mutex<Option<RawFd>>);
+
+impl Loan {
+    /// # Safety
+    ///
+    /// The loan must be dropped before `socket` is closed.
+    pub unsafe fn lend(&self, socket: &TcpStream) -> Arc<dyn Peer> {
+        *self.0.0.lock() = Some(socket.as_raw_fd());
+        self.0.clone()
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        *self.0.0.lock() = None;
+    }
+}
+
+impl Socket {
+    fn with<T>(&self, action: impl FnOnce(BorrowedFd<'_>) -> T) -> Option<T> {
+        let lent = self.0.lock();
+        // SAFETY: the socket stays open until the loan ends, which cannot happen while the lock is held.
+        lent.map(|socket| action(unsafe { BorrowedFd::borrow_raw(socket) }))
+    }
+}
+
+impl Peer for Socket {
+    fn has_left(&self) -> bool {
+        // Unlike a read, this sees the end of the stream behind requests that have not been read.
+        let has_ended = |socket: BorrowedFd<'_>| {
+            poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+        };
+        self.with(has_ended).unwrap_or(true)
+    }
+
+    fn disconnect(&self) {
+        // This fails only if the connection is broken already.
+        self.with(|socket| shutdown(socket, Shutdown::Both).ok());
+    }
+}
