@@ -260,19 +260,21 @@ impl<H: Host> Shared<H> {
         let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);
         let trimmed = Position(leading.map_or(0, |hole| hole.through.key));
+        let last_hole = holes.last().map_or(synod_storage::FOUNDING, |hole| hole.through);
+        let whole_after = Position(last_hole.key);
         let needed = policy.retention.needed.0;
         let missing = holes.iter().filter(|&&hole| self.is_missing(&policy, hole));
         let status = HistoryStatus {
             trimmed,
+            whole_after,
             missing: missing.map(|hole| hole.through.key.saturating_sub(hole.after.key.max(needed))).sum(),
             bytes: policy.bytes(),
             disk: policy.disk,
             profile: policy.profile(trimmed),
         };
         // The outcomes of a hole cannot be worked out from these files, so they must be saved already.
-        let last_hole = holes.last().map_or(synod_storage::FOUNDING, |hole| hole.through);
         let has_outcomes = self.outcomes.saved() >= last_hole || self.outcomes_are_unobtainable.load(Relaxed);
-        let coverage = Coverage { after: has_outcomes.then_some(Position(last_hole.key)), as_of };
+        let coverage = Coverage { after: has_outcomes.then_some(whole_after), as_of };
         self.state.send_replace(State { coverage, status });
     }
 

@@ -53,6 +53,8 @@ impl Holdings {
 pub struct HistoryStatus {
     /// Everything up to here has been trimmed.
     pub trimmed: Position,
+    /// There is no hole after here.
+    pub whole_after: Position,
     /// Transactions still to be fetched from peers.
     pub missing: u64,
     /// The size of the files.

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::Target;
 use crate::layout::{Folder, Process};
-use crate::remote::Survey;
+use crate::remote::{Survey, list};
 
 /// Longer than usual: a member that is merely slow must not be given up.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -123,9 +123,4 @@ fn is_confirmed() -> Result<bool> {
     }
     eprint!("\nType `force` to go on: ");
     Ok(io::stdin().lines().next().transpose()?.is_some_and(|line| line.trim() == "force"))
-}
-
-fn list(members: &[MemberId]) -> String {
-    let numbers: Vec<String> = members.iter().map(MemberId::to_string).collect();
-    format!("member{} {}", if members.len() == 1 { "" } else { "s" }, numbers.join(", "))
 }

@@ -5,13 +5,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use synod_client::{Client, Error};
 use synod_config::{Ports, units};
 use synod_types::{Addresses, Identity, MemberId};
 
 use super::options::parse_ports;
 use super::{Target, Usage, force, switchover};
 use crate::layout::{Folder, Host, Process};
-use crate::remote::{ANSWER_WITHIN, Remote, Report, Survey};
+use crate::remote::{ANSWER_WITHIN, MemberReport, Remote, Report, Survey};
 
 /// For one change of membership to be chosen, through a failover or two.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -32,12 +33,16 @@ pub enum Command {
     },
     /// Remove a member; if it is primary, it hands over first
     ///
-    /// With --dir this also stops its processes on this machine, and sets its folder aside.
+    /// It waits until a majority of the remaining voters hold a copy of the data each, and says what it
+    /// is waiting for. With --dir this also stops its processes on this machine, and sets its folder aside.
     Remove {
         /// Its number
         member: MemberId,
         #[command(flatten)]
         target: Target,
+        /// How long to wait for the remaining members to hold enough copies of the data
+        #[arg(long, default_value = "24h", value_parser = units::parse_duration)]
+        wait: Duration,
     },
     /// Add a new member, wait until it votes, and remove the old one
     ///
@@ -85,14 +90,14 @@ pub async fn run(command: Command) -> Result<()> {
             let (id, is_started) = add(&target, member, &newcomer).await?;
             if is_started { wait_for_vote(&target.remote()?, id, newcomer.wait).await } else { Ok(()) }
         }
-        Command::Remove { member, target } => remove(&target, member).await,
+        Command::Remove { member, target, wait } => remove(&target, member, wait).await,
         Command::Replace { member, with, target, newcomer } => {
             ensure!(with != Some(member), Usage("--with must name another member".into()));
             survey(&target.remote()?).await?.member(member)?;
             let (id, _) = add(&target, with, &newcomer).await?;
             say!("If this is interrupted, finish with `synod member replace {member} --with {id}`.");
             wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
-            remove(&target, member).await
+            remove(&target, member, newcomer.wait).await
         }
         Command::Force(args) => force::run(args).await,
     }
@@ -188,7 +193,7 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Res
     }
 }
 
-async fn remove(target: &Target, id: MemberId) -> Result<()> {
+async fn remove(target: &Target, id: MemberId, patience: Duration) -> Result<()> {
     let (remote, folder) = (target.remote()?, target.folder()?);
     let is_laid_out = folder.as_ref().is_some_and(|folder| folder.members().contains(&id));
     let survey = survey(&remote).await?;
@@ -196,7 +201,7 @@ async fn remove(target: &Target, id: MemberId) -> Result<()> {
         survey.member(id)?;
     }
     check_majority_without(&Report::of(&survey), id)?;
-    leave(&remote, id).await?;
+    leave(&remote, id, patience).await?;
     say!("Member {id} is out of the cluster.");
     match folder {
         Some(folder) => retire(&folder, id).await,
@@ -217,15 +222,30 @@ fn check_majority_without(report: &Report, id: MemberId) -> Result<()> {
     Ok(())
 }
 
-/// The lease can come to the member at any moment, so a refusal is met with another look.
-async fn leave(remote: &Remote, id: MemberId) -> Result<()> {
+/// Waits for as long as the removal would leave too few copies, and says why.
+async fn leave(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> {
+    let (began, mut shown) = (Instant::now(), None::<Instant>);
+    while !try_to_leave(remote, id).await? {
+        let is_over = began.elapsed() >= patience;
+        if is_over || shown.is_none_or(|shown| shown.elapsed() >= SHOW_PROGRESS_EVERY) {
+            say!("{}", awaited_copies(&remote.report().await, id));
+            shown = Some(Instant::now());
+        }
+        ensure!(!is_over, "gave up on removing member {id}: the others hold too few copies of the data yet");
+    }
+    Ok(())
+}
+
+/// False if there are too few copies. The lease can come to the member at any moment, so any other
+/// refusal is met with another look.
+async fn try_to_leave(remote: &Remote, id: MemberId) -> Result<bool> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let outcome = if Report::of(&remote.survey(ANSWER_WITHIN).await).primary == Some(id) {
             switchover::switch(remote, None).await
         } else {
-            match remote.insist(PATIENCE, async |log| log.remove_member(id).await).await {
-                Ok(_) => return Ok(()),
+            match remote.insist(PATIENCE, async |log| keep_asking_to_remove(log, id).await).await {
+                Ok(is_removed) => return Ok(is_removed),
                 Err(refusal) => Err(refusal),
             }
         };
@@ -235,6 +255,42 @@ async fn leave(remote: &Remote, id: MemberId) -> Result<()> {
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// The leader helps the copies to catch up only while it is being asked.
+async fn keep_asking_to_remove(log: &Client, id: MemberId) -> Result<bool, Error> {
+    for _ in 0..10 {
+        match log.remove_member(id).await {
+            Err(Error::TooFewCopies) => tokio::time::sleep(Duration::from_millis(50)).await,
+            answer => return answer.map(|_| true),
+        }
+    }
+    Ok(false)
+}
+
+/// What the removal of `id` is waiting for, and how long that may take.
+fn awaited_copies(report: &Report, id: MemberId) -> String {
+    let staying: Vec<_> = report.members.iter().filter(|member| member.id != id && member.voter).collect();
+    let (wanted, voters) = (staying.len() / 2 + 1, staying.len());
+    let mut lines = vec![format!(
+        "Member {id} can go once {wanted} of the {voters} remaining voters hold a copy of the data."
+    )];
+    lines.extend(staying.into_iter().filter_map(why_no_copy));
+    if lines.len() == 1 {
+        lines.push("Their stores have yet to flush, which takes at most `store.flush_interval`.".into());
+    }
+    lines.join("\n  ")
+}
+
+fn why_no_copy(member: &MemberReport) -> Option<String> {
+    let id = member.id;
+    if let Some(error) = member.log_error.as_ref().or(member.store_error.as_ref()) {
+        return Some(format!("Member {id} does not answer ({error}), and counts only once it does."));
+    }
+    let behind = || format!("Member {id}'s store has yet to catch up with its log, and to flush.");
+    (member.obstacle.and_then(|obstacle| obstacle.advice(id)))
+        .or_else(|| member.progress.as_ref().map(|progress| format!("Member {id} is {progress}.")))
+        .or_else(|| (member.copy != Some(true)).then(behind))
 }
 
 /// Stops a former member's processes, and sets its folder aside so that `synod up` leaves it alone.

@@ -45,9 +45,10 @@ pub fn describe(report: &Report) -> String {
     let lease = report.lease_ms.map(|ms| format!(" in epoch {}, lease {ms} ms", report.epoch));
     let mut lines = vec![
         format!("{}: {primary}{}\n", word(report.health), lease.unwrap_or_default()),
-        row(["member", "role", "vote", "chosen", "applied", "lag", "log", "sql"].map(String::from)),
+        row(["member", "role", "vote", "copy", "chosen", "applied", "lag", "log", "sql"].map(String::from)),
     ];
     lines.extend(report.members.iter().map(member_row));
+    lines.extend(report.survives.map(|margin| format!("\n{margin}")));
     if !report.advice.is_empty() {
         lines.push(format!("\n{}", report.advice.join("\n")));
     }
@@ -58,7 +59,8 @@ fn member_row(member: &MemberReport) -> String {
     row([
         member.id.to_string(),
         word(member.role),
-        (if member.voter { "yes" } else { "no" }).into(),
+        yes_or_no(member.voter).into(),
+        or_dash(member.copy.map(yes_or_no)),
         or_dash(member.chosen),
         or_dash(member.applied),
         or_dash(member.lag),
@@ -67,8 +69,14 @@ fn member_row(member: &MemberReport) -> String {
     ])
 }
 
-fn row([id, role, vote, chosen, applied, lag, log, sql]: [String; 8]) -> String {
-    format!("{id:<6}  {role:<10}  {vote:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  {sql}")
+fn row([id, role, vote, copy, chosen, applied, lag, log, sql]: [String; 9]) -> String {
+    format!(
+        "{id:<6}  {role:<10}  {vote:<4}  {copy:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  {sql}"
+    )
+}
+
+fn yes_or_no(value: bool) -> &'static str {
+    if value { "yes" } else { "no" }
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

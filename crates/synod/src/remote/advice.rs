@@ -91,6 +91,7 @@ mod tests {
             id: MemberId::new(id),
             role: if is_up { Role::Replica } else { Role::Down },
             voter: true,
+            copy: None,
             sql: String::new(),
             chosen: None,
             applied: None,

@@ -53,6 +53,7 @@ impl Remote {
                 id: *id,
                 role: if is_primary { Role::Primary } else { Role::Replica },
                 voter: true,
+                copy: None,
                 sql: self.peers.get(id).unwrap_or(addresses).sql.clone(),
                 chosen: is_primary.then_some(leader.chosen),
                 applied: Some(applied),
@@ -71,6 +72,7 @@ impl Remote {
             primary: Some(primary),
             lease_ms: Some(leader.view.lease.as_millis() as u64),
             health: Health::Healthy,
+            survives: None,
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
             advice: Vec::new(),
         })

@@ -6,6 +6,7 @@ mod advice;
 mod disks;
 mod expiry;
 mod glance;
+mod margin;
 mod obstacle;
 mod report;
 mod survey;
@@ -21,6 +22,7 @@ use synod_types::{Addresses, ClusterId, MemberId};
 use tokio::time::{sleep, timeout};
 
 pub use self::disks::Disks;
+pub use self::margin::{Margin, list};
 pub use self::obstacle::Obstacle;
 pub use self::report::{Health, MemberReport, Progress, Report, Role};
 pub use self::survey::{Sighting, Survey};

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use synod_replica::Throttling;
 use synod_types::{Epoch, MemberId, Position};
 
-use super::{ANSWER_WITHIN, Disks, Obstacle, Remote, Sighting, Survey, advice, disks, expiry};
+use super::{
+    ANSWER_WITHIN, Disks, Margin, Obstacle, Remote, Sighting, Survey, advice, disks, expiry, margin,
+};
 
 /// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
 const SECOND_LOOK: Duration = Duration::from_millis(600);
@@ -24,6 +26,8 @@ pub struct Report {
     pub lease_ms: Option<u64>,
     /// All of it in one word.
     pub health: Health,
+    /// How many more failures it can take. Unknown if not every member was asked.
+    pub survives: Option<Margin>,
     /// The members, in order.
     pub members: Vec<MemberReport>,
     /// What is wrong and what to do about it, the most urgent first.
@@ -51,6 +55,8 @@ pub struct MemberReport {
     pub role: Role,
     /// Whether it has a vote.
     pub voter: bool,
+    /// Whether it alone could rebuild every commit, from its flushed store and its log.
+    pub copy: Option<bool>,
     /// Its SQL address.
     pub sql: String,
     /// The last position that its log node knows to be chosen.
@@ -138,25 +144,29 @@ impl Report {
         let best = survey.best_log_node().ok().map(|(_, status)| status);
         let primary = members.iter().find(|member| member.role == Role::Primary).map(|member| member.id);
         let votes = survey.membership().map_or(members.len(), |membership| membership.voters().count());
+        let margin = Margin::of(survey, votes, &members);
         let health = match primary {
             None => Health::Unavailable,
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
                 Health::Unavailable
             }
+            Some(_) if margin.is_short_of_copies(votes) => Health::Degraded,
             Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
             Some(_) => Health::Degraded,
         };
         Self {
-            epoch: best.map(|status| status.view.epoch).unwrap_or_default(),
+            epoch: survey.epoch(),
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
             advice: [
                 disks::advice(&members),
                 advice::on(primary, votes, &members),
+                Vec::from_iter(best.and(margin.advice(&members))),
                 Vec::from_iter(expiry::warning(survey)),
             ]
             .concat(),
             primary,
             health,
+            survives: best.map(|_| margin),
             members,
         }
     }
@@ -170,30 +180,32 @@ impl Report {
 impl MemberReport {
     fn of(id: MemberId, seen: &Sighting, survey: &Survey) -> Self {
         let (log, store) = (seen.log.as_ref().ok(), seen.store.as_ref().ok());
-        let head = survey.0.values().filter_map(|seen| Some(seen.log.as_ref().ok()?.chosen)).max();
+        let head = survey.head();
         let voter = match (survey.membership(), log) {
             (Some(membership), Some(log)) => log.voter && membership.is_voter(log.node),
             (Some(membership), None) => membership.get(id).is_some_and(|member| member.vote.is_some()),
             (None, log) => log.is_none_or(|log| log.voter),
         };
         let obstacle = Obstacle::of(id, seen, survey);
-        Self {
+        let report = Self {
             id,
             role: role(id, seen, survey),
             voter,
+            copy: None,
             sql: seen.addresses.sql.clone(),
             chosen: log.map(|log| log.chosen),
             applied: store.map(|store| store.applied),
-            lag: head.zip(store).map(|(head, store)| head.since(store.applied)),
+            lag: store.map(|store| head.since(store.applied)),
             in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some())
                 && !matches!(obstacle, Some(Obstacle::NoLeader | Obstacle::CutOff)),
             log_bytes: log.map(|log| log.history.bytes),
             disks: Disks::of(seen),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
-            progress: head.and_then(|head| Progress::of(seen, survey, head)),
+            progress: Progress::of(seen, survey, head),
             obstacle,
-        }
+        };
+        Self { copy: margin::holds_a_copy(survey, &report), ..report }
     }
 
     /// Whether it votes, serves and is up to date.
@@ -250,6 +262,10 @@ impl Progress {
             }
             let from_outside = || task("catching up", store.applied.0, head.0);
             return Some(store.catch_up.map_or_else(from_outside, |job| reported("catching up", job)));
+        }
+        // Old entries that its own store has no need of are fetched only for members that lag.
+        if log.holdings.flushed >= log.history.whole_after {
+            return None;
         }
         let kept = log.chosen.since(log.history.trimmed).max(log.history.missing);
         (log.history.missing > 0).then(|| task("filling its log", kept - log.history.missing, kept))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use synod_client::{Client, Error, Status};
 use synod_replica::admin::{self, StoreStatus};
-use synod_types::{Addresses, MemberId, Membership};
+use synod_types::{Addresses, Epoch, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -97,6 +97,16 @@ impl Survey {
             let reason = self.0.values().find_map(|seen| seen.log.clone().err()).unwrap_or_default();
             anyhow!("no log node answers ({reason}); if the cluster is stopped, `synod up` starts it")
         })
+    }
+
+    /// The epoch that that log node knows to be open.
+    pub fn epoch(&self) -> Epoch {
+        self.best_log_node().map(|(_, status)| status.view.epoch).unwrap_or_default()
+    }
+
+    /// The last position that any member knows to be chosen.
+    pub fn head(&self) -> Position {
+        self.members().filter_map(|(_, seen)| Some(seen.log.as_ref().ok()?.chosen)).max().unwrap_or_default()
     }
 
     /// The membership, according to that log node.

@@ -11,6 +11,7 @@ mod advice;
 mod catch_up;
 mod clients;
 mod commands;
+mod copies;
 mod failover;
 mod filling_disks;
 mod fleet;

@@ -1,0 +1,101 @@
+//! How many more failures a cluster can take: of its votes, and of its data.
+//!
+//! The two differ, because a member may vote long before it holds a copy of the data. A member that
+//! does not answer counts for nothing in either, since its disk may be gone.
+
+use serde::{Deserialize, Serialize};
+use synod_types::{Holdings, MemberId};
+
+use super::{MemberReport, Obstacle, Survey};
+
+/// How many more members can be lost, whichever they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Margin {
+    /// ...while a majority of the voters is left. `None` if there is no majority now.
+    pub votes: Option<usize>,
+    /// ...while every commit can still be rebuilt. `None` if the members that answer lack some already.
+    pub data: Option<usize>,
+}
+
+impl Margin {
+    /// `voters` is how many the membership has, those that do not answer included.
+    pub(super) fn of(survey: &Survey, voters: usize, members: &[MemberReport]) -> Self {
+        let is_heard = |member: &&MemberReport| {
+            member.voter && member.log_error.is_none() && member.obstacle != Some(Obstacle::CutOff)
+        };
+        let majority = voters / 2 + 1;
+        let held: Vec<_> = members.iter().filter_map(|member| holdings(survey, member)).collect();
+        // However many copies there are, the very latest commit may be on only a majority.
+        let data = Holdings::failures_survived(&held, survey.head()).map(|data| data.min(majority - 1));
+        Self { votes: members.iter().filter(is_heard).count().checked_sub(majority), data }
+    }
+
+    /// Whether the data survives fewer failures than so many voters are meant to.
+    pub(super) fn is_short_of_copies(&self, voters: usize) -> bool {
+        self.data.is_none_or(|data| data < voters.saturating_sub(1) / 2)
+    }
+
+    /// What to say about the data, if it is more at risk than the votes show.
+    pub(super) fn advice(&self, members: &[MemberReport]) -> Option<String> {
+        let named = |holds: fn(&MemberReport) -> bool| {
+            list(&members.iter().filter(|member| holds(member)).map(|member| member.id).collect::<Vec<_>>())
+        };
+        let is_any_silent =
+            members.iter().any(|member| member.log_error.is_some() || member.store_error.is_some());
+        match self.data {
+            None if is_any_silent => Some(format!(
+                "DATA AT RISK: what answers does not add up to every commit. The rest may be on {}: start \
+                 what is down, and erase nothing.",
+                named(|member| member.log_error.is_some() || member.store_error.is_some())
+            )),
+            None => Some(
+                "DATA MISSING: the members' logs and stores do not add up to every commit. Unless a store is \
+                 just starting, look for the folder of a former member, and erase nothing."
+                    .into(),
+            ),
+            Some(0) if members.len() > 1 => Some(match members.iter().any(|member| member.copy == Some(true)) {
+                true => format!(
+                    "No copy to spare: the data is whole only on {}, and one more failure can lose it.",
+                    named(|member| member.copy == Some(true))
+                ),
+                false => "No copy to spare: no member has all the data, and one more failure can lose some.".into(),
+            }),
+            Some(_) => None,
+        }
+    }
+}
+
+impl std::fmt::Display for Margin {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [votes, data] =
+            [self.votes, self.data].map(|left| left.map_or("-".into(), |left| left.to_string()));
+        write!(
+            f,
+            "more failures that it survives: {votes} with a majority of votes, {data} with all its data"
+        )
+    }
+}
+
+/// Whether that member alone could rebuild every commit. `None` if its log node does not answer.
+pub(super) fn holds_a_copy(survey: &Survey, member: &MemberReport) -> Option<bool> {
+    Some(Holdings::rebuildable_through([&holdings(survey, member)?]) >= survey.head())
+}
+
+/// The members answer at slightly different moments. One that keeps up with the leader is taken to
+/// have what was chosen in between.
+fn holdings(survey: &Survey, member: &MemberReport) -> Option<Holdings> {
+    let log = survey.0.get(&member.id)?.log.as_ref().ok()?;
+    let mut holdings = log.holdings.clone();
+    let is_following =
+        log.leader.is_some() && !matches!(member.obstacle, Some(Obstacle::CutOff | Obstacle::NoLeader));
+    if is_following && log.view.epoch == survey.epoch() && !member.disks.is_full() {
+        holdings.log.push((log.history.whole_after, survey.head()));
+    }
+    Some(holdings)
+}
+
+/// Such as "member 1" or "members 1, 2".
+pub fn list(members: &[MemberId]) -> String {
+    let numbers: Vec<String> = members.iter().map(MemberId::to_string).collect();
+    format!("member{} {}", if members.len() == 1 { "" } else { "s" }, numbers.join(", "))
+}
