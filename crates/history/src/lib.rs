@@ -256,6 +256,16 @@ impl<H: Host> Shared<H> {
         facts.leader.is_some() && facts.peers.len() + 1 >= facts.chosen.membership.members().len()
     }
 
+    /// Whether these peers and this node include a majority of the voters. Members without a vote do
+    /// not count: after a forced recovery most members may be such, and be gone for good.
+    fn is_majority_with(&self, peers: &[MemberId]) -> bool {
+        let facts = self.facts.borrow();
+        let is_other =
+            |member| facts.peers.iter().any(|(peer, _)| *peer == member) && !peers.contains(&member);
+        let voters = || facts.chosen.membership.voters();
+        2 * voters().filter(|voter| is_other(voter.member)).count() < voters().count()
+    }
+
     fn publish(&self) {
         let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);

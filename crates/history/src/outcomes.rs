@@ -97,10 +97,10 @@ struct Asked {
 /// Takes over the outcomes of the first peer that has got further.
 async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
     let (before, knows_all, peers) = (shared.outcomes.through(), shared.knows_every_peer(), shared.peers());
-    let mut answered = 0;
+    let mut answered = Vec::new();
     for address in &peers {
         let Some(peer) = Peer::dial(shared, address).await else { continue };
-        answered += usize::from(adopt_from(shared, peer).await?);
+        answered.extend(adopt_from(shared, peer).await?.then_some(address.0));
         if shared.outcomes.through() != before {
             tracing::info!("took over the outcomes of member {}", address.0);
             shared.outcomes_are_unobtainable.store(false, Relaxed);
@@ -112,8 +112,8 @@ async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
         }
     }
     Ok(Asked {
-        is_majority: knows_all && 2 * answered >= peers.len(),
-        is_everyone: knows_all && answered == peers.len(),
+        is_majority: knows_all && shared.is_majority_with(&answered),
+        is_everyone: knows_all && answered.len() == peers.len(),
     })
 }
 

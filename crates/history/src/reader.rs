@@ -30,8 +30,8 @@ pub(crate) enum Fetched {
     Entries(Vec<Entry>),
     /// Every peer lacks it.
     Nowhere,
-    /// A majority lacks it, and the others cannot say. A majority can always rebuild the database,
-    /// so one of their stores has it.
+    /// A majority of the voters lacks it, and the others cannot say. A majority can always rebuild the
+    /// database, so one of their stores has it.
     Unlikely,
     /// Too few can say.
     Unknown,
@@ -97,19 +97,19 @@ impl<H: Host> Reader<H> {
         {
             return Fetched::Entries(entries);
         }
-        let (is_everyone, peers, mut lacking) = (self.shared.knows_every_peer(), self.shared.peers(), 0);
+        let (is_everyone, peers, mut lacking) =
+            (self.shared.knows_every_peer(), self.shared.peers(), Vec::new());
         for address in &peers {
             let Some(peer) = Peer::dial(&self.shared, address).await else { continue };
             match self.ask(peer, from).await {
                 Read::Entries(entries) => return Fetched::Entries(entries),
-                Read::Hole => lacking += 1,
+                Read::Hole => lacking.push(address.0),
                 Read::End => {}
             }
         }
-        match lacking {
-            all if is_everyone && all == peers.len() => Fetched::Nowhere,
-            // With this node, which lacks it too, half of the peers are a majority.
-            some if is_everyone && 2 * some >= peers.len() => Fetched::Unlikely,
+        match is_everyone {
+            true if lacking.len() == peers.len() => Fetched::Nowhere,
+            true if self.shared.is_majority_with(&lacking) => Fetched::Unlikely,
             _ => Fetched::Unknown,
         }
     }
