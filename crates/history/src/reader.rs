@@ -117,9 +117,13 @@ impl<H: Host> Reader<H> {
     /// A peer that does not answer is like one that has not got that far.
     async fn ask(&mut self, mut peer: Peer<H>, from: Seek) -> Read {
         match peer.ask(Request::Entries { from, last: Slot(u64::MAX) }).await {
-            Some(Response::Entries(Read::Entries(entries)))
-                if entries.first().is_some_and(|first| span_of(first).covers(from)) =>
-            {
+            Some(Response::Entries(Read::Entries(mut entries))) => {
+                // The peer may be back from before a forced recovery, with entries that were given up.
+                let is_ours = |entry: &&Entry| self.shared.files.includes(entry.slot, entry.epoch);
+                entries.truncate(entries.iter().take_while(is_ours).count());
+                if !entries.first().is_some_and(|first| span_of(first).covers(from)) {
+                    return Read::End;
+                }
                 peer.note_progress();
                 self.peer = Some(peer);
                 Read::Entries(entries)

@@ -84,7 +84,7 @@ impl History {
     }
 
     /// Whether the entry that `epoch` wrote in `slot` is part of history, be it here or in a hole.
-    pub(crate) fn includes(&self, slot: Slot, epoch: Epoch) -> bool {
+    pub fn includes(&self, slot: Slot, epoch: Epoch) -> bool {
         slot <= self.chosen() && self.epochs().at(slot) == epoch
     }
 
