@@ -55,7 +55,7 @@ pub use confirm::Ticket;
 pub use disk::WriteId;
 pub use driver::Core;
 pub use leader::{Change, ChangeRefused};
-pub use message::{Accept, Ack, Beat, Envelope, Held, LeaseState, Message, Piece, Summary};
+pub use message::{Accept, Ack, Beat, Envelope, Fork, Held, LeaseState, Message, Piece, Summary};
 pub use output::{Event, Halt, Output, Reason};
 pub use retention::{Coverage, Retention};
 pub use status::{PeerStatus, Role, Status};

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use synod_types::{Base, Entry, Epoch, Membership, Position, Record, Slot, Tip};
 
-use crate::{Held, Piece, Summary};
+use crate::{Fork, Held, Piece, Summary};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Log {
@@ -25,12 +25,16 @@ pub(crate) struct Log {
     tip: Tip,
     /// The newest membership record, while it is unchosen.
     change: Option<(Slot, Membership)>,
+    forks: Vec<Fork>,
 }
 
 impl Log {
     pub fn new(base: Base) -> Self {
         let (floor, tip) = (base.slot, base.tip);
-        Self { base, floor, entries: VecDeque::new(), window_bytes: 0, unchosen_bytes: 0, tip, change: None }
+        let forks =
+            base.epochs.iter().filter_map(|it| fork(it.epoch, it.slot, base.epoch_at(it.slot.previous())));
+        let (forks, entries) = (forks.collect(), VecDeque::new());
+        Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None, forks }
     }
 
     pub fn base(&self) -> &Base {
@@ -134,7 +138,7 @@ impl Log {
     /// A piece without entries: it only asks "do you have this slot?".
     pub fn marker(&self, after: Slot) -> Piece {
         let after_epoch = self.epoch_at(after).expect("a piece starts within the log");
-        Piece { base: None, after, after_epoch, entries: Vec::new() }
+        Piece { base: None, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
     }
 
     /// Whether `entry` continues the slots, the epochs and the chain of transactions.
@@ -145,7 +149,7 @@ impl Log {
     pub fn push(&mut self, entry: Entry) {
         assert!(self.is_continued_by(&entry), "slot {} does not continue the log", entry.slot);
         match &entry.record {
-            Record::Epoch { .. } => {}
+            Record::Epoch { previous, .. } => self.forks.extend(fork(entry.epoch, entry.slot, *previous)),
             Record::Membership(membership) => self.change = Some((entry.slot, membership.clone())),
             Record::Batch(batch) => self.tip = batch.through(),
         }
@@ -159,6 +163,7 @@ impl Log {
         // What is derived from the unchosen entries is worked out again from those that stay.
         let kept = self.entries.split_off(self.index_after(self.chosen()));
         (self.tip, self.change, self.unchosen_bytes) = (self.base.tip, None, 0);
+        self.forks.retain(|fork| fork.epoch <= self.base.epoch());
         kept.into_iter().for_each(|entry| self.push(entry));
     }
 
@@ -187,4 +192,9 @@ impl Log {
     fn index_after(&self, slot: Slot) -> usize {
         slot.since(self.floor) as usize
     }
+}
+
+/// The fork that the record of `epoch` in `slot` makes, if that epoch was forced.
+fn fork(epoch: Epoch, slot: Slot, previous: Epoch) -> Option<Fork> {
+    epoch.is_forced_since(previous).then_some(Fork { epoch, from: (previous, slot.previous()) })
 }

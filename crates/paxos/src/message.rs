@@ -107,6 +107,17 @@ pub struct Piece {
     pub after_epoch: Epoch,
     /// Consecutive entries, or none.
     pub entries: Vec<Entry>,
+    /// Every forced recovery in the whole log, oldest first. Nearly always there is none.
+    pub forks: Vec<Fork>,
+}
+
+/// Where a forced recovery went on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fork {
+    /// The forced epoch.
+    pub epoch: Epoch,
+    /// The last epoch and slot of the log that it adopted.
+    pub from: (Epoch, Slot),
 }
 
 impl Piece {

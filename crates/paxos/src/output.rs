@@ -97,9 +97,7 @@ impl fmt::Display for Event {
 pub enum Halt {
     /// A forced recovery went on without some of this node's entries. It can rejoin only with an empty
     /// log, and the present one should be kept.
-    #[error(
-        "this log, which reaches position {through}, holds transactions that `synod member force` gave up"
-    )]
+    #[error("this log, which reaches position {through}, holds entries that `synod member force` gave up")]
     GivenUp {
         /// Its last transaction.
         through: Position,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use synod_types::{Entry, Epoch, NodeId, Position, Record, Slot, Survivor};
+use synod_types::{Entry, NodeId, Position, Survivor};
 
 use super::Forced;
 use crate::driver::State;
@@ -32,7 +32,7 @@ impl Core {
     }
 
     /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.
-    /// `since_1970` is the time of day: see [`Epoch::forced_for`].
+    /// `since_1970` is the time of day: see [`synod_types::Epoch::forced_for`].
     pub fn force(&mut self, now: Time, voters: Vec<NodeId>, since_1970: Duration) {
         self.waive_survey();
         self.prepare(now, true, Some(Forced { voters, since_1970 }));
@@ -45,30 +45,11 @@ impl Core {
         }
     }
 
-    /// Whether `piece` shows that a recovery was forced from a lower log than this one, and so without
-    /// some transactions that are here. That cannot happen to a member that was kept.
+    /// Whether `piece` shows that a recovery was forced from a lower log than this one, and so perhaps
+    /// without commits that are here. That cannot happen to a member that was kept.
     pub(crate) fn is_given_up_by(&self, piece: &Piece) -> bool {
-        let last_epoch = self.log.last_epoch();
-        if !self.promised.is_forced_since(last_epoch) {
-            return false;
-        }
-        let lacks_ours = |epoch: Epoch, slot: Slot, previous: Epoch, after: Position| {
-            let forced_from = (previous, slot.previous());
-            epoch.is_forced_since(previous)
-                && forced_from < self.log.height()
-                && after < self.log.tip().position
-        };
-        let in_base = piece.base.iter().any(|base| {
-            let mut later = base.epochs.iter().filter(|start| start.epoch > last_epoch);
-            later.any(|it| lacks_ours(it.epoch, it.slot, base.epoch_at(it.slot.previous()), it.after))
-        });
-        in_base
-            || piece.entries.iter().any(|entry| match entry.record {
-                Record::Epoch { previous, .. } if entry.epoch > last_epoch => {
-                    lacks_ours(entry.epoch, entry.slot, previous, entry.position)
-                }
-                _ => false,
-            })
+        let missed = piece.forks.iter().find(|fork| fork.epoch.is_forced_since(self.log.last_epoch()));
+        missed.is_some_and(|fork| fork.from < self.log.height())
     }
 
     /// Why this node stops, now that the promised epoch's log has contradicted its own.
