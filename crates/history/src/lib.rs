@@ -259,11 +259,16 @@ impl<H: Host> Shared<H> {
     /// Whether these peers and this node include a majority of the voters. Members without a vote do
     /// not count: after a forced recovery most members may be such, and be gone for good.
     fn is_majority_with(&self, peers: &[MemberId]) -> bool {
+        let voters = self.facts.borrow().chosen.membership.voters().count();
+        2 * self.voters_besides(peers) < voters
+    }
+
+    /// How many voters are neither this node nor among `peers`.
+    fn voters_besides(&self, peers: &[MemberId]) -> usize {
         let facts = self.facts.borrow();
         let is_other =
             |member| facts.peers.iter().any(|(peer, _)| *peer == member) && !peers.contains(&member);
-        let voters = || facts.chosen.membership.voters();
-        2 * voters().filter(|voter| is_other(voter.member)).count() < voters().count()
+        facts.chosen.membership.voters().filter(|voter| is_other(voter.member)).count()
     }
 
     fn publish(&self) {

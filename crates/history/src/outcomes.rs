@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use synod_segments::{Seek, Span};
-use synod_storage::{Import, Read};
-use synod_types::Slot;
+use synod_segments::{Point, Seek, Span};
+use synod_storage::{Adoption, Import, Read};
+use synod_types::{Base, Slot};
 
 use crate::host::blocking_with;
 use crate::peer::Peer;
@@ -72,6 +72,9 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
             match (reader.fetch(from).await, reader.hole_at(from)) {
                 (Fetched::Entries(entries), _) => entries,
                 (Fetched::Nowhere, Some(hole)) => return give_up(shared, hole).await,
+                (Fetched::Unlikely, Some(hole)) if asked.is_every_voter && give_up_to_force(shared, hole) => {
+                    return Ok(true);
+                }
                 (Fetched::Unlikely, _) => {
                     shared.outcomes_are_unobtainable.store(asked.is_majority, Relaxed);
                     Vec::new()
@@ -91,6 +94,7 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
 #[derive(Default)]
 struct Asked {
     is_majority: bool,
+    is_every_voter: bool,
     is_everyone: bool,
 }
 
@@ -113,6 +117,7 @@ async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
     }
     Ok(Asked {
         is_majority: knows_all && shared.is_majority_with(&answered),
+        is_every_voter: knows_all && shared.voters_besides(&answered) == 0,
         is_everyone: knows_all && answered.len() == peers.len(),
     })
 }
@@ -150,12 +155,30 @@ async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool
     let is_lost = chosen.slot >= last
         && adopt(shared).await?.is_everyone
         && shared.outcomes.through() == adoption.after();
-    if is_lost {
-        let epoch = chosen.epoch_at(last);
-        tracing::warn!(
-            "no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten"
-        );
-        adoption.give_up(hole.through, epoch);
+    if is_lost && !give_up_to_force(shared, hole) {
+        forget(adoption, &chosen, hole.through);
     }
     Ok(is_lost)
+}
+
+/// No voter has the outcomes of `hole`. If a recovery has been forced since, those from before it were
+/// lost with the majority. Waiting for the members that were given up would leave every later ID
+/// unsettled, and in the end forgotten too. Returns whether that is the case.
+fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
+    let (adoption, chosen) = (shared.outcomes.adoption(), shared.facts.borrow().chosen.clone());
+    let next = Slot(adoption.after().index + 1);
+    let forced = chosen.epochs.iter().find(|start| start.epoch.is_forced_since(chosen.epoch_at(next)));
+    let Some(forced) = forced.filter(|_| hole.covers(Seek::Index(next.0))) else { return false };
+    forget(
+        adoption,
+        &chosen,
+        hole.through.min(Point { index: forced.slot.previous().0, key: forced.after.0 }),
+    );
+    true
+}
+
+fn forget(adoption: Adoption, chosen: &Base, through: Point) {
+    let (last, epoch) = (through.index, chosen.epoch_at(Slot(through.index)));
+    tracing::warn!("no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten");
+    adoption.give_up(through, epoch);
 }
