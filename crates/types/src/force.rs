@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
-use crate::{Base, Holdings, MemberId, NodeId, Position, Slot, Tip, TxnId};
+use crate::{Base, Epoch, Holdings, MemberId, NodeId, Position, Slot, Tip, TxnId};
 
 /// What one member has to offer to a forced recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl Recovery {
     pub fn plan(survivors: &[Survivor]) -> Result<Self, ForceRefused> {
         // An empty log lists nobody, and a member that has been removed cannot lead.
         let leaders = survivors.iter().filter(|it| it.log.membership.get(it.node.member).is_some());
-        let best = leaders.max_by_key(|it| (it.log.epoch(), it.log.slot)).ok_or(ForceRefused::NoLog)?;
+        let best = leaders.max_by_key(|it| it.height()).ok_or(ForceRefused::NoLog)?;
         let membership = &best.log.membership;
         let kept: Vec<_> = survivors.iter().filter(|it| it.can_follow(best)).collect();
 
@@ -127,14 +127,20 @@ impl Recovery {
 }
 
 impl Survivor {
+    fn height(&self) -> (Epoch, Slot) {
+        (self.log.epoch(), self.log.slot)
+    }
+
     fn chosen_position(&self) -> Position {
         Position(self.log.tip.position.0.saturating_sub(self.unchosen.len() as u64))
     }
 
     /// Whether it is a member of `best`'s log, and all that it takes for chosen is in that log. An
-    /// earlier forced recovery may have left it with other entries.
+    /// earlier forced recovery may have left it with other entries. And its own log must be no higher,
+    /// as that of a removed member can be, or the election would adopt that one.
     fn can_follow(&self, best: &Self) -> bool {
         best.log.membership.get(self.node.member).is_some()
+            && self.height() <= best.height()
             && self.chosen <= best.log.slot
             && self.log.epoch_at(self.chosen) == best.log.epoch_at(self.chosen)
     }
@@ -143,7 +149,7 @@ impl Survivor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, EpochStart, Incarnation, Membership};
+    use crate::{EpochStart, Incarnation, Membership};
 
     const EPOCH: Epoch = Epoch(11);
 
@@ -194,6 +200,14 @@ mod tests {
             survivor.store = Some(StoreState { applied, flushed: Position(95) });
             assert!(matches!(Recovery::plan(&[survivor.clone()]), Err(ForceRefused::Incomplete { .. })));
         }
+    }
+
+    #[test]
+    fn a_member_whose_own_log_has_removed_it_is_not_kept() {
+        let mut removed = survivor(2, 5, 9, &[(0, 5)], None);
+        removed.log.membership = removed.log.membership.without(MemberId::new(2));
+        let recovery = Recovery::plan(&[survivor(1, 5, 5, &[(0, 5)], None), removed]).unwrap();
+        assert_eq!(recovery.give_up, [2, 3, 4, 5].map(MemberId::new));
     }
 
     #[test]

@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
         revoke_votes(&folder, &recovery.give_up).await?;
     }
     if !recovery.give_up.is_empty() {
-        say!("Start {} one at a time, or use `synod member remove`.", list(&recovery.give_up));
+        say!("Start {} again, one member at a time, or use `synod member remove`.", list(&recovery.give_up));
     }
     Ok(())
 }
@@ -95,8 +95,8 @@ fn explain(recovery: &Recovery) {
         say!("             It will keep those rows in `store/diverged-*`, and be rebuilt.");
     }
     if !give_up.is_empty() {
-        say!("Given up:    {}. If those disks can be brought back, do that instead. Two of", list(give_up));
-        say!("             them that run out of reach of the kept members may form a second cluster.");
+        say!("Given up:    {}. If those disks can be brought back, do that instead. Any two", list(give_up));
+        say!("             that run out of reach of the kept members may form a second cluster.");
     }
 }
 
