@@ -42,7 +42,9 @@ enum Command {
 mod planted {
     use synod_types::planted::Bug::{self, *};
 
-    const ALL: [Bug; 7] = [
+    const ALL: [Bug; 9] = [
+        OutcomesAhead,
+        ForceIgnoresHoles,
         AckBeforeFsync,
         ShortQuorum,
         NoPreviousIdCheck,

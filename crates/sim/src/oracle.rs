@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use synod_paxos::{Core, Event, Halt, Output, Ticket};
-use synod_types::{Base, Entry, Epoch, MemberId, Membership, Position, Record, Slot, TxnId};
+use synod_types::{
+    Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip, TxnId,
+};
 
 /// `Err` says which property broke.
 pub type Verdict = Result<(), String>;
@@ -23,19 +25,35 @@ pub(crate) use ensure;
 /// Everything that has been decided, by anyone, so far.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Oracle {
+    founders: Membership,
     base: Base,
     entries: Vec<Entry>,
     ids: BTreeSet<TxnId>,
     led: BTreeSet<Epoch>,
     /// For each unanswered read, what had been chosen when it began.
     reads: BTreeMap<(MemberId, Ticket), Position>,
+    forced: Option<Forced>,
+    /// Members that were given up by force, and have not yet joined a leader since.
+    stale: BTreeSet<MemberId>,
+}
+
+/// The promises that an operator has taken back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Forced {
+    /// No epoch above this had been opened.
+    after: Epoch,
+    voters: BTreeSet<NodeId>,
+    /// These were chosen, and are no longer.
+    lost: BTreeSet<TxnId>,
+    /// Of all that were not chosen, only these may now be.
+    in_doubt: BTreeSet<TxnId>,
 }
 
 impl Oracle {
     /// For a cluster that has just been created.
     pub fn new(founders: Membership) -> Self {
-        let (entries, ids, led, reads) = Default::default();
-        Self { base: Base::founding(founders), entries, ids, led, reads }
+        let (entries, ids, led, reads, forced, stale) = Default::default();
+        Self { base: Base::founding(founders.clone()), founders, entries, ids, led, reads, forced, stale }
     }
 
     /// The true log, summed up.
@@ -51,6 +69,53 @@ impl Oracle {
     /// Whether that transaction is chosen.
     pub fn is_committed(&self, id: TxnId) -> bool {
         self.ids.contains(&id)
+    }
+
+    /// Where the chain of transactions stood at `position`, as far as a store can tell.
+    pub fn tip_at(&self, position: Position) -> Tip {
+        let holder = self.entries.get(self.entries.partition_point(|entry| entry.position < position));
+        let part = holder.and_then(Entry::batch).and_then(|batch| batch.split(position).0);
+        part.map(|batch| batch.through()).unwrap_or_default()
+    }
+
+    /// An operator forces the cluster to go on from `log`. The true log is cut back to what it has in
+    /// common with that, and its last position is returned.
+    pub fn force(&mut self, log: &Base, recovery: &Recovery) -> Position {
+        let is_common = |entry: &&Entry| entry.slot <= log.slot && entry.epoch == log.epoch_at(entry.slot);
+        let cut = self.entries.split_off(self.entries.iter().take_while(is_common).count());
+        let lost: BTreeSet<_> =
+            cut.iter().filter_map(Entry::batch).flat_map(|it| it.txns()).map(|txn| txn.id).collect();
+        self.ids.retain(|id| !lost.contains(id));
+        self.base = Base::founding(self.founders.clone());
+        self.entries.iter().for_each(|entry| self.base.advance(entry));
+        self.reads.values_mut().for_each(|owed| *owed = self.base.tip.position.min(*owed));
+        self.forced = Some(Forced {
+            after: self.led.last().copied().unwrap_or_default(),
+            voters: recovery.keep.iter().copied().collect(),
+            lost,
+            in_doubt: recovery.in_doubt.iter().copied().collect(),
+        });
+        self.base.tip.position
+    }
+
+    /// Whether that transaction was chosen, until force gave it up.
+    pub fn has_lost(&self, id: TxnId) -> bool {
+        self.forced.as_ref().is_some_and(|forced| forced.lost.contains(&id))
+    }
+
+    /// The transactions that force has given up, or may have brought back.
+    pub fn fates_changed(&self) -> impl Iterator<Item = TxnId> {
+        self.forced.iter().flat_map(|forced| forced.lost.iter().chain(&forced.in_doubt)).copied()
+    }
+
+    /// That member was given up, so its log may differ from the true one until it joins a leader.
+    pub fn expect_stale(&mut self, member: MemberId) {
+        self.stale.insert(member);
+    }
+
+    /// Whether it has yet to join one.
+    pub fn is_stale(&self, member: MemberId) -> bool {
+        self.stale.contains(&member)
     }
 
     /// A strong read begins.
@@ -74,6 +139,11 @@ impl Oracle {
         for output in outputs {
             self.observe_one(member, output).map_err(|why| format!("member {member}: {why}"))?;
         }
+        if core.has_joined_leader() {
+            self.stale.remove(&member);
+        } else if self.is_stale(member) {
+            return Ok(());
+        }
         self.check_base(core.base()).map_err(|why| format!("member {member}: {why}"))
     }
 
@@ -91,6 +161,8 @@ impl Oracle {
             },
             Output::Event(Event::Leading { epoch, after, .. }) => {
                 ensure!(self.led.insert(epoch), "epoch {epoch} was opened twice");
+                let used = self.forced.as_ref().map(|forced| forced.after);
+                ensure!(Some(epoch) > used, "epoch {epoch} is not above all that were opened before force");
                 let chosen = self.base.tip.position;
                 ensure!(
                     epoch < self.base.epoch() || after >= chosen,
@@ -113,7 +185,7 @@ impl Oracle {
                     "confirmed position {position}, which is not chosen"
                 );
             }
-            // Nobody is forced here, so no node has a right to differ.
+            Output::Halt(Halt::GivenUp { .. }) => ensure!(self.is_stale(member), "takes itself for given up"),
             Output::Halt(Halt::Diverged { chosen }) => {
                 return Err(format!("a leader contradicts its chosen log, which ends at slot {chosen}"));
             }
@@ -134,7 +206,11 @@ impl Oracle {
             Record::Membership(next) => {
                 let (before, after): (BTreeSet<_>, BTreeSet<_>) =
                     (self.base.membership.voters().collect(), next.voters().collect());
-                ensure!(before.symmetric_difference(&after).count() <= 1, "slot {slot} moves several votes");
+                let is_forced = self.forced.as_ref().is_some_and(|forced| forced.voters == after);
+                ensure!(
+                    is_forced || before.symmetric_difference(&after).count() <= 1,
+                    "slot {slot} moves several votes"
+                );
             }
             Record::Batch(batch) => {
                 let open = self.base.epochs.last().filter(|start| start.primary.is_some());
@@ -146,6 +222,9 @@ impl Oracle {
                 let mut tip = self.base.tip;
                 for txn in batch.txns() {
                     ensure!(self.ids.insert(txn.id), "transaction {} is in the log twice", txn.id);
+                    let is_unannounced =
+                        |it: &Forced| txn.id.epoch <= it.after && !it.in_doubt.contains(&txn.id);
+                    ensure!(!self.forced.iter().any(is_unannounced), "force commits {} unannounced", txn.id);
                     tip = tip.then(txn.id, txn.payload);
                 }
                 ensure!(

@@ -26,7 +26,7 @@ pub(super) struct Ledger {
     tail: Vec<(Epoch, Position)>,
     synced: usize,
     /// It has lost data, none of which lay beyond this position.
-    lost_through: Option<Position>,
+    pub lost_through: Option<Position>,
 }
 
 impl Ledger {
@@ -137,7 +137,7 @@ impl World {
     }
 
     /// How far these members could rebuild the database by themselves.
-    fn rebuilt_by(&self, members: impl Iterator<Item = MemberId> + Clone) -> Position {
+    pub(super) fn rebuilt_by(&self, members: impl Iterator<Item = MemberId> + Clone) -> Position {
         let machines = members.map(|member| &self.machines[usize::from(member.get() - 1)]);
         let mut reached = machines.clone().map(|machine| machine.store.flushed).max().unwrap_or_default();
         loop {

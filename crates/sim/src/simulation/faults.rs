@@ -62,6 +62,8 @@ pub enum DiskFault {
     RolledBack,
     /// A bit flipped, a file shortened or a file gone.
     Damaged,
+    /// Both state files gone, and all else as it was.
+    StateLost,
 }
 
 impl World {
@@ -159,6 +161,12 @@ impl World {
             (DiskFault::Copied, Some(backup)) => machine.disk = backup.copy(),
             (DiskFault::Overwritten, Some(backup)) => machine.disk.overwrite_with(&backup),
             (DiskFault::RolledBack, Some(backup)) => machine.disk = backup,
+            (DiskFault::StateLost, _) => {
+                let files = machine.disk.files().into_iter();
+                files
+                    .filter(|(name, _)| name.starts_with("state-"))
+                    .for_each(|(name, _)| machine.disk.delete(&name));
+            }
             (DiskFault::Damaged, _) => match (machine.disk.files().choose(random), random.random_range(0..3))
             {
                 (Some((name, size)), 0) => machine.disk.flip_bit(name, random.random_range(0..=size * 8)),

@@ -1,11 +1,13 @@
 //! The seeded simulator.
 //!
-//! A seed picks a cluster, its limits and a mix of faults ([`Plan`]). The run then has three acts:
+//! A seed picks a cluster, its limits and a mix of faults ([`Plan`]). The run then has three acts, or four:
 //!
 //! 1. **Chaos**, with safety checked at every step.
 //! 2. **A bare majority** is healed, and must commit and confirm reads.
 //! 3. **Everyone** is healed, and must end up voting, each with a copy of the data and with the
 //!    same outcomes.
+//! 4. In one run of three, **a majority is lost** in more chaos. The rest are forced to go on, the
+//!    lost members come back, and the third act is played again.
 //!
 //! The Paxos core, the files under it, and all that trims them, fills them and keeps outcomes are
 //! the real code. The disk, the network, the clocks and the database are simulated.
@@ -13,6 +15,7 @@
 mod copies;
 mod database;
 mod faults;
+mod force;
 mod history;
 mod host;
 mod machine;
@@ -54,6 +57,7 @@ pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {
 }
 
 fn play(world: &mut World) -> Verdict {
+    let weather = world.plan.clone();
     world.run_for(world.plan.chaos)?;
     if world.plan.loses_majority_of_disks {
         // Such a cluster may rightly wait for ever, but must still never be wrong.
@@ -67,6 +71,14 @@ fn play(world: &mut World) -> Verdict {
         world.heal(&majority);
         demand_progress(world, &majority)?;
     }
+    heal_and_audit(world)?;
+    if weather.seed.is_multiple_of(3) && world.lose_majority_and_force(weather)? {
+        heal_and_audit(world)?;
+    }
+    Ok(())
+}
+
+fn heal_and_audit(world: &mut World) -> Verdict {
     world.heal(&world.members());
     world.run_until("every member to vote", PATIENCE * LEASE, World::everyone_votes)?;
     let members: Vec<_> = world.oracle.base().membership.members().iter().map(|member| member.id).collect();

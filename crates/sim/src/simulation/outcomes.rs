@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use synod_types::{MemberId, Outcome, Slot, TxnId};
 
 use super::plan::LEASE;
@@ -26,8 +27,10 @@ impl World {
                 !self.oracle.is_committed(id) && self.oracle.base().last_chance(id.epoch).is_some()
             }
             Outcome::Pending => true,
-            // No run lasts as long as outcomes are kept.
-            Outcome::Forgotten => self.plan.loses_majority_of_disks,
+            // No run lasts as long as outcomes are kept, but they can be lost with a majority.
+            Outcome::Forgotten => {
+                self.plan.loses_majority_of_disks || self.oracle.base().epoch().is_forced_since(id.epoch)
+            }
         };
         ensure!(is_true, "member {member} calls transaction {id} {outcome}");
         self.counts.lookups += 1;
@@ -42,6 +45,7 @@ impl World {
     pub(super) fn audit_outcomes(&mut self, members: &[MemberId], patience: Duration) -> Verdict {
         let mut ids: Vec<_> = (0..AUDITED).filter_map(|_| self.draw_id()).collect();
         ids.retain(|&id| self.oracle.is_committed(id) || self.oracle.base().closed_at(id.epoch).is_some());
+        ids.extend(self.oracle.fates_changed().choose_multiple(&mut self.random, AUDITED));
         let end = self.now + patience;
         for (&member, &id) in members.iter().flat_map(|member| ids.iter().map(move |id| (member, id))) {
             while self.look_up(member, id)? == Outcome::Pending {
@@ -52,8 +56,11 @@ impl World {
         Ok(())
     }
 
-    /// A chosen ID, or one soon after it, which may well have been refused.
+    /// A chosen ID, or one soon after it, which may well have been refused, or one that was forced.
     fn draw_id(&mut self) -> Option<TxnId> {
+        if self.oracle.fates_changed().next().is_some() && self.random.random() {
+            return self.oracle.fates_changed().choose(&mut self.random);
+        }
         let slot = Slot(self.random.random_range(0..=self.oracle.base().slot.0));
         let id = self.oracle.entry(slot)?.batch()?.through().id;
         let later = if self.random.random() { self.random.random_range(0..30) } else { 0 };

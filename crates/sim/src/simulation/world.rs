@@ -36,6 +36,9 @@ pub struct Counts {
     pub bytes_filled: u64,
     pub rebuilds: u64,
     pub lookups: u64,
+    pub forces: u64,
+    pub forces_refused: u64,
+    pub logs_set_aside: u64,
 }
 
 impl Counts {
@@ -55,6 +58,9 @@ impl Counts {
         self.bytes_filled += other.bytes_filled;
         self.rebuilds += other.rebuilds;
         self.lookups += other.lookups;
+        self.forces += other.forces;
+        self.forces_refused += other.forces_refused;
+        self.logs_set_aside += other.logs_set_aside;
     }
 }
 
@@ -332,6 +338,9 @@ impl World {
         let timeout = core.next_timeout(now);
         ensure!(timeout > now, "member {member} would spin: its next timeout has passed");
         self.oracle.observe(core, &outputs)?;
+        if outputs.iter().any(|output| matches!(output, Output::Halt(_))) {
+            return self.set_log_aside(member);
+        }
         if let Some(database) = database {
             let (committed, refused) = database.answer(core, &self.oracle)?;
             self.counts.acknowledged += committed;
