@@ -103,11 +103,10 @@ impl Recovery {
             let applied = usable.map_or(Position(0), |store| store.applied.position);
             safe = safe.max(applied).max(survivor.chosen_position());
             let flushed = usable.map_or(Position(0), |store| store.flushed);
-            holdings.push(Holdings { flushed, log: survivor.files.clone() });
+            let log = survivor.files.iter().copied().chain([survivor.unchosen_in(&best.log)]).collect();
+            holdings.push(Holdings { flushed, log });
         }
-        // The others' unchosen entries are cut, or are among these.
         let needed = best.log.tip.position;
-        holdings.push(Holdings { flushed: Position(0), log: vec![(best.chosen_position(), needed)] });
         let held = Holdings::rebuildable_through(&holdings);
         if held < needed && !planted::is_on(Bug::ForceIgnoresHoles) {
             return Err(ForceRefused::Incomplete { held, needed });
@@ -133,6 +132,14 @@ impl Survivor {
 
     fn chosen_position(&self) -> Position {
         Position(self.log.tip.position.0.saturating_sub(self.unchosen.len() as u64))
+    }
+
+    /// The stretch of its unchosen transactions that `log` has too. The rest will be cut.
+    fn unchosen_in(&self, log: &Base) -> (Position, Position) {
+        let after = self.chosen_position();
+        let tips = self.unchosen.iter().zip(after.next().0..);
+        let tips = tips.map(|(&id, position)| Tip { id, position: Position(position), ..Tip::default() });
+        (after, tips.take_while(|&tip| log.includes(tip)).last().map_or(after, |tip| tip.position))
     }
 
     /// Whether it is a member of `best`'s log, and all that it takes for chosen is in that log. An
@@ -181,7 +188,7 @@ mod tests {
         let skipped = survivor(1, 100, 100, &[(0, 10), (90, 100)], Some(10));
         let refusal = ForceRefused::Incomplete { held: Position(10), needed: Position(100) };
         assert_eq!(Recovery::plan(std::slice::from_ref(&skipped)), Err(refusal));
-        let recovery = Recovery::plan(&[skipped, survivor(2, 95, 95, &[], Some(92))]).unwrap();
+        let recovery = Recovery::plan(&[skipped, survivor(2, 85, 95, &[], Some(85))]).unwrap();
         assert_eq!((recovery.source.get(), recovery.safe), (1, Position(100)));
     }
 
