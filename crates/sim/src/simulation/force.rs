@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use synod_segments::SimDisk;
 use synod_storage::Storage;
-use synod_types::{ForceRefused, MemberId, Recovery, StoreState, Survivor};
+use synod_types::{ForceRefused, MemberId, Recovery, Slot, StoreState, Survivor};
 
 use super::faults::{DiskFault, Fault};
 use super::plan::{LEASE, Plan, around};
@@ -35,7 +35,18 @@ impl World {
             Ok(recovery) => recovery,
             Err(refusal) => {
                 self.note(|| format!("force is refused: {refusal}"));
-                self.counts.forces_refused += u64::from(matches!(refusal, ForceRefused::Incomplete { .. }));
+                if let ForceRefused::Incomplete { needed, .. } = refusal {
+                    self.counts.forces_refused += 1;
+                    // A store that is ahead of every log holds it all, but cannot be gone on from.
+                    // Nor is a member asked that some log has removed.
+                    let is_listed = |member, it: &Survivor| {
+                        it.log.slot == Slot(0) || it.log.membership.get(member).is_some()
+                    };
+                    let usable = up.iter().copied().filter(|&member| {
+                        self.applied(member) <= needed && survivors.iter().all(|it| is_listed(member, it))
+                    });
+                    ensure!(self.rebuilt_by(usable) < needed, "force is refused, though all is there");
+                }
                 return Ok(false);
             }
         };
