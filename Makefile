@@ -44,7 +44,7 @@ model: ## Explore every state of the Paxos core within small bounds
 	@scripts/model
 
 .PHONY: planted
-planted: ## Show that the simulator catches each of six planted bugs
+planted: ## Show that the simulator catches each planted bug
 	@scripts/planted
 
 .PHONY: fuzz

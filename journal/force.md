@@ -60,10 +60,29 @@ start them together. A member that returns finds out by itself:
 
 A divergence with no recovery behind it still stops the node, because a person should look at that.
 
+## In the simulator
+
+One run in three now ends with a lost majority, a recovery and the members' return. The first 5,000 seeds force 1,433 times,
+are refused 60 times for want of a copy, and set 647 logs aside. With the two fixes taken out (`ForceIgnoresHoles`,
+`OutcomesAhead`), seeds 48 and 18 fail. The six cluster tests were all passing when the simulator first ran, and it still
+found six more bugs:
+
+| runs that failed | bug |
+|---|---|
+| 22 of 1,000 | A kept store behind the trimmed log waited for a majority of the *members* to say that they lack an entry. After a recovery most members are dead and have no vote. Only voters count now |
+| 9 of 1,000 | A member that had come back served its lost entries to peers until it heard from the leader. Filling checked them against the epoch table; a reader at a hole did not |
+| 3 of 2,000 | Outcomes that only the lost members had left a gap that waited for them, until trimming spread it over new commits. Once every voter lacks them they are given up, as far as the forced epoch and no further |
+| 2 of 2,000 | I had a returning member look for the forced epoch's record. But if the forced log holds refused entries, the conflict comes before that record, and the member had cut its commits by then. Every piece of a log now names the recoveries in it |
+| 3 of 3,000 | The recovery was refused though all was there: a hole in the best log was bridged by another survivor's unchosen entries, which I had not counted |
+| 1 of 4,000 | A survivor whose own log had removed it was kept, and the election adopted its higher log, unannounced |
+
+The simulated store has only positions, so the store's own check for lost rows is covered by the cluster tests alone.
+
 ## What is left
 
 - Given-up members that are a majority of the old voters, and that run where no kept member can reach them, form a second
   cluster. No protocol can prevent that. When the two meet, the older era gives way and keeps its files.
 - If the only copy of the rows is a store that is ahead of every log, the command refuses. Going on from that store would
   need a base made up from its last transaction.
+- A running member whose own log has removed it is given up, even if that log is the highest. It keeps its files.
 - The plan believes a log file until a read or the scrubber finds it damaged.
