@@ -80,8 +80,11 @@ impl Session {
     ) -> Result<Position> {
         let table = plan.table.as_ref().expect("only a table's rows are locked");
         let mut slots = self.call_functions(&plan.slots, None).await?;
-        let wanted =
-            if plan.aggregated { u64::MAX } else { plan.rows.offset.saturating_add(plan.rows.limit) };
+        let wanted = match plan.rows.limit {
+            0 => 0,
+            _ if plan.aggregated => u64::MAX,
+            limit => plan.rows.offset.saturating_add(limit),
+        };
         open.locked = true;
         open.txn.start_statement();
         let scope = Scope::new(&slots, Strictness::Lenient);

@@ -124,6 +124,10 @@ impl Decimal {
 
     /// The quotient, cut where MySQL cuts it. The divisor is not zero.
     pub(crate) fn divided_by(self, divisor: Self) -> Option<Self> {
+        if self.is_zero() {
+            // MySQL keeps no digits of a zero, which changes where a later division is cut.
+            return Some(Self::new(0, 0));
+        }
         let grouped = self.scale.next_multiple_of(GROUP) + divisor.scale.next_multiple_of(GROUP);
         let wanted = grouped.max((self.scale + divisor.scale + DIVISION_DIGITS).next_multiple_of(GROUP));
         let divisor = divisor.trimmed();

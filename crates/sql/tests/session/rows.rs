@@ -172,3 +172,12 @@ async fn the_extremes_of_a_column_with_nulls_are_found_with_and_without_locks() 
         }
     }
 }
+
+#[tokio::test]
+async fn two_corners_in_which_mariadb_once_disagreed() {
+    let script = [
+        ("SELECT SUM(id + 9223372036854775807) FROM accounts LIMIT 0 FOR UPDATE", ""),
+        ("SELECT (0.0000000000 / 1.44 + 1.44) / -50.94", "-0.028268551236749116"),
+    ];
+    Server::start().await.client().await.expect(&script).await;
+}
