@@ -37,6 +37,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [sql-parser](sql-parser.md): a hand-written parser, and no plan cache
 - [sql-answers](sql-answers.md): when a session may answer, and what an ID names
+- [rollback-and-retry](rollback-and-retry.md): what an error does to a transaction, and what it may claim
+- [range-writes](range-writes.md): a hole in snapshot isolation, and the test that hid it
 - [mysql-server](mysql-server.md): the protocol, and the threads that serve it
 - [router](router.md): finding the primary, and leaving a former one
 

@@ -27,6 +27,11 @@ The long runs used one store behind the real MySQL server, without a log. The te
 row, so its aggregates run with the index off. `x % 3` can be a decimal `-0.00` that is unequal to `0.00`. The double 2^63 is stored
 as the largest `BIGINT`. These and the rest are in docs/sql.md.
 
+**Locking aggregates and `NULL`s** came in c02cc91, which changed what every seed means. The default seeds then found the abort
+that [bugs-sql](bugs-sql.md) tells of. Longer runs, on a cluster, found that an aggregate with `LIMIT 0 FOR UPDATE` still read its
+rows (seed 161), and that MariaDB keeps no digits of a zero quotient (seed 74). With both mended, seeds 0-999 agree in 636,958
+answers. Seed 1018 still differs: a product of 78 digits overflows here, and does not there.
+
 **What it cannot see.** It has one session, so isolation has tests of its own. Filters are built so that they cannot fail, because
 which rows a filter meets is each planner's choice; a hundred hand-written edge cases covered that once, and gave the
 "stricter" list of the reference.

@@ -16,6 +16,19 @@ inserted leave as soon as they may, or a ledger's stream of payments would push 
 **Deadlocks** are found by following one chain before each wait, under one mutex that uncontended locks never touch.
 Getting a lock cannot close a cycle, since the new holder waits for nothing. Who gets it is in [hot-rows.md](hot-rows.md).
 
+**The victim** was at first whoever closed the cycle, which needs nobody to be woken. But that is nearly always the
+transaction that takes most locks. Since 1790133 it is the one that has locked and written fewest rows; a sleeper leaves
+that count when it begins to wait, so uncontended locks pay nothing. Choosing the youngest was the alternative (not
+built): it would let an old transaction that has done next to nothing undo a batch job. One transaction over 2,000 rows, among
+twelve sessions that each update two:
+
+| victim | in `sql/tests/session/deadlocks.rs` | short ones that failed there | on a cluster, for 10 s |
+|---|---|---|---|
+| closes the cycle | 0 of 50 committed | 5 of 7,589 | 9 of 1,351 committed |
+| has done least | 50 of 50 | 416 of 6,185 | 441 of 441 |
+
+A long transaction that begins with a plain read can still lose to short ones, by 1020. It should lock what it reads.
+
 **Conflicts (1020)** need to know when a row last changed, also after it has left memory. Each stored row carries its
 position (3 to 5 bytes). A deleted row carries nothing, so for a key with no row the snapshot is asked whether it had
 one. A key that was inserted *and* deleted since, and then evicted, goes unnoticed; it is as the snapshot showed it, so
