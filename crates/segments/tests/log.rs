@@ -177,6 +177,24 @@ fn an_old_watermark_does_not_remove_newer_segments() {
     assert_eq!((log.end(), missing(&log), log.is_end_certain()), (point(30), vec![], false));
 }
 
+/// A record of a lower generation than the one before it counts as cut.
+#[test]
+fn an_old_watermark_does_not_cost_the_records_that_are_added_later() {
+    let disk = disk_with(2);
+    let old = disk.copy();
+    old.delete(&tail_of(&old).0);
+    for index in 3..=6 {
+        if index == 6 {
+            disk.overwrite_with(&old);
+        }
+        let mut log = open(&disk);
+        log.append(point(index).key, &payload(index)).unwrap();
+        log.sync().unwrap();
+    }
+    let log = open(&disk);
+    assert_eq!((log.end(), missing(&log), log.is_end_certain()), (point(6), vec![], false));
+}
+
 #[test]
 fn a_patch_fills_a_hole_and_outlives_a_restart() {
     let disk = disk_with(30);
@@ -208,6 +226,46 @@ fn files_of_another_owner_never_validate_and_those_of_another_version_are_refuse
     let future = Wrapper { magic: b"SynodEnd", version: 99 }.wrap(b"");
     disk.create("watermark").unwrap().write_at(&future, 0).unwrap();
     assert_eq!(Log::open(Arc::new(disk), OPTIONS).err().unwrap().kind(), ErrorKind::Unsupported);
+}
+
+/// A build that took such a segment for damaged would replace it, and a later build would miss it.
+#[test]
+fn a_segment_names_its_version_and_one_of_another_version_is_refused() {
+    let disk = disk_with(5);
+    let tail = disk.open(&tail_of(&disk).0).unwrap().unwrap();
+    let future = Wrapper { magic: b"SynodSeg", version: 99 };
+    assert_eq!(future.open(&tail.read_all().unwrap()).unwrap_err().kind(), ErrorKind::Unsupported);
+
+    tail.write_at(&future.wrap(b""), 0).unwrap();
+    assert_eq!(Log::open(Arc::new(disk), OPTIONS).err().unwrap().kind(), ErrorKind::Unsupported);
+}
+
+#[test]
+fn damage_in_the_tail_outlives_a_cut_only_if_it_lies_before_the_cut() {
+    for (keep, lost) in [(25, vec![]), (26, vec![]), (28, vec![27])] {
+        let disk = disk_with(30);
+        let mut log = open(&disk);
+        disk.flip_bit(&tail_of(&disk).0, 8 * 900);
+        assert_eq!(missing(&log), [27]);
+        log.cut(point(keep)).unwrap();
+        for index in keep + 1..=30 {
+            log.append(point(index).key, &payload(index)).unwrap();
+        }
+        log.sync().unwrap();
+        let known: Vec<_> = log.segments().holes().iter().map(|hole| hole.through.index).collect();
+        assert_eq!((known, missing(&log)), (lost.clone(), lost), "cut to {keep}");
+    }
+}
+
+#[test]
+fn a_file_of_another_log_makes_it_mixed_only_as_far_as_that_file_reaches() {
+    let (disk, other) = (disk_with(30), SimDisk::new(0));
+    let mut log = open(&other);
+    (1..=7).for_each(|index| log.append(point(index).key, &[0; 650]).unwrap());
+    [&tail_of(&other).0, "watermark"].iter().for_each(|name| other.delete(name));
+    disk.overwrite_with(&other);
+    let log = open(&disk);
+    assert_eq!([5, 6].map(|index| log.is_mixed_after(point(index))), [true, false]);
 }
 
 #[test]

@@ -105,6 +105,7 @@ impl File for SimFile {
         let rest = self.inode(state)?.cached.get(offset as usize..).unwrap_or_default();
         let length = rest.len().min(buffer.len());
         buffer[..length].copy_from_slice(&rest[..length]);
+        state.bytes_read += length as u64;
         Ok(length)
     }
 

@@ -34,6 +34,7 @@ struct State {
     life: u64,
     lock: Weak<()>,
     operations: u64,
+    bytes_read: u64,
     fail_from: Option<u64>,
     capacity: Option<u64>,
 }
@@ -51,6 +52,7 @@ impl SimDisk {
             life: 0,
             lock: Weak::new(),
             operations: 0,
+            bytes_read: 0,
             fail_from: None,
             capacity: None,
         })
@@ -98,6 +100,11 @@ impl SimDisk {
     /// How many changes and syncs have been asked for.
     pub fn operations(&self) -> u64 {
         self.0.lock().operations
+    }
+
+    /// How many bytes have been read.
+    pub fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
     }
 
     /// Makes writes fail that would take the files beyond so many bytes in all.
