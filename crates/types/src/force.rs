@@ -218,6 +218,17 @@ mod tests {
     }
 
     #[test]
+    fn a_removed_member_and_one_with_other_chosen_entries_are_not_kept() {
+        let mut best = survivor(1, 10, 10, &[(0, 10)], None);
+        best.log.epochs.push(EpochStart { epoch: Epoch(21), slot: Slot(9), ..best.log.epochs[0] });
+        best.log.membership = best.log.membership.without(MemberId::new(2));
+        let others = [survivor(2, 5, 5, &[], None), survivor(3, 8, 8, &[], None)];
+        for other in others {
+            assert_eq!(Recovery::plan(&[best.clone(), other]).unwrap().keep, [best.node]);
+        }
+    }
+
+    #[test]
     fn voters_that_wait_for_a_dead_member_are_no_majority() {
         let plan = |count, is_waiting| {
             let waiting = |member| Survivor { is_waiting, ..survivor(member, 5, 5, &[(0, 5)], None) };

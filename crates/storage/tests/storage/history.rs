@@ -122,3 +122,37 @@ fn a_reader_beside_a_writer_that_cuts_sees_chosen_entries_and_no_damage() {
     });
     assert_eq!((missing(&history, &chain), history.take_damage()), (vec![], vec![]));
 }
+
+#[test]
+fn the_positions_held_leave_out_holes_and_what_is_not_chosen() {
+    let chain = Chain::through(60);
+    let mut storage = open(&Chain::through(12).on_disk(5)).storage;
+    storage.write(&Write::Skip { keep: Slot(8), durable: chain.durable_at(20) }).unwrap();
+    storage.write(&Write::Append(chain.between(20, 60))).unwrap();
+    let held = |chosen| {
+        let stretches = storage.history().positions(Position(chosen));
+        stretches.into_iter().map(|(after, through)| (after.0, through.0)).collect::<Vec<_>>()
+    };
+    assert_eq!(held(100), [(0, 12), (36, 100)]);
+    assert_eq!(held(36), [(0, 12)]);
+}
+
+#[test]
+fn one_filler_fills_several_holes_from_the_first_slot_on_and_takes_nothing_unchosen() {
+    let (chain, disk) = (Chain::through(21), created(0));
+    let mut storage = open(&disk).storage;
+    storage.write(&Write::Skip { keep: Slot(1), durable: chain.durable_at(20) }).unwrap();
+    let history = storage.history();
+    let mut filler = history.filler();
+    assert!(filler.push(&chain.between(20, 21)[0]).is_err());
+    assert!(filler.push(&Entry { slot: Slot(1), epoch: Epoch(0), ..chain.0[0].clone() }).is_err());
+
+    chain.between(1, 5).iter().chain(&chain.between(8, 20)).for_each(|entry| filler.push(entry).unwrap());
+    filler.finish().unwrap();
+    assert_eq!(missing(&history, &chain), [6, 7, 8]);
+    assert_eq!(
+        disk.files().iter().filter(|(name, _)| name.ends_with(".patch")).count(),
+        3,
+        "the second is full"
+    );
+}

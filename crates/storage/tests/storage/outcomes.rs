@@ -257,3 +257,124 @@ fn a_peer_s_outcomes_are_taken_only_if_this_log_has_their_entries() {
         assert_eq!(lookup(&ours, 30), absent(0));
     }
 }
+
+fn pages_on(disk: &SimDisk) -> usize {
+    disk.files().iter().filter(|(name, _)| name.starts_with("outcomes-")).count()
+}
+
+#[test]
+fn a_page_is_closed_about_hourly_and_removed_when_it_expires() {
+    let chain = Chain::through(30);
+    let (disk, outcomes) = beside(&chain);
+    for entry in &chain.0 {
+        outcomes.record(entry);
+        outcomes.save(Duration::from_secs(7 * 60 * entry.slot.0), DAY).unwrap();
+    }
+    assert_eq!(pages_on(&disk), 2);
+
+    outcomes.save(DAY / 2, DAY).unwrap();
+    outcomes.save(2 * DAY, DAY).unwrap();
+    assert_eq!(pages_on(&disk), 0);
+    assert_eq!([61, 62].map(|number| lookup(&outcomes, number)), [Lookup::Forgotten, absent(56)]);
+
+    // With nothing left to age, a save writes nothing.
+    let operations = disk.operations();
+    outcomes.save(3 * DAY, DAY).unwrap();
+    assert_eq!(disk.operations(), operations);
+}
+
+#[test]
+fn the_newest_run_beyond_a_gap_need_not_be_recorded_again() {
+    let (chain, outcomes) = (Chain::through(20), outcomes_of(&created(0)));
+    for (after, through) in [(5, 8), (12, 20), (13, 14), (1, 12)] {
+        chain.between(after, through).iter().for_each(|entry| outcomes.record(entry));
+    }
+    assert_eq!(outcomes.through().index, 20);
+}
+
+#[test]
+fn a_page_that_is_damaged_during_a_transfer_voids_the_transfer() {
+    let chain = Chain::through(20);
+    let ((disk, ours), (_, theirs)) = (beside(&chain), beside(&chain));
+    record_hourly(&theirs, &chain);
+    let adoption = ours.adoption();
+    let mut snapshot = theirs.snapshot(adoption.after());
+    let import = adoption.import(snapshot.preface()).unwrap();
+    while let Some(page) = snapshot.next_page().unwrap() {
+        import.add_page(page, hour(20)).unwrap();
+    }
+    disk.flip_bit("outcomes-00000001", 300);
+    assert_eq!((ours.losses(), lookup(&ours, 6), ours.losses()), (0, absent(0), 1));
+
+    import.finish(snapshot.summary());
+    assert_eq!(lookup(&ours, 6), absent(0));
+}
+
+#[test]
+fn outcomes_wait_for_a_log_whose_base_is_not_saved_however_often_they_are_saved() {
+    let chain = Chain::through(20);
+    let outcomes = outcomes_of(&chain.on_disk(5));
+    record_hourly(&outcomes, &chain);
+    assert_eq!(outcomes.saved().index, 5);
+}
+
+#[test]
+fn a_restart_keeps_how_far_outcomes_are_saved_which_log_they_are_of_and_their_age() {
+    let chain = Chain::through(20);
+    let (disk, theirs) = beside(&chain);
+    record_hourly(&theirs, &chain);
+    disk.crash();
+    let theirs = outcomes_of(&disk);
+    assert_eq!(theirs.saved().index, 20);
+
+    let (_, behind) = beside(&Chain::through(10));
+    transfer(&theirs, &behind, hour(0)).unwrap();
+    assert_eq!(lookup(&behind, 30), absent(0));
+
+    let (_, ours) = beside(&chain);
+    transfer(&theirs, &ours, hour(0)).unwrap();
+    ours.save(hour(10), DAY).unwrap();
+    assert_eq!(lookup(&ours, 6), Lookup::Forgotten);
+}
+
+#[test]
+fn ids_that_nobody_can_supply_are_never_called_absent() {
+    let chain = Chain::through(20);
+    let (disk, outcomes) = beside(&chain);
+    outcomes.adoption().give_up(span_of(&chain.0[18]).through, Epoch(11));
+    outcomes.save(hour(0), DAY).unwrap();
+    assert_eq!((outcomes.through().index, lookup(&outcomes, 6)), (20, Lookup::Forgotten));
+
+    // That too holds only of this log.
+    ["state-a", "state-b"].iter().for_each(|name| disk.delete(name));
+    assert_eq!(lookup(&outcomes_of(&disk), 6), absent(0));
+}
+
+#[test]
+fn a_peer_sends_only_the_pages_beyond_what_is_here() {
+    let chain = Chain::through(20);
+    let ((_, ours), (_, theirs)) = (beside(&chain), beside(&chain));
+    // A page is closed at every third entry, the last of them at slot 20.
+    record_hourly(&theirs, &chain);
+    chain.between(1, 17).iter().for_each(|entry| ours.record(entry));
+    let mut snapshot = theirs.snapshot(ours.adoption().after());
+    assert_eq!(std::iter::from_fn(|| snapshot.next_page().unwrap()).count(), 1);
+}
+
+#[test]
+fn a_full_page_is_closed_at_once_and_read_only_for_numbers_near_its_own() {
+    let mut chain = Chain::through(2);
+    let numbers = (0..1 << 20).chain([(1 << 20) + 1]);
+    chain.0.push(batch(&chain.base_at(2), numbers, b""));
+    let disk = created(0);
+    let mut storage = open(&disk).storage;
+    storage.write(&Write::Skip { keep: Base::FOUNDING_SLOT, durable: chain.durable_at(3) }).unwrap();
+    let outcomes = storage.history().open_outcomes().unwrap();
+    chain.0.iter().for_each(|entry| outcomes.record(entry));
+    outcomes.save(hour(0), DAY).unwrap();
+    assert_eq!((pages_on(&disk), lookup(&outcomes, 1 << 20)), (1, absent((1 << 20) + 1)));
+
+    let before = disk.bytes_read();
+    lookup(&outcomes, 1 << 21);
+    assert_eq!(disk.bytes_read(), before);
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 
-use synod_segments::{RealFolder, SimDisk};
+use synod_segments::{Folder, RealFolder, SimDisk, Wrapper};
 use synod_storage::{Error, Options, Renewal, Storage};
 use synod_types::*;
 
@@ -180,4 +180,26 @@ fn a_full_disk_says_so_and_keeps_its_vote_once_mended() {
     // The entry that failed may have been written all the same.
     assert!([&chain.0[..synced], &chain.0[..=synced]].contains(&&opened.recovered.entries[..]));
     assert_eq!(opened.renewal, None);
+}
+
+#[test]
+fn a_vote_is_lost_once_for_each_cause_and_the_cause_is_named() {
+    let causes: [(fn(&SimDisk), _); 3] = [
+        (|disk| ["state-a", "state-b"].iter().for_each(|name| disk.delete(name)), Renewal::StateLost),
+        (|disk| disk.delete("watermark"), Renewal::EndUnknown),
+        (|disk| Storage::revoke_vote(disk).unwrap(), Renewal::Copied),
+    ];
+    for (cause, named) in causes {
+        let disk = Chain::through(9).on_disk(5);
+        cause(&disk);
+        assert_eq!(open(&disk).renewal, Some(named));
+        assert_eq!(open(&disk).renewal, None);
+    }
+}
+
+#[test]
+fn a_folder_of_another_version_is_not_reported_as_a_failed_disk() {
+    let (disk, future) = (created(0), Wrapper { magic: b"SynodSta", version: 99 });
+    disk.create("state-a").unwrap().write_at(&future.wrap(b""), 0).unwrap();
+    assert!(matches!(try_open(&disk), Err(Error::Version(_))));
 }
