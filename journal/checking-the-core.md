@@ -57,7 +57,30 @@ with a settled primary. Messages arrive in any order or never; a leader backs up
 It found nothing that the simulator had not. These did **not** finish in the 200 s they were given, so they are not
 covered: 3 elections; an election with an append and a read, with two appends and a power cut, with a member change and an
 append or a power cut, or with two member changes; two elections with a member change; an append with two member changes.
-Nor did an append with a member change and a power cut, in 57 minutes of one core.
+
+### An append, a member change and a power cut
+
+This model did not finish in 57 minutes of one core, and 761b054 dropped it. Most of its states come from a new member
+catching up: five messages to it, each of which may overtake the others, be rejected and be sent again. A power cut
+multiplies that by about 230, since every fsync becomes a step. We tried to shrink it on a copy with two founders:
+
+| on two founders, at 7d5f8ee | without the power cut | with it | |
+|---|--:|--:|---|
+| as it was | 3,686 | 845,094 | |
+| skip a delivery that changes nothing | 2,842 | 694,293 | Sound, since a message need never arrive. Not worth its code |
+| that, and forget how far a sender's disk had got | 1,936 | 145,482 | Not sound: it blinds the witnesses |
+| never remove a delivered message | 6,029 | not in 8 s | We expected fewer states, as it merges the subsets of stale messages. The rejections pile up instead |
+| **connections lose messages but keep their order** | | 75,446 | A narrower bound, not a reduction. It is what TCP does, short of a reconnection |
+
+So the model is back in two forms, which cover each other's gap. Both passed at 7d5f8ee.
+
+| led, 1 append, 1 member added or removed, 1 power cut | states | deepest | where |
+|---|--:|--:|---|
+| 2 founders, messages in any order | 845,094 | 33 | `make test` |
+| 3 founders, `--in-order` | 20,056,403 | 42 | `make model`: 18 minutes of one core, on a busy machine |
+
+Three founders with messages in any order are still not covered. Without the power cut, keeping the order takes them from
+4,738,130 states to 44,395.
 
 Our first model had no end. A reordered `Accept` is rejected, the resend can be reordered too, and the counter that
 tells the attempts apart makes each round a new state.

@@ -38,6 +38,7 @@ fn small_models_are_safe() {
         Bounds { elections: 1, appends: 1, ..led },
         Bounds { changes: 1, crashes: 1, ..led },
         Bounds { changes: 2, ..led },
+        Bounds { members: 2, appends: 1, changes: 1, crashes: 1, ..led },
         Bounds { appends: 1, wipes: 1, ..led },
         Bounds { appends: 1, reads: 1, ..led },
     ] {

@@ -24,6 +24,9 @@ pub struct Bounds {
     /// Begin with member 1 as the primary of a settled epoch.
     #[arg(long)]
     pub led: bool,
+    /// A connection may lose any message but reorders none, as with TCP. This leaves far fewer states.
+    #[arg(long)]
+    pub in_order: bool,
     /// Elections begun.
     #[arg(long, default_value_t = 0)]
     pub elections: u8,

@@ -27,7 +27,8 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     nodes: Vec<Shared<Node>>,
-    /// In order of hash, so that the order of sending leaves no trace.
+    /// In order of hash, so that the order of sending leaves no trace. If the bounds keep that
+    /// order, they are sorted by connection only.
     messages: Vec<Shared<(MemberId, Envelope)>>,
     oracle: Shared<Oracle>,
     left: Bounds,
@@ -37,6 +38,11 @@ pub struct State {
 
 fn index(member: MemberId) -> usize {
     usize::from(member.get() - 1)
+}
+
+/// The connection that carries a message. Each way between two members there are two.
+fn connection((to, envelope): &(MemberId, Envelope)) -> (MemberId, MemberId, bool) {
+    (envelope.from.node.member, *to, envelope.message.is_bulk())
 }
 
 impl State {
@@ -74,7 +80,8 @@ impl State {
 
     pub(super) fn has_done_all(&self, bounds: &Bounds) -> bool {
         let base = self.oracle.base();
-        self.left == Bounds { members: bounds.members, led: bounds.led, ..Bounds::default() }
+        let Bounds { members, led, in_order, .. } = *bounds;
+        self.left == Bounds { members, led, in_order, ..Bounds::default() }
             && base.tip.position.0 == u64::from(bounds.appends)
             && !base.epochs.is_empty()
             && self.members().all(|member| !self.oracle.is_reading(member))
@@ -104,7 +111,14 @@ impl State {
     fn apply(&mut self, action: Action) -> Option<()> {
         match action {
             Action::Deliver(at) => {
-                let (to, envelope) = (*self.messages.remove(at)).clone();
+                let message = self.messages.remove(at);
+                if self.left.in_order {
+                    // The messages that it has passed are lost.
+                    let first =
+                        self.messages.partition_point(|other| connection(other) < connection(&message));
+                    self.messages.drain(first..at);
+                }
+                let (to, envelope) = (*message).clone();
                 self.change(to, |node, _| {
                     // A lease may seem to have run out at any moment.
                     if let (Message::Prepare { .. }, Some(leader)) = (&envelope.message, node.core.leader()) {
@@ -205,7 +219,10 @@ impl State {
         (self.nodes[index(member)], self.oracle) = (Shared::new(node), Shared::new(oracle));
         let messages = std::mem::take(&mut self.messages);
         self.messages = messages.into_iter().filter(|message| self.matters(message.0, &message.1)).collect();
-        self.messages.sort_by_key(|message| message.digest);
+        match self.left.in_order {
+            true => self.messages.sort_by_key(|message| connection(message)),
+            false => self.messages.sort_by_key(|message| message.digest),
+        }
         self.messages.dedup();
         Some(())
     }
