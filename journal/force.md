@@ -43,7 +43,8 @@ A deposed primary's store may also have heard of the refusal from a peer. That l
 The clock is only a floor: a recovery also skips a whole era beyond what the survivors have seen. So a wrong clock
 matters only for a second recovery by members that missed the first. The price is transaction IDs with 14 digits before
 the dash. The gain, beyond uniqueness, is that any member can tell from two epochs that a recovery lies between them,
-with nothing new in the log.
+with nothing new in the log. The leap first collided with the rule that ignores messages implausibly far ahead: four cluster
+tests failed, while the simulator passed because it retries for longer. That rule now counts epochs only beyond the clock's range.
 
 ## Members that come back
 

@@ -20,7 +20,7 @@ const STRIDE: u64 = 1 << 40;
 impl Core {
     /// Whether the message may be acted on. If not, it counts as lost.
     pub(crate) fn is_plausible(&mut self, envelope: &Envelope) -> bool {
-        let own = max([self.promised.0, self.log.end().0, self.log.tip().position.0, self.me.boot]);
+        let own = max([count(self.promised), self.log.end().0, self.log.tip().position.0, self.me.boot]);
         let is_in_reach = largest_count(envelope) <= own.max(self.stretched).saturating_add(STRIDE);
         if !is_in_reach {
             self.stretched = own.max(self.stretched).saturating_add(STRIDE);
@@ -33,32 +33,46 @@ impl Core {
     }
 }
 
+/// A forced recovery leaps to an epoch that it takes from the time of day, and must be heard at once.
+/// Those epochs are a tiny part of the range, so only what lies beyond them counts.
+fn count(epoch: Epoch) -> u64 {
+    epoch.0.saturating_sub(Epoch::LAST_FROM_CLOCK.0)
+}
+
 fn max(counts: impl IntoIterator<Item = u64>) -> u64 {
     counts.into_iter().max().unwrap_or(0)
 }
 
 /// The largest epoch, slot, position, boot or round. Nonces and incarnations are random, and are not counts.
 fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
-    let mark = |mark: Mark| mark.promised.0.max(mark.slot.0);
+    let mark = |mark: Mark| count(mark.promised).max(mark.slot.0);
     let witness = |seen: &Witness| max([seen.boot, mark(seen.began), mark(seen.reached)]);
-    let in_summary = |summary: &Summary| max([summary.last_epoch.0, summary.end.0, summary.chosen.0]);
-    let in_held = |held: &Held| max([held.agreed.0, held.end.0, held.last_epoch.0]);
+    let in_summary = |summary: &Summary| max([count(summary.last_epoch), summary.end.0, summary.chosen.0]);
+    let in_held = |held: &Held| max([held.agreed.0, held.end.0, count(held.last_epoch)]);
     let in_message = match message {
         Message::Probe { .. } | Message::Survey | Message::Testimony | Message::Confirm { .. } => 0,
         Message::Willing { summary } => in_summary(summary),
-        Message::Prepare { epoch, .. } | Message::Outranked { promised: epoch } => epoch.0,
+        Message::Prepare { epoch, .. } | Message::Outranked { promised: epoch } => count(*epoch),
         Message::Promise { epoch, summary, .. } | Message::Surveyed { promised: epoch, summary, .. } => {
-            epoch.0.max(in_summary(summary))
+            count(*epoch).max(in_summary(summary))
         }
-        Message::Fetch { epoch, held } | Message::Reject { epoch, held, .. } => epoch.0.max(in_held(held)),
-        Message::Fetched { epoch, piece, .. } => epoch.0.max(largest_in_piece(piece)),
-        Message::Accept(accept) => max([accept.epoch.0, accept.chosen.0, largest_in_piece(&accept.piece)]),
-        Message::Beat(beat) => {
-            max([beat.epoch.0, beat.round, beat.chosen.0, beat.retention.flushed.0, beat.retention.needed.0])
+        Message::Fetch { epoch, held } | Message::Reject { epoch, held, .. } => {
+            count(*epoch).max(in_held(held))
         }
+        Message::Fetched { epoch, piece, .. } => count(*epoch).max(largest_in_piece(piece)),
+        Message::Accept(accept) => {
+            max([count(accept.epoch), accept.chosen.0, largest_in_piece(&accept.piece)])
+        }
+        Message::Beat(beat) => max([
+            count(beat.epoch),
+            beat.round,
+            beat.chosen.0,
+            beat.retention.flushed.0,
+            beat.retention.needed.0,
+        ]),
         Message::Ack(ack) => {
             let StoreReport { applied, flushed, .. } = ack.store.report;
-            max([ack.epoch.0, ack.round, ack.matched.0, ack.accepted.0, applied.0, flushed.0])
+            max([count(ack.epoch), ack.round, ack.matched.0, ack.accepted.0, applied.0, flushed.0])
         }
         Message::Confirmed { position, .. } => position.0,
     };

@@ -87,6 +87,9 @@ impl Epoch {
     /// or crosses into the next. Only a forced recovery skips an era.
     const ERA: u64 = 1_000_000;
 
+    /// The highest era that is taken from the time of day begins here, in the year 2152.
+    pub const LAST_FROM_CLOCK: Self = Self(4_000_000_000 * Self::ERA);
+
     /// The start of 2026, in seconds since 1970.
     const FIRST_ERA_BEGAN: u64 = 1_767_225_600;
 
@@ -101,7 +104,10 @@ impl Epoch {
     /// used twice. They cannot be asked, and may have been forced themselves. So the era is at least
     /// the number of the present second, which no cluster can have reached by elections.
     pub fn forced_for(self, proposer: MemberId, since_1970: Duration) -> Self {
-        let second = since_1970.as_secs().saturating_sub(Self::FIRST_ERA_BEGAN);
+        let second = since_1970
+            .as_secs()
+            .saturating_sub(Self::FIRST_ERA_BEGAN)
+            .min(Self::LAST_FROM_CLOCK.0 / Self::ERA);
         Self(second.max(self.0 / Self::ERA + 2).saturating_mul(Self::ERA)).next_for(proposer)
     }
 
