@@ -59,6 +59,12 @@ impl Retained {
         self.horizon = self.horizon.max(self.retention.flushed);
     }
 
+    fn cover(&mut self, coverage: Coverage) {
+        if coverage.as_of >= self.skipped_to {
+            self.covered_after = coverage.after;
+        }
+    }
+
     pub fn skip_to(&mut self, slot: Slot) {
         (self.covered_after, self.skipped_to) = (None, slot);
     }
@@ -67,9 +73,7 @@ impl Retained {
 impl Core {
     /// Says what this node's files hold. Votes and member changes wait for it.
     pub fn handle_coverage(&mut self, coverage: Coverage) {
-        if coverage.as_of >= self.retained.skipped_to {
-            self.retained.covered_after = coverage.after;
-        }
+        self.retained.cover(coverage);
     }
 
     /// How far the log may be trimmed, as of the leader's last heartbeat.
@@ -81,5 +85,35 @@ impl Core {
     /// a majority's stores have.
     pub fn in_stores(&self) -> Position {
         self.retained.horizon.max(self.store.flushed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn coverage(after: u64, as_of: u64) -> Coverage {
+        Coverage { after: Some(Position(after)), as_of: Slot(as_of) }
+    }
+
+    #[test]
+    fn an_account_of_the_files_from_before_a_skip_is_not_believed() {
+        let mut retained = Retained::default();
+        retained.cover(coverage(0, 5));
+        retained.skip_to(Slot(9));
+        retained.cover(coverage(0, 8));
+        assert_eq!(retained.kept_after(), None);
+        retained.cover(coverage(70, 9));
+        assert_eq!(retained.kept_after(), Some(Position(70)));
+    }
+
+    /// The next leader may not know what the last one allowed.
+    #[test]
+    fn leave_to_trim_counts_as_a_hole_even_after_it_is_withdrawn() {
+        let mut retained = Retained::default();
+        retained.cover(coverage(0, 5));
+        retained.allow(Retention { flushed: Position(50), needed: Position(0) }, Position(40));
+        retained.allow(Retention::default(), Position(60));
+        assert_eq!((retained.retention().flushed, retained.kept_after()), (Position(0), Some(Position(40))));
     }
 }

@@ -6,6 +6,7 @@
 mod absurd_numbers;
 mod appends;
 mod bad_messages;
+mod copies;
 mod disks;
 mod elections;
 mod leases;
