@@ -18,6 +18,8 @@ mod policy;
 mod reader;
 mod scrub;
 mod serve;
+#[cfg(test)]
+mod tests;
 mod trim;
 
 use std::collections::BTreeSet;
