@@ -1,4 +1,4 @@
-//! `synod member add`, `remove` and `replace`.
+//! `synod member add`, `remove`, `replace` and `wait`.
 //!
 //! Each step is harmless to repeat, so a command that was interrupted is simply run again.
 
@@ -58,6 +58,16 @@ pub enum Command {
         #[command(flatten)]
         newcomer: Newcomer,
     },
+    /// Wait until a member votes, serves and is up to date, as after a restart
+    Wait {
+        /// Its number
+        member: MemberId,
+        #[command(flatten)]
+        target: Target,
+        /// How long to wait
+        #[arg(long, default_value = "24h", value_parser = units::parse_duration)]
+        timeout: Duration,
+    },
     /// Restore votes when no majority can form; acknowledged commits may be lost
     ///
     /// The last resort, for when most members' disks are gone for good. The cluster goes on from the best
@@ -99,6 +109,7 @@ pub async fn run(command: Command) -> Result<()> {
             wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
             remove(&target, member, newcomer.wait).await
         }
+        Command::Wait { member, target, timeout } => wait_for_vote(&target.remote()?, member, timeout).await,
         Command::Force(args) => force::run(args).await,
     }
 }
@@ -170,7 +181,7 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Res
     let (began, mut shown) = (Instant::now(), Instant::now());
     loop {
         let report = remote.report().await;
-        let member = report.member(id).with_context(|| format!("member {id} has been removed meanwhile"))?;
+        let member = report.member(id).with_context(|| format!("member {id} is not in the cluster"))?;
         if member.is_healthy() {
             say!("Member {id} has caught up, and votes.");
             return Ok(());

@@ -25,6 +25,7 @@ mod protocol;
 mod reads;
 mod rebuild;
 mod routing;
+mod runbook;
 mod sql;
 mod store_disk;
 mod switchover;

@@ -114,6 +114,12 @@ impl Cluster {
         MODEST.into_iter().fold(Setup { plan, is_proxied: false }, Setup::set)
     }
 
+    /// The cluster that is, or will be, laid out in `folder` on the ports of `block`, within `home`.
+    pub fn laid_out_in(folder: Folder, block: PortBlock, home: TempDir) -> Self {
+        let (ports, children, links) = (block.ports, Mutex::default(), BTreeMap::new());
+        Self { folder, ports, children, links, _block: block, _home: home }
+    }
+
     /// Three members and a router, ready for writes.
     pub async fn start() -> Self {
         Self::of(3).start().await
@@ -169,12 +175,17 @@ impl Cluster {
 
     /// As [`spawn`](Self::spawn), after `prepare` has set, say, the environment or a resource limit.
     pub fn spawn_with(&self, process: Process, prepare: impl FnOnce(&mut std::process::Command)) {
-        assert!(self.pid(process).is_none(), "{process} is running already");
         let mut command = self.folder.command(Path::new(BINARY), process).unwrap();
+        prepare(&mut command);
+        self.spawn_command(process, command);
+    }
+
+    /// Starts a process that is not running, with a command of the caller's own.
+    pub fn spawn_command(&self, process: Process, mut command: std::process::Command) {
+        assert!(self.pid(process).is_none(), "{process} is running already");
         // It dies with the test's thread, so that even a test run that is killed leaves nothing behind.
         // SAFETY: this is one system call, which may be made between fork and exec.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        prepare(&mut command);
         self.children.lock().insert(process, command.spawn().unwrap());
     }
 

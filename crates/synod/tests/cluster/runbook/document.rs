@@ -1,0 +1,32 @@
+//! The commands in docs/runbook.md, as they are written there.
+
+const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
+
+/// The text under one heading.
+pub struct Section(&'static str);
+
+impl Section {
+    pub fn named(heading: &str) -> Self {
+        let mut sections = RUNBOOK.split("\n## ");
+        let text = sections.find_map(|section| section.strip_prefix(heading)?.strip_prefix('\n'));
+        Self(text.unwrap_or_else(|| panic!("the runbook has no section `{heading}`")))
+    }
+
+    /// The commands of each shell block. The caller says how many blocks it follows, so that a step
+    /// cannot be added to the runbook and left out of its test.
+    pub fn blocks<const N: usize>(&self) -> [Vec<String>; N] {
+        let commands = |block: &str| {
+            let block = block.split("```").next().unwrap().replace("\\\n", "");
+            let uncommented = block.lines().map(|line| line.split('#').next().unwrap().trim());
+            uncommented.filter(|line| !line.is_empty()).map(String::from).collect()
+        };
+        let blocks: Vec<_> = self.0.split("```sh\n").skip(1).map(commands).collect();
+        blocks.try_into().unwrap_or_else(|blocks| panic!("the test follows {N} blocks, not {blocks:#?}"))
+    }
+
+    /// The first command within the prose that starts with `start`.
+    pub fn inline(&self, start: &str) -> Vec<String> {
+        let (_, rest) = self.0.split_once(&format!("`{start}")).unwrap_or_else(|| panic!("no `{start}`"));
+        vec![format!("{start}{}", rest.split('`').next().unwrap())]
+    }
+}

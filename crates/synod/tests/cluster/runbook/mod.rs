@@ -1,0 +1,207 @@
+//! The runbook, followed command by command: under load, with the log trimmed and a member dead.
+//!
+//! The commands are read from the document, so that the two cannot drift apart.
+
+mod document;
+mod site;
+
+use std::fs;
+use std::time::Duration;
+
+use synod::layout::{Folder, edit};
+use synod_config::{RouterConfig, User};
+use synod_types::Position;
+use synod_wire::client::{Connection, Options};
+
+use self::document::Section;
+use self::site::Machine::{Member, Operator, Router};
+use self::site::Site;
+use crate::support::*;
+
+const CHANGING_MEMBERS: &str = "A lost machine, or growing and shrinking";
+
+/// A deployed cluster whose last member has died, and which takes payments all the while.
+struct Scene {
+    site: Site,
+    payments: Payments,
+}
+
+impl Scene {
+    async fn of(members: u8) -> Self {
+        let [init, member, router, check] = Section::named("Deploying").blocks();
+        let site = Site::new(members);
+        site.follow(Operator, &init).await;
+        let router = [&member[..3], &router].concat();
+        for (machine, commands) in (1..=members).map(|id| (Member(id), &member)).chain([(Router, &router)]) {
+            site.buy(machine);
+            site.copy_files_to(machine).await;
+            site.follow(machine, commands).await;
+        }
+        let cluster = &site.cluster;
+        cluster.wait_until_settled().await;
+        wait_until("the router", async || cluster.get(Process::Router, "/health").await.0 == 200).await;
+        site.follow(Operator, &check).await;
+
+        // Log nodes keep some 32 MiB in memory, so it takes more than that to lose the start of the log.
+        cluster.write("CREATE TABLE scratch (id INT PRIMARY KEY, text LONGTEXT)").await;
+        let payments = cluster.pay().await;
+        cluster.kill_member(members);
+        let text = "x".repeat(1 << 20);
+        for id in 0..20 {
+            cluster
+                .write(&format!(
+                    "BEGIN; DELETE FROM scratch; INSERT INTO scratch VALUES ({id}, '{text}'); COMMIT"
+                ))
+                .await;
+        }
+        cluster.wait_until_trimmed(Position(1)).await;
+        Self { site, payments }
+    }
+
+    /// The members that run, the primary last.
+    async fn in_restart_order(&self) -> Vec<u8> {
+        let (cluster, primary) = (&self.site.cluster, self.site.cluster.primary().await);
+        let mut members = cluster.members();
+        members.retain(|&member| cluster.pid(log(member)).is_some());
+        members.sort_by_key(|&member| member == primary);
+        members
+    }
+
+    async fn deploy_settings(&self) {
+        let [member, router] = Section::named("Changing a setting").blocks();
+        let members = self.in_restart_order().await.into_iter().map(|id| (Member(id), &member));
+        for (machine, commands) in members.chain([(Router, &router)]) {
+            self.site.copy_files_to(machine).await;
+            self.site.follow(machine, commands).await;
+            self.payments.wait_for_more(20).await;
+        }
+    }
+
+    /// Runs the command that adds a member, and deploys that member.
+    async fn add(&self, id: u8, command: &[String]) {
+        let [_, mut deploy, _, _] = Section::named("Deploying").blocks();
+        deploy.retain(|command| !command.contains("--create"));
+        self.site.follow(Operator, command).await;
+        self.site.buy(Member(id));
+        self.site.copy_files_to(Member(id)).await;
+        self.site.follow(Member(id), &deploy).await;
+    }
+
+    /// Checks that exactly these members vote and are well, and that they lack no payment.
+    async fn finish(self, well: &[u8]) {
+        let cluster = &self.site.cluster;
+        let are_well = |report: &Report| {
+            report.members.iter().filter(|it| it.is_healthy()).map(|it| it.id.get()).eq(well.iter().copied())
+        };
+        cluster.wait_for("the members to be well", are_well).await;
+        self.payments.wait_for_more(50).await;
+        let ledger = self.payments.finish().await;
+        for &member in well {
+            ledger.check_member(cluster, member).await;
+        }
+        self.site.follow(Operator, &Section::named("Stores that differ").inline("synod verify")).await;
+    }
+}
+
+#[tokio::test]
+async fn upgrading_and_switching_over() {
+    let (scene, section) = (Scene::of(5).await, Section::named("Upgrading, or restarting a member"));
+    let [upgrade] = section.blocks();
+    for member in scene.in_restart_order().await {
+        scene.site.follow(Member(member), &upgrade).await;
+        scene.payments.wait_for_more(20).await;
+    }
+    scene.site.follow(Operator, &section.inline("synod switchover")).await;
+    assert_eq!(scene.site.cluster.primary().await, 2);
+    scene.finish(&[1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn changing_the_lease_and_adding_a_user() {
+    let scene = Scene::of(5).await;
+    let (cluster, lease) = (&scene.site.cluster, Duration::from_secs(2));
+    let hash = scene.site.follow(Operator, &Section::named("Deploying").inline("echo PASSWORD")).await;
+    let user =
+        User { password_hash: hash.trim().to_string().try_into().unwrap(), ..User::new("auditor", "") };
+    for member in cluster.members() {
+        cluster.edit(member, |config| {
+            config.lease = lease;
+            config.users.push(user.clone());
+        });
+    }
+    edit(&cluster.folder.router_file(), |config: &mut RouterConfig| config.lease = lease).unwrap();
+
+    scene.deploy_settings().await;
+    assert_eq!(cluster.status().await.lease_ms, Some(2000));
+    Connection::open(&Options::new(cluster.ports.router(), "auditor", "PASSWORD")).await.unwrap();
+    scene.finish(&[1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn replacing_the_primarys_disk() {
+    let (scene, section) = (Scene::of(5).await, Section::named("A lost or damaged disk"));
+    let machine = Member(scene.site.cluster.primary().await);
+    scene.site.follow(machine, &section.inline("systemctl stop")).await;
+    let disk = scene.site.path(machine, "/var/lib/synod/ledger");
+    fs::remove_dir_all(&disk).and_then(|()| fs::create_dir(&disk)).unwrap();
+    let [restore] = section.blocks();
+    scene.site.follow(machine, &restore).await;
+    scene.finish(&[1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn replacing_a_lost_machine() {
+    let scene = Scene::of(3).await;
+    let [add, replace] = Section::named(CHANGING_MEMBERS).blocks();
+    scene.add(4, &add).await;
+    scene.site.follow(Operator, &replace).await;
+    assert_eq!(scene.site.cluster.wait_until_settled().await.members.len(), 3);
+    scene.finish(&[1, 2, 4]).await;
+}
+
+#[tokio::test]
+async fn growing_shrinking_and_giving_a_number_to_another_machine() {
+    let (scene, section) = (Scene::of(3).await, Section::named(CHANGING_MEMBERS));
+    let [add, _] = section.blocks();
+    scene.add(4, &add).await;
+    scene.site.follow(Operator, &section.inline("synod member wait")).await;
+    scene.site.follow(Operator, &section.inline("synod member remove")).await;
+
+    scene.deploy_settings().await;
+    scene.add(3, &[add[0].replace("add 4", "add 3").replace("db4", "db5")]).await;
+    scene.finish(&[1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn mending_a_store_that_differs() {
+    let (scene, section) = (Scene::of(5).await, Section::named("Stores that differ"));
+    let (site, [mend]) = (&scene.site, section.blocks());
+    let written = site.cluster.write("CREATE TABLE vault (id INT PRIMARY KEY, gold BIGINT); INSERT INTO vault VALUES (1, 100); SELECT synod_last_commit()").await;
+    let position = written.text()[0][0].clone();
+    let member = scene.in_restart_order().await[0];
+    site.cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM vault").await.unwrap();
+    site.follow(Member(member), &mend[..1]).await;
+    synod_store::testing::tamper(
+        &site.path(Member(member), "/var/lib/synod/ledger/store/engine"),
+        DATABASE,
+        "vault",
+    );
+    site.attempt(Member(member), "chown -R synod: /var/lib/synod/ledger/store").await.ok();
+    site.follow(Member(member), &mend[2..]).await;
+
+    let said = site.attempt(Operator, &section.inline("synod verify")[0]).await.fails(1, "the stores differ");
+    assert!(said.stdout.contains(&format!("member {member}")), "{said:?}");
+    let tail = section.inline("synod tail")[0].replace("POSITION", &position);
+    assert!(site.follow(Operator, &[tail]).await.contains("vault"));
+    site.follow(Member(member), &mend).await;
+    scene.finish(&[1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn laying_out_many_clusters() {
+    let (site, section) = (Site::new(0), Section::named("Deploying"));
+    let init = section.inline("synod fleet init")[0].replace("200", "2").replace("...", "db3,db4,db5");
+    site.follow(Operator, &[init]).await;
+    let sizes = ["F/c001", "F/c002"].map(|it| Folder::new(site.path(Operator, it)).members().len());
+    assert_eq!(sizes, [3, 5], "the runbook says three and five in turn");
+}
