@@ -3,7 +3,9 @@
 //! A reader that stops reading must not cost the lease, so callers never wait: when the queue is
 //! full, lines are dropped, and a later line says how many.
 
+use std::fs;
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -18,12 +20,20 @@ const QUEUED_LINES: usize = 1024;
 /// How long a process that is ending waits for a reader that may never come.
 const FLUSH_PATIENCE: Duration = Duration::from_millis(200);
 
+/// Names the file that standard error is appended to, where no service manager keeps that small.
+pub const ROTATE_VARIABLE: &str = "SYNOD_LOG_ROTATE";
+/// About 150,000 lines. With the one older file that is kept, a process's messages take twice this.
+const ROTATE_AT_BYTES: u64 = 16 << 20;
+
 static QUEUE: OnceLock<Queue> = OnceLock::new();
 
 /// Starts logging at the level that `SYNOD_LOG` names, `info` by default. Later calls do nothing.
 pub fn init() {
     let level = std::env::var("SYNOD_LOG").ok().and_then(|name| name.parse().ok());
-    let queue = QUEUE.get_or_init(|| Queue::start(io::stderr()));
+    let queue = QUEUE.get_or_init(|| match std::env::var_os(ROTATE_VARIABLE) {
+        Some(path) => Queue::start(Rotating { out: io::stderr(), path: path.into(), limit: ROTATE_AT_BYTES }),
+        None => Queue::start(io::stderr()),
+    });
     let subscriber = tracing_subscriber::fmt().with_max_level(level.unwrap_or(LevelFilter::INFO));
     subscriber.with_target(false).with_writer(move || queue).try_init().ok();
 }
@@ -75,6 +85,29 @@ fn drain(queued: Receiver<Vec<u8>>, mut out: impl Write, counts: &Counts) {
             reported = dropped;
         }
         counts.unwritten.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Appends to a file, and moves what it holds to `FILE.1` whenever it reaches a limit.
+struct Rotating<W> {
+    /// Opened for appending, so it follows the file when that is emptied.
+    out: W,
+    path: PathBuf,
+    limit: u64,
+}
+
+impl<W: Write> Write for Rotating<W> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if fs::metadata(&self.path).is_ok_and(|file| file.len() >= self.limit) {
+            // It is emptied even if the copy fails, as it will on a full disk.
+            fs::copy(&self.path, self.path.with_added_extension("1")).ok();
+            fs::File::create(&self.path).ok();
+        }
+        self.out.write(line)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
     }
 }
 

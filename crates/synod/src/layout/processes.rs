@@ -35,6 +35,7 @@ impl Folder {
         let mut command = Command::new(binary);
         command.args([process.command(), "--config"]).arg(std::path::absolute(self.config_file(process))?);
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
+        command.env(synod_telemetry::logging::ROTATE_VARIABLE, std::path::absolute(path)?);
         Ok(command)
     }
 

@@ -100,6 +100,17 @@ async fn mistakes_get_the_right_exit_status_and_a_remedy() {
 }
 
 #[tokio::test]
+async fn the_messages_of_a_process_that_up_started_do_not_grow_without_bound() {
+    let cluster = Cluster::of(1).create();
+    let (file, old) = (cluster.folder.output_file(log(1)), "an old line\n".repeat(2 << 20));
+    std::fs::write(&file, &old).unwrap();
+    cluster.synod("up").await.ok();
+    cluster.wait_for_output(log(1), "listens on").await;
+    assert!(cluster.output(log(1)).len() < 1 << 20, "the file was not rotated");
+    assert!(std::fs::read_to_string(file.with_added_extension("1")).unwrap() == old);
+}
+
+#[tokio::test]
 async fn init_warns_of_members_that_share_a_machine() {
     let warnings = async |hosts| {
         let run = synod(&format!("init --dir {} --hosts {hosts}", Home::new(1))).await;
