@@ -14,3 +14,4 @@ file lists those changes.
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | pending |
 | `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | pending |
 | `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
+| the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |

@@ -19,7 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// What the log node tells its database.
 ///
 /// For each epoch the order is: `Granted`, then perhaps `HandOver`, then `LeaseEnded`, then
-/// `Closed`. `Chosen` may come at any time between the first and the last.
+/// `Closed`. `Chosen` may come at any time between the first and the last. `Closed` never comes if
+/// the epoch is [forgotten](Error::Forgotten) by the time that the log node learns of a later one.
 #[derive(Debug)]
 pub enum Event {
     /// This database is the primary, and no longer [stands](Reporter::stand).

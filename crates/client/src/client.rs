@@ -75,6 +75,7 @@ impl Client {
             match self.ask(&Question::ClosedAt { epoch, wait: ASK_AGAIN_AFTER }).await? {
                 Answer::Position(position) => return Ok(position),
                 Answer::NotYet => {}
+                Answer::Forgotten => return Err(Error::Forgotten { epoch }),
                 _ => return Err(Error::unexpected_answer()),
             }
         }

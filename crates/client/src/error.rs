@@ -1,6 +1,6 @@
 //! Why a call failed.
 
-use synod_types::Position;
+use synod_types::{Epoch, Position};
 
 /// Why a call failed. None of these says anything about a transaction's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +20,13 @@ pub enum Error {
     Trimmed {
         /// The lowest position that a subscription can start after.
         oldest: Position,
+    },
+    /// The epoch was closed over a thousand epochs ago, and the log no longer knows where. Keep no
+    /// transaction of it that is not known to be chosen: if need be, start from a checkpoint.
+    #[error("the log no longer knows where epoch {epoch} was closed")]
+    Forgotten {
+        /// The epoch that was asked about.
+        epoch: Epoch,
     },
 }
 

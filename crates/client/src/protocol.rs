@@ -169,6 +169,8 @@ pub enum Answer {
     Position(Position),
     /// The wait ran out.
     NotYet,
+    /// The epoch is older than the epoch table.
+    Forgotten,
     /// A transaction's outcome.
     Outcome(Outcome),
     /// The node's status.

@@ -167,7 +167,8 @@ async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool
 fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
     let (adoption, chosen) = (shared.outcomes.adoption(), shared.facts.borrow().chosen.clone());
     let next = Slot(adoption.after().index + 1);
-    let forced = chosen.epochs.iter().find(|start| start.epoch.is_forced_since(chosen.epoch_at(next)));
+    let Some(epoch) = chosen.epoch_at(next) else { return false };
+    let forced = chosen.epochs.iter().find(|start| start.epoch.is_forced_since(epoch));
     let Some(forced) = forced.filter(|_| hole.covers(Seek::Index(next.0))) else { return false };
     forget(
         adoption,
@@ -178,7 +179,9 @@ fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
 }
 
 fn forget(adoption: Adoption, chosen: &Base, through: Point) {
-    let (last, epoch) = (through.index, chosen.epoch_at(Slot(through.index)));
+    // If the table has dropped that slot's epoch a later one will do: more IDs then count as forgotten.
+    let last = through.index;
+    let epoch = chosen.epoch_at(Slot(last)).unwrap_or_else(|| chosen.epochs[0].epoch);
     tracing::warn!("no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten");
     adoption.give_up(through, epoch);
 }

@@ -24,7 +24,7 @@ pub(crate) struct Following {
 
 /// Why a piece was not taken.
 pub(crate) enum Misfit {
-    /// This log lacks the entry that the piece follows.
+    /// This log lacks the entry that the piece follows, or can no longer tell.
     Gap,
     /// The piece contradicts an entry that this node knows to be chosen, or that a forced
     /// recovery has given up.
@@ -102,6 +102,10 @@ impl Core {
             self.take_base(now, *base)?;
         }
         let mut matched = piece.after;
+        // Nothing before the epoch table can be compared, so the sender is told to go on from later.
+        if self.log.base().horizon().is_some_and(|oldest| matched < oldest.slot) {
+            return Err(Misfit::Gap);
+        }
         if self.log.epoch_at(matched) != Some(piece.after_epoch) {
             return Err(if matched <= self.log.chosen() { Misfit::Diverged } else { Misfit::Gap });
         }
@@ -138,10 +142,14 @@ impl Core {
 
     /// Moves the chosen point to a peer's base, keeping every entry that the base bears out.
     fn take_base(&mut self, now: Time, base: Base) -> Result<(), Misfit> {
-        let agrees = |log: &Log, slot| log.epoch_at(slot) == Some(base.epoch_at(slot));
-        if !agrees(&self.log, self.log.chosen().min(base.slot)) {
+        let own = self.log.base();
+        let (shorter, longer) = if own.slot <= base.slot { (own, &base) } else { (&base, own) };
+        if !longer.shares_chosen(shorter.slot, shorter.epoch()) {
             return Err(Misfit::Diverged);
         }
+        // An unchosen entry stays only if the base can still name its epoch.
+        let agrees =
+            |log: &Log, slot| log.epoch_at(slot).is_some_and(|epoch| base.epoch_at(slot) == Some(epoch));
         while self.log.chosen() < base.slot && agrees(&self.log, self.log.chosen().next()) {
             self.choose_through(self.log.chosen().next());
         }

@@ -6,8 +6,8 @@
 //!              floor                          chosen             end
 //! ```
 //!
-//! The base's epoch table gives the epoch of every slot, even below the floor, so two logs can
-//! be compared anywhere without reading either.
+//! The base's epoch table gives the epoch of slots below the floor too, so two logs can be
+//! compared without reading either. A log that ends before the table begins is sent the base.
 
 use std::collections::VecDeque;
 
@@ -32,7 +32,7 @@ impl Log {
     pub fn new(base: Base) -> Self {
         let (floor, tip) = (base.slot, base.tip);
         let forks =
-            base.epochs.iter().filter_map(|it| fork(it.epoch, it.slot, base.epoch_at(it.slot.previous())));
+            base.epochs.iter().filter_map(|it| fork(it.epoch, it.slot, base.epoch_at(it.slot.previous())?));
         let (forks, entries) = (forks.collect(), VecDeque::new());
         Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None, forks }
     }
@@ -87,9 +87,10 @@ impl Log {
         Held { agreed: matched.max(self.chosen()), end: self.end(), last_epoch: self.last_epoch() }
     }
 
+    /// `None` beyond the end, and for a chosen slot whose epoch the base has forgotten.
     pub fn epoch_at(&self, slot: Slot) -> Option<Epoch> {
         if slot <= self.chosen() {
-            return Some(self.base.epoch_at(slot));
+            return self.base.epoch_at(slot);
         }
         self.entries.get(self.index_after(slot.previous())).map(|entry| entry.epoch)
     }
@@ -121,9 +122,7 @@ impl Log {
 
     /// Up to about `bytes` of entries after a slot, or after the base if that slot has left memory.
     pub fn piece(&self, after: Slot, bytes: usize) -> Piece {
-        let base = (after < self.floor).then(|| Box::new(self.base.clone()));
-        let mut piece = self.marker(base.as_ref().map_or(after, |base| base.slot));
-        piece.base = base;
+        let mut piece = if after < self.floor { self.base_piece() } else { self.marker(after) };
         let mut taken = 0;
         for entry in self.entries.range(self.index_after(piece.after)..) {
             taken += entry.bytes();
@@ -135,10 +134,16 @@ impl Log {
         piece
     }
 
-    /// A piece without entries: it only asks "do you have this slot?".
+    /// A piece without entries: it only asks "do you have this slot?". If that slot's epoch is
+    /// forgotten, the question cannot be put, and the piece brings the base instead.
     pub fn marker(&self, after: Slot) -> Piece {
-        let after_epoch = self.epoch_at(after).expect("a piece starts within the log");
+        assert!(after <= self.end(), "a piece starts within the log");
+        let Some(after_epoch) = self.epoch_at(after) else { return self.base_piece() };
         Piece { base: None, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
+    }
+
+    fn base_piece(&self) -> Piece {
+        Piece { base: Some(Box::new(self.base.clone())), ..self.marker(self.base.slot) }
     }
 
     /// Whether `entry` continues the slots, the epochs and the chain of transactions.

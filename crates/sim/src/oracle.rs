@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use synod_paxos::{Core, Event, Halt, Output, Ticket};
 use synod_types::{
-    Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip, TxnId,
+    Base, Entry, Epoch, EpochStart, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip,
+    TxnId,
 };
 
 /// `Err` says which property broke.
@@ -81,7 +82,7 @@ impl Oracle {
     /// An operator forces the cluster to go on from `log`. The true log is cut back to what it has in
     /// common with that, and its last position is returned.
     pub fn force(&mut self, log: &Base, recovery: &Recovery) -> Position {
-        let is_common = |entry: &&Entry| entry.slot <= log.slot && entry.epoch == log.epoch_at(entry.slot);
+        let is_common = |entry: &&Entry| entry.slot <= log.slot && log.shares_chosen(entry.slot, entry.epoch);
         let cut = self.entries.split_off(self.entries.iter().take_while(is_common).count());
         let lost: BTreeSet<_> =
             cut.iter().filter_map(Entry::batch).flat_map(|it| it.txns()).map(|txn| txn.id).collect();
@@ -238,13 +239,28 @@ impl Oracle {
         Ok(())
     }
 
+    /// The rows that a base at `slot` must have.
+    fn table_at(&self, slot: Slot) -> Vec<EpochStart> {
+        if self.base.horizon().is_none() {
+            return self.base.epochs.iter().copied().take_while(|start| start.slot <= slot).collect();
+        }
+        let row = |entry: &Entry| match entry.record {
+            Record::Epoch { primary, .. } if entry.slot <= slot => {
+                Some(EpochStart { epoch: entry.epoch, slot: entry.slot, after: entry.position, primary })
+            }
+            _ => None,
+        };
+        let mut rows: Vec<_> = self.entries.iter().filter_map(row).collect();
+        rows.split_off(rows.len().saturating_sub(Base::EPOCHS_KEPT))
+    }
+
     /// The epoch table answers "which of my transactions were never agreed", so it must be the
     /// true one even on a node that skipped to a base or read it back from disk.
     fn check_base(&self, base: &Base) -> Verdict {
         let position = self.entry(base.slot).map(|entry| entry.position).unwrap_or_default();
-        let epochs = self.base.epochs.iter().take_while(|start| start.slot <= base.slot);
+        let epochs = self.table_at(base.slot);
         ensure!(
-            base.slot <= self.base.slot && base.tip.position == position && base.epochs.iter().eq(epochs),
+            base.slot <= self.base.slot && base.tip.position == position && base.epochs == epochs,
             "its base at slot {} is not the chosen log's",
             base.slot
         );

@@ -30,19 +30,37 @@ struct Shared {
     epochs: Mutex<Arc<Epochs>>,
 }
 
-/// Where each epoch of the chosen log starts.
+/// Where each of the chosen log's last [`Base::EPOCHS_KEPT`] epochs starts.
 #[derive(Clone, Default)]
 struct Epochs(Vec<(Slot, Epoch)>);
 
 impl Epochs {
-    /// Whether `entry` is the chosen one in its slot, which must be chosen.
+    /// Whether `entry` is the chosen one in its slot, which must be chosen. One that is older than the
+    /// table can only be checked for being so. It was checked in full when it was written here or on a
+    /// peer, and whoever applies it checks the running checksum.
     fn fits(&self, entry: &Entry) -> bool {
-        entry.epoch == self.at(entry.slot)
+        self.at(entry.slot).map_or_else(|oldest| entry.epoch < oldest, |epoch| entry.epoch == epoch)
     }
 
-    fn at(&self, slot: Slot) -> Epoch {
+    /// As [`Base::shares_chosen`].
+    fn shares_chosen(&self, slot: Slot, epoch: Epoch) -> bool {
+        self.at(slot)
+            .map_or_else(|oldest| epoch < oldest && !oldest.is_forced_since(epoch), |own| own == epoch)
+    }
+
+    /// The epoch of a slot; or if that is forgotten, the oldest epoch that is not.
+    fn at(&self, slot: Slot) -> Result<Epoch, Epoch> {
         let started = self.0.partition_point(|&(start, _)| start <= slot);
-        self.0[..started].last().map_or(Epoch(0), |&(_, epoch)| epoch)
+        match (self.0[..started].last(), self.0.first()) {
+            (Some(&(_, epoch)), _) => Ok(epoch),
+            (None, Some(&(_, oldest))) if slot > Base::FOUNDING_SLOT => Err(oldest),
+            (None, _) => Ok(Epoch(0)),
+        }
+    }
+
+    fn push(&mut self, start: (Slot, Epoch)) {
+        self.0.push(start);
+        self.0.drain(..self.0.len().saturating_sub(Base::EPOCHS_KEPT));
     }
 }
 
@@ -65,7 +83,7 @@ impl History {
     /// Adds the slots up to `chosen`, among which `epochs` start.
     pub(crate) fn extend_to(&self, chosen: Slot, epochs: impl IntoIterator<Item = (Slot, Epoch)>) {
         for start in epochs {
-            Arc::make_mut(&mut self.0.epochs.lock()).0.push(start);
+            Arc::make_mut(&mut self.0.epochs.lock()).push(start);
         }
         self.0.chosen.fetch_max(chosen.0, Ordering::Release);
     }
@@ -85,7 +103,7 @@ impl History {
 
     /// Whether the entry that `epoch` wrote in `slot` is part of history, be it here or in a hole.
     pub fn includes(&self, slot: Slot, epoch: Epoch) -> bool {
-        slot <= self.chosen() && self.epochs().at(slot) == epoch
+        slot <= self.chosen() && self.epochs().shares_chosen(slot, epoch)
     }
 
     /// The last slot that is still history after a crash.

@@ -17,6 +17,17 @@ pub struct EpochStart {
     pub primary: Option<MemberId>,
 }
 
+/// What the epoch table says of the end of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// No later epoch is chosen yet.
+    Open,
+    /// Whatever its primary sequenced beyond this position was never agreed, and never will be.
+    At(Position),
+    /// It is closed, but is older than the table, which no longer says where.
+    Forgotten,
+}
+
 /// A chosen prefix of the log, summed up. The default is an empty disk's: it knows nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Base {
@@ -26,13 +37,18 @@ pub struct Base {
     pub tip: Tip,
     /// The newest membership.
     pub membership: Membership,
-    /// Every epoch that ever got into the log, oldest first. Never forgotten.
+    /// The last [`EPOCHS_KEPT`](Self::EPOCHS_KEPT) epochs that got into the log, oldest first.
     pub epochs: Vec<EpochStart>,
 }
 
 impl Base {
     /// The slot of the founding membership. No entry is stored for it: it exists only in bases.
     pub const FOUNDING_SLOT: Slot = Slot(1);
+
+    /// The rows of the epoch table, which take about 16 KiB on disk. That is years of failovers, or a
+    /// quarter of an hour of a cluster that elects once a second. Who returns from before them is told
+    /// that they are forgotten, and is never given a guess.
+    pub const EPOCHS_KEPT: usize = 1024;
 
     /// The log of a cluster that has just been created.
     pub fn founding(membership: Membership) -> Self {
@@ -41,6 +57,15 @@ impl Base {
 
     /// Covers one more chosen entry.
     pub fn advance(&mut self, entry: &Entry) {
+        self.advance_keeping_epochs(entry);
+        if self.epochs.len() > Self::EPOCHS_KEPT {
+            self.epochs.drain(..self.epochs.len() - Self::EPOCHS_KEPT);
+        }
+    }
+
+    /// The same, but drops no row of the epoch table. This is for summing up a log with its unchosen
+    /// entries, which must not push out the epoch of its chosen point.
+    pub fn advance_keeping_epochs(&mut self, entry: &Entry) {
         assert_eq!(entry.slot, self.slot.next(), "a base advances one slot at a time");
         self.slot = entry.slot;
         match &entry.record {
@@ -59,35 +84,107 @@ impl Base {
 
     /// The epoch of the last slot covered.
     pub fn epoch(&self) -> Epoch {
-        self.epoch_at(self.slot)
+        self.epochs.last().map_or(Epoch(0), |start| start.epoch)
     }
 
-    /// The epoch of a slot that this base covers.
-    pub fn epoch_at(&self, slot: Slot) -> Epoch {
+    /// The oldest row of the epoch table, if older ones have been dropped. A table that is whole
+    /// starts right after the founding slot.
+    pub fn horizon(&self) -> Option<&EpochStart> {
+        self.epochs.first().filter(|start| start.slot > Self::FOUNDING_SLOT.next())
+    }
+
+    /// The epoch of a slot that this base covers, unless it is forgotten.
+    pub fn epoch_at(&self, slot: Slot) -> Option<Epoch> {
         let started = self.epochs.partition_point(|start| start.slot <= slot);
-        self.epochs[..started].last().map_or(Epoch(0), |start| start.epoch)
+        let is_known = slot <= Self::FOUNDING_SLOT || self.horizon().is_none();
+        self.epochs[..started].last().map(|start| start.epoch).or(is_known.then_some(Epoch(0)))
     }
 
-    /// Whether the chain of transactions passes through `tip`. An epoch has only one chain, so it is
-    /// enough that the position lies within that epoch's stretch of the log.
+    /// Whether an entry that is *chosen* in another log, in `slot` and of `epoch`, is sure to be in
+    /// this one.
+    ///
+    /// Before the horizon there is nothing to compare it with. But Paxos lets no two chosen entries
+    /// differ, so it is here unless a forced recovery lies between it and the horizon.
+    pub fn shares_chosen(&self, slot: Slot, epoch: Epoch) -> bool {
+        slot <= self.slot && self.epoch_at(slot).map_or_else(|| self.descends_from(epoch), |own| own == epoch)
+    }
+
+    /// Whether `epoch` lies before the horizon, with no forced recovery between them.
+    fn descends_from(&self, epoch: Epoch) -> bool {
+        self.horizon().is_some_and(|oldest| epoch < oldest.epoch && !oldest.epoch.is_forced_since(epoch))
+    }
+
+    /// Whether the chain of transactions is sure to pass through `tip`, which some store has applied.
+    /// An epoch has only one chain, so it is enough that the position lies within that epoch's stretch.
     pub fn includes(&self, tip: Tip) -> bool {
         let start = self.epochs.iter().find(|start| start.epoch == tip.id.epoch);
-        let last = self.closed_at(tip.id.epoch).unwrap_or(self.tip.position);
-        tip.position == Position(0)
-            || start.is_some_and(|start| start.after < tip.position && tip.position <= last)
+        let last = self.first_after(tip.id.epoch).map_or(self.tip.position, |next| next.after);
+        let has_begun = start.map_or(self.descends_from(tip.id.epoch), |start| start.after < tip.position);
+        tip.position == Position(0) || tip == self.tip || (has_begun && tip.position <= last)
     }
 
-    /// Where `epoch` was closed, if it has been: whatever its primary sequenced beyond this
-    /// position was never agreed, and never will be.
-    pub fn closed_at(&self, epoch: Epoch) -> Option<Position> {
-        let later = self.epochs.partition_point(|start| start.epoch <= epoch);
-        self.epochs.get(later).map(|start| start.after)
+    /// Whether `epoch` is closed, and where.
+    pub fn closing(&self, epoch: Epoch) -> Closing {
+        if self.horizon().is_some_and(|oldest| epoch < oldest.epoch) {
+            return Closing::Forgotten;
+        }
+        self.first_after(epoch).map_or(Closing::Open, |start| Closing::At(start.after))
     }
 
-    /// The last position that a transaction of `epoch` can have, if the log alone tells. It does
-    /// once the epoch is closed, and also while it is open but has no primary.
+    fn first_after(&self, epoch: Epoch) -> Option<&EpochStart> {
+        self.epochs.get(self.epochs.partition_point(|start| start.epoch <= epoch))
+    }
+
+    /// A position that no transaction of `epoch` lies beyond, if the log alone tells. It does once
+    /// the epoch is closed, however long ago, and also while it is open but has no primary.
     pub fn last_chance(&self, epoch: Epoch) -> Option<Position> {
         let vacant = self.epochs.last().filter(|start| start.epoch == epoch && start.primary.is_none());
-        self.closed_at(epoch).or(vacant.map(|start| start.after))
+        self.first_after(epoch).or(vacant).map(|start| start.after)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BatchBuilder;
+
+    /// A log with one transaction in each of these epochs.
+    fn log_of(epochs: impl IntoIterator<Item = u64>) -> Base {
+        let mut base = Base::founding(Membership::default());
+        for epoch in epochs.into_iter().map(Epoch) {
+            let mut batch = BatchBuilder::new(epoch, base.tip);
+            let opening = (base.tip.position, Record::Epoch { previous: base.epoch(), primary: None });
+            let payment = (batch.push(1, b"").position, Record::Batch(batch.take().unwrap()));
+            for (position, record) in [opening, payment] {
+                base.advance(&Entry { slot: base.slot.next(), epoch, position, record });
+            }
+        }
+        base
+    }
+
+    #[test]
+    fn the_table_is_bounded_and_never_guesses_at_what_it_has_dropped() {
+        let base = log_of(1..=Base::EPOCHS_KEPT as u64 + 2);
+        assert_eq!(base.epochs.len(), Base::EPOCHS_KEPT);
+        let closings = [1, 2, 3].map(|epoch| base.closing(Epoch(epoch)));
+        assert_eq!(closings, [Closing::Forgotten, Closing::Forgotten, Closing::At(Position(3))]);
+        assert_eq!(base.closing(base.epoch()), Closing::Open);
+        assert_eq!(
+            [1, 2, 5, 6].map(|slot| base.epoch_at(Slot(slot))),
+            [Some(Epoch(0)), None, None, Some(Epoch(3))]
+        );
+        assert!(base.last_chance(Epoch(1)) >= Some(Position(1)));
+    }
+
+    #[test]
+    fn an_older_log_is_trusted_only_if_no_recovery_was_forced_in_what_is_forgotten() {
+        let (old, kept) = (log_of([1]), Base::EPOCHS_KEPT as u64);
+        let forced = Epoch(1).forced_for(MemberId::new(1), Default::default()).0;
+        for (next, is_trusted) in [(2, true), (forced, false)] {
+            let base = log_of([1].into_iter().chain(next..=next + kept));
+            assert_eq!(base.shares_chosen(old.slot, old.epoch()), is_trusted);
+            assert_eq!(base.includes(old.tip), is_trusted);
+            assert!(base.shares_chosen(Base::FOUNDING_SLOT, Epoch(0)), "an empty log agrees with any");
+        }
     }
 }

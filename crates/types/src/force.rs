@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
-use crate::{Base, Epoch, Holdings, MemberId, NodeId, Position, Slot, Tip, TxnId};
+use crate::{Base, Closing, Epoch, Holdings, MemberId, NodeId, Position, Slot, Tip, TxnId};
 
 /// What one member has to offer to a forced recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,7 +139,9 @@ impl Survivor {
         let after = self.chosen_position();
         let tips = self.unchosen.iter().zip(after.next().0..);
         let tips = tips.map(|(&id, position)| Tip { id, position: Position(position), ..Tip::default() });
-        (after, tips.take_while(|&tip| log.includes(tip)).last().map_or(after, |tip| tip.position))
+        // Only a chosen transaction can be vouched for without its row of the epoch table.
+        let is_in_log = |tip: &Tip| log.closing(tip.id.epoch) != Closing::Forgotten && log.includes(*tip);
+        (after, tips.take_while(is_in_log).last().map_or(after, |tip| tip.position))
     }
 
     /// Whether it is a member of `best`'s log, and all that it takes for chosen is in that log. An
@@ -148,8 +150,7 @@ impl Survivor {
     fn can_follow(&self, best: &Self) -> bool {
         best.log.membership.get(self.node.member).is_some()
             && self.height() <= best.height()
-            && self.chosen <= best.log.slot
-            && self.log.epoch_at(self.chosen) == best.log.epoch_at(self.chosen)
+            && self.log.epoch_at(self.chosen).is_some_and(|epoch| best.log.shares_chosen(self.chosen, epoch))
     }
 }
 

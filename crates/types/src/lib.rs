@@ -24,7 +24,7 @@ mod space;
 mod state;
 
 pub use access::{Identity, Revocations, Serial};
-pub use base::{Base, EpochStart};
+pub use base::{Base, Closing, EpochStart};
 pub use batch::{Batch, BatchBuilder, MAX_BATCH_BYTES, MAX_TXN_BYTES, MalformedBatch, Tip, Txn};
 pub use entry::{Entry, Record};
 pub use force::{ForceRefused, Recovery, StoreState, Survivor};

@@ -9,7 +9,7 @@ use synod_client::Report;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::Sender;
 use synod_paxos::{Core, StoreReport, Time};
-use synod_types::{Batch, Epoch, Headroom, Position, Tip, TurnedAway, TxnId};
+use synod_types::{Batch, Closing, Epoch, Headroom, Position, Tip, TurnedAway, TxnId};
 use tokio::sync::oneshot;
 
 /// Beyond this much unread, the store is frozen. It then misses notices that a later one replaces,
@@ -146,7 +146,16 @@ impl Seat {
     /// Tells the store what has become of its transactions, and sends all that is queued.
     pub(super) fn bring_up_to_date(&mut self, core: &Core, now: Time) {
         if let Some(Tenure { epoch, told, .. }) = self.tenure {
-            let closed = core.base().closed_at(epoch);
+            let closed = match core.base().closing(epoch) {
+                Closing::Open => None,
+                Closing::At(position) => Some(position),
+                // This node has skipped over the closing, so it can give no verdict at all.
+                Closing::Forgotten => {
+                    self.end_lease(epoch);
+                    self.tenure = None;
+                    return self.sender.flush();
+                }
+            };
             let news = (closed.unwrap_or(core.base().tip.position), core.successor(now));
             if news != told
                 && self.tell_if_heard(&ToStore::Chosen { epoch, through: news.0, successor: news.1 })

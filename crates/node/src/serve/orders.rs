@@ -137,7 +137,7 @@ pub async fn retire(node: &Shared) {
     if let Some(epoch) = node.look(|node, _| node.lease())
         && begin_handover(node, epoch, None)
     {
-        node.wait_for(node.config.lease, |node, _| node.core.base().closed_at(epoch)).await;
+        node.wait_for(node.config.lease, |node, _| (node.core.base().epoch() > epoch).then_some(())).await;
     }
     info!("stopping");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use synod_client::protocol::{Answer, Question};
 use synod_net::{Caller, Connection, Error, Identity};
-use synod_types::{Position, Serial};
+use synod_types::{Closing, Position, Serial};
 use tokio::task::JoinSet;
 
 use super::orders::{self, Relay};
@@ -54,8 +54,12 @@ async fn answer(
     Ok(match question {
         Question::Confirm => Answer::Position(confirm(node).await),
         Question::ClosedAt { epoch, wait } => {
-            let closed = node.wait_for(wait.min(MAX_WAIT), |node, _| node.core.base().closed_at(epoch));
-            closed.await.map_or(Answer::NotYet, Answer::Position)
+            let closed = node.wait_for(wait.min(MAX_WAIT), |node, _| match node.core.base().closing(epoch) {
+                Closing::Open => None,
+                Closing::At(position) => Some(Answer::Position(position)),
+                Closing::Forgotten => Some(Answer::Forgotten),
+            });
+            closed.await.unwrap_or(Answer::NotYet)
         }
         Question::Outcome { id, user, wait } => {
             Answer::Outcome(outcome::settle(node, relay, id, user, wait.min(MAX_WAIT)).await)

@@ -109,8 +109,9 @@ impl Files {
         }
     }
 
-    /// A crash midway leaves a binlog that is damaged, or shorter: the next audit deals with either.
-    fn empty(&mut self) -> io::Result<()> {
+    /// Removes everything. A crash midway leaves a binlog that is damaged, or shorter: the next audit
+    /// deals with either.
+    pub fn empty(&mut self) -> io::Result<()> {
         self.folder.list()?.iter().try_for_each(|(name, _)| self.folder.remove(name))?;
         self.folder.sync()?;
         self.log = Log::open(self.folder.clone(), self.options)?;

@@ -73,6 +73,11 @@ impl Binlog {
         self.ask(move |files| files.cut(after)).await
     }
 
+    /// See [`Files::empty`].
+    pub async fn empty(&self) {
+        self.ask(Files::empty).await;
+    }
+
     /// Makes all that was appended durable.
     pub async fn sync(&self) {
         self.ask(Files::sync).await;

@@ -82,7 +82,8 @@ impl Follower<'_> {
         let mut view = self.life.state.view.clone();
         loop {
             let epoch = view.borrow_and_update().as_ref().map(|view| view.epoch);
-            check_not_given_up(self.life, epoch.unwrap_or_default()).await?;
+            // If the epoch table cannot tell, the running checksum still does.
+            check_not_given_up(self.life, epoch.unwrap_or_default(), Ok(())).await?;
             if view.changed().await.is_err() {
                 return std::future::pending().await;
             }
@@ -161,15 +162,23 @@ impl Follower<'_> {
 }
 
 /// Fails if a forced recovery, at or before `epoch`, went on without the rows' last transaction. This
-/// goes by the epoch table, so it works however much of the log has been trimmed.
-pub(super) async fn check_not_given_up(life: &Life, epoch: Epoch) -> Result<(), Setback> {
+/// goes by the epoch table, so it works however much of the log has been trimmed. Gives `if_forgotten`
+/// if the rows are older than that table.
+pub(super) async fn check_not_given_up(
+    life: &Life,
+    epoch: Epoch,
+    if_forgotten: Result<(), Setback>,
+) -> Result<(), Setback> {
     let Tip { id, position, .. } = life.state.store().applied();
     if position == Position(0) || !epoch.is_forced_since(id.epoch) {
         return Ok(());
     }
-    let began = life.log.closed_at(Epoch(id.epoch.0.saturating_sub(1))).await?;
-    if began < position && position <= life.log.closed_at(id.epoch).await? {
-        return Ok(());
+    let before = Epoch(id.epoch.0.saturating_sub(1));
+    match tokio::try_join!(life.log.closed_at(before), life.log.closed_at(id.epoch)) {
+        Ok((began, ended)) if began < position && position <= ended => return Ok(()),
+        Ok(_) => {}
+        Err(synod_client::Error::Forgotten { .. }) => return if_forgotten,
+        Err(error) => return Err(error.into()),
     }
     let why = format!("they end with {id} at {position}, which `synod member force` gave up");
     Err(Setback::Fault(Fault::Diverged(why)))

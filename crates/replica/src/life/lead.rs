@@ -73,7 +73,7 @@ async fn learn_closing(life: &Life, memory: &mut Memory, epoch: Epoch, period: D
         sleep(period).await;
     };
     tokio::select! {
-        closed = rejoin::closed_at(life, memory, epoch) => Some(closed),
+        closed = rejoin::closed_at(life, memory, epoch) => closed,
         () = give_up => None,
     }
 }

@@ -185,7 +185,10 @@ impl Life {
     /// meanwhile, so that its reports keep the log after that checkpoint from being trimmed.
     async fn rebuild(&self, memory: &mut Memory, oldest: Position) -> Result<(), Setback> {
         // Rows that are merely old are removed in the end. Those that hold lost commits must be kept.
-        let check = async { follow::check_not_given_up(self, self.log.status().await?.view.epoch).await };
+        let doubt =
+            Setback::Fault(Fault::Diverged("`synod member force` may have given up some of them".into()));
+        let check =
+            async { follow::check_not_given_up(self, self.log.status().await?.view.epoch, Err(doubt)).await };
         self.unless_upset(check).await??;
         let borrower = Borrower {
             credentials: &self.credentials,

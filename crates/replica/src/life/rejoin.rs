@@ -1,6 +1,6 @@
 //! Rejoining: the first thing that a store does after a start, and after each spell as primary.
 
-use synod_client::Client;
+use synod_client::{Client, Error};
 use synod_types::{Epoch, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -14,7 +14,11 @@ use crate::handle::RETRY_AFTER;
 /// of this does the same again at its next start.
 pub(super) async fn discard_unagreed(life: &Life, memory: &mut Memory) {
     let Some(epoch) = life.binlog.audit().await else { return };
-    let closed = closed_at(life, memory, epoch).await;
+    let Some(closed) = closed_at(life, memory, epoch).await else {
+        // The rows hold only what is chosen, so nothing but the binlog depends on the answer.
+        tracing::info!("rejoined: the log has forgotten where epoch {epoch} ended, so the binlog is emptied");
+        return life.binlog.empty().await;
+    };
     let discarded = life.binlog.cut(closed).await;
     life.counts.discarded.add(discarded);
     tracing::info!(
@@ -22,11 +26,11 @@ pub(super) async fn discard_unagreed(life: &Life, memory: &mut Memory) {
     );
 }
 
-/// Waits until `epoch` is closed, and says where.
+/// Waits until `epoch` is closed, and says where, unless the log has forgotten that.
 ///
 /// Any log node that knows gives the same answer, so all are asked: the local one may be the very
 /// reason why the lease was lost, and clients are waiting to hear what became of their commits.
-pub(super) async fn closed_at(life: &Life, memory: &mut Memory, epoch: Epoch) -> Position {
+pub(super) async fn closed_at(life: &Life, memory: &mut Memory, epoch: Epoch) -> Option<Position> {
     let peers = life.peers(memory).into_iter();
     let peers = peers.map(|(id, at)| Client::of_member(life.credentials.clone(), at.log, id));
     let mut asking = JoinSet::new();
@@ -34,7 +38,8 @@ pub(super) async fn closed_at(life: &Life, memory: &mut Memory, epoch: Epoch) ->
         asking.spawn(async move {
             loop {
                 match log.closed_at(epoch).await {
-                    Ok(position) => return position,
+                    Ok(position) => return Some(position),
+                    Err(Error::Forgotten { .. }) => return None,
                     Err(_) => sleep(4 * RETRY_AFTER).await,
                 }
             }

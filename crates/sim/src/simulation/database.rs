@@ -6,7 +6,7 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 use synod_paxos::Core;
-use synod_types::{Batch, BatchBuilder, Epoch, Tip, TxnId};
+use synod_types::{Batch, BatchBuilder, Closing, Epoch, Tip, TxnId};
 
 use crate::oracle::ensure;
 use crate::{Oracle, Verdict};
@@ -76,7 +76,14 @@ impl Database {
     /// Tells its clients what its own log node knows, and returns how many are (committed, refused).
     pub fn answer(&mut self, core: &Core, oracle: &Oracle) -> Result<(u64, u64), String> {
         let Some(tenure) = &mut self.tenure else { return Ok((0, 0)) };
-        let closed_at = core.base().closed_at(tenure.epoch);
+        let closed_at = match core.base().closing(tenure.epoch) {
+            Closing::Open => None,
+            Closing::At(position) => Some(position),
+            Closing::Forgotten => {
+                self.tenure = None;
+                return Ok((0, 0));
+            }
+        };
         let chosen = closed_at.unwrap_or(core.base().tip.position).since(tenure.began.position) as usize;
         let waiting = &tenure.tips[tenure.acknowledged..];
         let (committed, rest) =

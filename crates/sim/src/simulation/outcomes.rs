@@ -44,7 +44,7 @@ impl World {
     /// Each of `members` must come to a final answer about IDs whose fate the log has settled.
     pub(super) fn audit_outcomes(&mut self, members: &[MemberId], patience: Duration) -> Verdict {
         let mut ids: Vec<_> = (0..AUDITED).filter_map(|_| self.draw_id()).collect();
-        ids.retain(|&id| self.oracle.is_committed(id) || self.oracle.base().closed_at(id.epoch).is_some());
+        ids.retain(|&id| self.oracle.is_committed(id) || id.epoch < self.oracle.base().epoch());
         ids.extend(self.oracle.fates_changed().choose_multiple(&mut self.random, AUDITED));
         let end = self.now + patience;
         for (&member, &id) in members.iter().flat_map(|member| ids.iter().map(move |id| (member, id))) {

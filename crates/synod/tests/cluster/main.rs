@@ -16,6 +16,7 @@ mod failover;
 mod filling_disks;
 mod fleet;
 mod force;
+mod forgotten_epochs;
 mod limits;
 mod log;
 mod log_disk;

@@ -1,0 +1,64 @@
+//! Members that return from before the oldest row of the epoch table.
+
+use synod_paxos::{Accept, Message};
+use synod_sim::script::{A, B, C, Cluster, LEASE};
+use synod_types::{Base, Closing, Epoch};
+
+fn elect_until_forgotten(cluster: &mut Cluster) {
+    for _ in 0..=Base::EPOCHS_KEPT {
+        cluster.elect(B, &[B, C]);
+    }
+    cluster.run_for(LEASE / 10, &[B, C]);
+    assert_eq!(cluster.core(B).base().epochs.len(), Base::EPOCHS_KEPT);
+}
+
+#[test]
+fn a_former_primary_catches_up_and_is_told_nothing_false_about_its_epoch() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let epoch = cluster.core(A).promised();
+    cluster.append(A);
+    cluster.run_for(LEASE / 10, &[A, B, C]);
+    // This one is never agreed. Its position goes to another transaction, of another epoch.
+    cluster.append(A);
+    cluster.elect(B, &[B, C]);
+    cluster.append(B);
+    cluster.settle(&[B, C]);
+    elect_until_forgotten(&mut cluster);
+
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert_eq!(cluster.core(A).base(), cluster.oracle.base());
+    assert_eq!(cluster.core(A).base().closing(epoch), Closing::Forgotten);
+    let payment = cluster.append(B);
+    cluster.settle(&[A, B]);
+    assert_eq!(cluster.committed(), payment, "it has kept its vote");
+}
+
+/// The founding slot's epoch is never forgotten, but that of the entry after it is.
+#[test]
+fn a_piece_from_the_very_start_of_the_log_is_no_contradiction() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let first = cluster.oracle.entry(Base::FOUNDING_SLOT.next()).unwrap().clone();
+    elect_until_forgotten(&mut cluster);
+    cluster.append(B);
+    let mut sent = cluster.intercept(B, C);
+    for envelope in &mut sent {
+        if let Message::Accept(Accept { piece, .. }) = &mut envelope.message {
+            (piece.after, piece.after_epoch) = (Base::FOUNDING_SLOT, Epoch(0));
+            piece.entries = vec![first.clone()];
+        }
+    }
+    cluster.receive(C, sent);
+    assert!(cluster.intercept(C, B).iter().any(|answer| matches!(answer.message, Message::Reject { .. })));
+}
+
+#[test]
+fn a_candidate_from_before_the_table_adopts_the_log_of_those_who_elect_it() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    elect_until_forgotten(&mut cluster);
+    let payment = cluster.append(B);
+    cluster.settle(&[B, C]);
+
+    cluster.elect(A, &[A, C]);
+    assert_eq!(cluster.core(A).base().tip.position, payment);
+}

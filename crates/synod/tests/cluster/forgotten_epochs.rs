@@ -1,0 +1,55 @@
+//! A member that returns after more failovers than the epoch table remembers.
+
+use std::time::Duration;
+
+use synod_client::Error;
+use synod_types::{Base, Epoch, MemberId};
+
+use crate::support::*;
+
+async fn set_lease(cluster: &Cluster, lease: Duration) {
+    for member in [2, 3] {
+        cluster.edit(member, |config| config.lease = lease);
+        cluster.restart_member(member).await;
+    }
+}
+
+#[tokio::test]
+async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
+    let cluster = Cluster::of(3).no_tls().start().await;
+    cluster.synod("switchover --to 1").await.ok();
+    let epoch: Epoch = cluster.status().await.epoch;
+    let payments = cluster.pay().await;
+    let mut session = cluster.connect(1).await;
+    let committed = session.scalar("SELECT synod_txn_id()").await.unwrap();
+    session.query("CREATE TABLE t (id INT PRIMARY KEY)").await.unwrap();
+    let unused = session.scalar("SELECT synod_txn_id()").await.unwrap();
+    cluster.kill_member(1);
+    payments.wait_for_more(100).await;
+    let ledger = payments.finish().await;
+
+    // A switchover takes a heartbeat or two, so a thousand of them call for the shortest lease.
+    set_lease(&cluster, Duration::from_millis(100)).await;
+    let (logs, mut epochs) = ([cluster.admin(2), cluster.admin(3)], 0);
+    while !matches!(logs[0].closed_at(epoch).await, Err(Error::Forgotten { .. })) {
+        let hand_over = async || {
+            let primary = logs[0].status().await.ok()?.view.primary?.get();
+            logs[usize::from(primary) - 2].switchover(Some(MemberId::new(5 - primary))).await.ok()
+        };
+        eventually("a switchover", hand_over).await;
+        epochs += 1;
+        assert!(epochs <= Base::EPOCHS_KEPT + 1, "the table is not bounded");
+    }
+
+    set_lease(&cluster, Duration::from_secs(1)).await;
+
+    cluster.restart_member(1).await;
+    cluster.wait_for_output(store(1), "the log has forgotten").await;
+    ledger.check(&cluster).await;
+    for (id, outcome) in [(committed, "committed"), (unused, "aborted")] {
+        let told = cluster.connect(1).await.scalar(&format!("SELECT synod_txn_status('{id}')")).await;
+        assert_eq!(told.unwrap().to_string(), outcome);
+    }
+    cluster.synod("switchover --to 1").await.ok();
+    cluster.write("INSERT INTO t VALUES (1)").await;
+}
