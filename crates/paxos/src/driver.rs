@@ -122,8 +122,8 @@ impl Core {
         match message {
             Message::Survey => self.handle_survey(now, from),
             Message::Fetch { epoch, held } => self.handle_fetch(from, epoch, held),
-            Message::Surveyed { nonce, promised, summary } if nonce == my_nonce => {
-                self.handle_surveyed(from, promised, summary);
+            Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
+                self.handle_surveyed(from, promised, summary, unverified);
             }
             Message::Fetched { epoch, nonce, piece } if nonce == my_nonce => {
                 self.handle_fetched(now, peer, epoch, piece);

@@ -37,8 +37,8 @@ pub enum Message {
     Fetched { epoch: Epoch, nonce: u64, piece: Piece },
     /// I have restarted and trust my disk no further than a majority of you bear it out.
     Survey,
-    /// My promise and my log, in answer to a survey.
-    Surveyed { nonce: u64, promised: Epoch, summary: Summary },
+    /// My promise and my log, in answer to a survey. `unverified` if my own survey is not over.
+    Surveyed { nonce: u64, promised: Epoch, summary: Summary, unverified: bool },
     /// Leader to follower: entries.
     Accept(Accept),
     /// Leader to follower: the lease, and a round of confirmation.

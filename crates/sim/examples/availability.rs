@@ -32,7 +32,8 @@ fn stalls(seed: u64, members: u8, most_away: usize, reboots: f64) -> Result<u32,
                 away.push((member, world.now + AWAY));
                 world.inject(member, Fault::PowerCut(AWAY))?;
             } else {
-                world.inject(member, if reboots { Fault::PowerCut(RESTART) } else { Fault::Kill(RESTART) })?;
+                world
+                    .inject(member, if reboots { Fault::PowerCut(RESTART) } else { Fault::Kill(RESTART) })?;
             }
         }
         let before = world.oracle.base().tip.position;

@@ -159,6 +159,24 @@ fn without_strict_rejoin_that_one_case_loses_a_commit() {
     assert!(verdict.is_err_and(|why| why.contains("is chosen")), "the documented limit has gone");
 }
 
+/// Two of five is a minority. Neither may take the other's word for what it has forgotten.
+#[test]
+fn two_disks_that_go_back_together_do_not_vouch_for_each_other() -> Verdict {
+    let (mut world, [a, b, c, d, e]) = start(true)?;
+    for (behind, forgetful) in [(d, b), (e, c)] {
+        world.inject(behind, Fault::Isolate(LEASE))?;
+        world.inject(forgetful, Fault::BackUp)?;
+    }
+    world.run_for(LEASE / 2)?;
+    world.inject(a, Fault::PowerCut(FOR_GOOD))?;
+    world.inject(b, Fault::LoseDisk(RolledBack, AT_ONCE))?;
+    world.inject(c, Fault::LoseDisk(RolledBack, AT_ONCE))?;
+    stays_stopped(&mut world)?;
+
+    world.heal(&[a, b, c, d, e]);
+    world.run_until("B and C to vote again", 5 * LEASE, World::everyone_votes)
+}
+
 #[test]
 fn a_rollback_is_exposed_by_a_member_that_only_heard_of_it() -> Verdict {
     let (mut world, [a, b, c]) = start(false)?;

@@ -5,12 +5,19 @@
 //! *other* voters includes one of them. So before it votes again it takes over the highest
 //! promise and the highest log among such a majority. The price is that it must wait for them.
 //!
+//! A member that is surveying too may have forgotten the same things, so it does not count toward
+//! that majority. Where no majority can be had without such members, as after a power cut, the
+//! answers of *all* the others will do: while only a minority of disks has lost anything, one of
+//! them holds each decision.
+//!
 //! That leaves decisions still in the making: a leader outside that majority may hold a vote that
 //! this node has forgotten, and be about to add to it one from a node just surveyed. So a node
 //! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
 //! every vote. The later vote then cancels the forgotten one.
 
-use synod_types::{Epoch, Witness};
+use std::collections::BTreeSet;
+
+use synod_types::{Epoch, MemberId, Witness};
 
 use super::adoption::Adoption;
 use super::tally::Tally;
@@ -19,13 +26,18 @@ use crate::{Core, Event, Message, Summary, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Survey {
-    Asking { answers: Tally, promised: Epoch, resend_at: Time },
+    Asking { answers: Tally, unverified: BTreeSet<MemberId>, promised: Epoch, resend_at: Time },
     Adopting { adoption: Adoption, gives_up_at: Time },
 }
 
 impl Survey {
     pub fn new(now: Time) -> Self {
-        Self::Asking { answers: Tally::default(), promised: Epoch(0), resend_at: now }
+        Self::Asking {
+            answers: Tally::default(),
+            unverified: BTreeSet::new(),
+            promised: Epoch(0),
+            resend_at: now,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -47,14 +59,25 @@ impl Core {
     fn answer_surveys(&mut self) {
         let due: Vec<_> = self.owed_surveys.extract_if(.., |(_, id)| self.disk.has_synced(*id)).collect();
         for ((asker, nonce), _) in due {
-            let answer = Message::Surveyed { nonce, promised: self.promised, summary: self.log.summary() };
-            self.send_with_witnesses(asker, answer);
+            let (promised, summary) = (self.promised, self.log.summary());
+            let unverified = matches!(self.state, State::Surveying(_));
+            self.send_with_witnesses(asker, Message::Surveyed { nonce, promised, summary, unverified });
         }
     }
 
-    pub(crate) fn handle_surveyed(&mut self, from: Witness, theirs: Epoch, summary: Summary) {
-        if let State::Surveying(Survey::Asking { answers, promised, .. }) = &mut self.state {
+    pub(crate) fn handle_surveyed(
+        &mut self,
+        from: Witness,
+        theirs: Epoch,
+        summary: Summary,
+        is_unverified: bool,
+    ) {
+        if let State::Surveying(Survey::Asking { answers, unverified, promised, .. }) = &mut self.state {
             answers.add(from, summary);
+            match is_unverified {
+                true => unverified.insert(from.node.member),
+                false => unverified.remove(&from.node.member),
+            };
             *promised = theirs.max(*promised);
         }
     }
@@ -65,9 +88,10 @@ impl Core {
         {
             self.state = State::Surveying(Survey::new(now));
         }
-        if let State::Surveying(Survey::Asking { answers, promised, resend_at }) = &mut self.state {
+        if let State::Surveying(Survey::Asking { answers, unverified, promised, resend_at }) = &mut self.state
+        {
             let count = answers.count(self.me.node, self.log.summary(), &self.witnesses);
-            if count.covers_the_others() {
+            if count.covers_the_others(unverified) {
                 let highest = *promised;
                 if highest > self.promised {
                     self.promise(now, highest);

@@ -55,12 +55,19 @@ impl Count {
         membership.is_voter(self.me) && quorum::holds(membership, |voter| self.includes(&[voter]))
     }
 
-    /// Whether a majority of the voters other than this node have answered. Where some have lost
-    /// their disks that may never be, and then an answer from every member is the best there is.
-    pub fn covers_the_others(&self) -> bool {
-        let others = self.best.membership.without(self.me.member);
-        let has_answered = |voter: NodeId| self.others.iter().any(|node| node.member == voter.member);
-        others.voters().all(has_answered) || quorum::holds(&others, |voter| self.includes(&[voter]))
+    /// Whether every other voter has answered, or a majority of them whose own disks are beyond
+    /// doubt. A member that has lost its disk still answers, and counts for the first only.
+    pub fn covers_the_others(&self, unverified: &BTreeSet<MemberId>) -> bool {
+        let is_verified = |voter: NodeId| self.includes(&[voter]) && !unverified.contains(&voter.member);
+        self.silent_voters().is_empty()
+            || quorum::holds(&self.best.membership.without(self.me.member), is_verified)
+    }
+
+    /// The other members with a vote for which no disk has answered.
+    pub fn silent_voters(&self) -> Vec<MemberId> {
+        let has_answered =
+            |member| member == self.me.member || self.others.iter().any(|node| node.member == member);
+        self.best.membership.voters().map(|voter| voter.member).filter(|&id| !has_answered(id)).collect()
     }
 
     pub fn includes(&self, nodes: &[NodeId]) -> bool {
