@@ -64,9 +64,9 @@ pub struct Peer {
 #[serde(rename_all = "lowercase")]
 pub enum Rejoin {
     /// It trusts its disk, unless the disk or a peer shows it to be old.
-    #[default]
     Normal,
     /// It first adopts the highest promise and log among a majority of the other members.
+    #[default]
     Strict,
 }
 
@@ -209,7 +209,7 @@ impl Config {
                 pid_file: None,
                 listen: ports.log(member),
                 metrics: Some(ports.log_metrics(member)),
-                rejoin: Rejoin::Normal,
+                rejoin: Rejoin::Strict,
                 retention_budget: default::retention_budget(),
                 retention_minimum: default::retention_minimum(),
                 disk_reserve: default::disk_reserve(),

@@ -78,7 +78,7 @@ impl Plan {
             seed: 0,
             founders,
             spares: 0,
-            config: Config::new(LEASE),
+            config: Config { strict_rejoin: true, ..Config::new(LEASE) },
             history: Settings {
                 retention_minimum: 1 << 20,
                 retention_budget: 1 << 30,
