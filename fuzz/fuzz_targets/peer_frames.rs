@@ -63,7 +63,7 @@ impl Cluster {
             let durable = Durable::new(member, Incarnation::FOUNDING, base.clone());
             Core::new(
                 config.clone(),
-                Recovered { durable, entries: Vec::new() },
+                Recovered { durable, entries: Vec::new(), verified: true },
                 member.get().into(),
                 Duration::ZERO,
             )

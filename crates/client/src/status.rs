@@ -47,6 +47,9 @@ pub struct Status {
     pub view: View,
     /// Whether that disk holds a vote.
     pub voter: bool,
+    /// Set while it casts no vote because its disk may be old, as after a reboot: the members whose
+    /// answers it still lacks. None are lacking while it fetches their log.
+    pub awaited: Option<Vec<MemberId>>,
     /// The log node that it follows; itself if it leads.
     pub leader: Option<MemberId>,
     /// The highest epoch that it has promised.

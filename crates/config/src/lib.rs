@@ -19,7 +19,7 @@ pub mod units;
 pub use admin::{AdminConfig, Login};
 pub use descriptors::Descriptors;
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
-pub use member::{Config, LogConfig, Peer, Rejoin, StoreConfig, check_lease};
+pub use member::{Config, LogConfig, Peer, StoreConfig, check_lease};
 pub use ports::Ports;
 pub use router::RouterConfig;
 pub use security::{Access, PasswordHash, TlsFiles, User};

@@ -59,17 +59,6 @@ pub struct Peer {
     pub sql: String,
 }
 
-/// What a restarted log node does before it votes again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Rejoin {
-    /// It trusts its disk, unless the disk or a peer shows it to be old.
-    Normal,
-    /// It first adopts the highest promise and log among a majority of the other members.
-    #[default]
-    Strict,
-}
-
 /// The `[log]` section.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -82,9 +71,6 @@ pub struct LogConfig {
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
     pub metrics: Option<SocketAddr>,
-    /// How far a restarted node trusts its own disk.
-    #[serde(default)]
-    pub rejoin: Rejoin,
     /// The most bytes of log kept for the sake of members that lag.
     #[serde(default = "default::retention_budget", with = "units::size")]
     pub retention_budget: u64,
@@ -209,7 +195,6 @@ impl Config {
                 pid_file: None,
                 listen: ports.log(member),
                 metrics: Some(ports.log_metrics(member)),
-                rejoin: Rejoin::Strict,
                 retention_budget: default::retention_budget(),
                 retention_minimum: default::retention_minimum(),
                 disk_reserve: default::disk_reserve(),

@@ -42,7 +42,6 @@ fn settings_need_no_quotes() {
     assert_eq!(set(&member(), "lease=250ms").unwrap().lease, Duration::from_millis(250));
     assert_eq!(set(&member(), "store.memory = 2 GiB").unwrap().store.memory, 2 << 30);
     assert_eq!(set(&member(), "store.threads=3").unwrap().store.threads, 3);
-    assert_eq!(set(&member(), "log.rejoin=strict").unwrap().log.rejoin, Rejoin::Strict);
 }
 
 #[test]
@@ -56,7 +55,7 @@ fn each_refusal_says_how_to_mend_it() {
         ("cluster=xyz", "16 hex digits"),
         ("logs.dir=x", "try `log.` or `store.`"),
         ("log.dir=store/log", "a folder of its own"),
-        ("log.rejoin=maybe", "`normal` or `strict`"),
+        ("log.rejoin=normal", "unknown field `rejoin`"),
         ("log.retention_budget=1MiB", "lower the minimum"),
         ("store.memory=99999999999TiB", "such as \"64MiB\""),
         ("store.memory=1KiB", "from 8MiB"),

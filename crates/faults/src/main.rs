@@ -151,8 +151,15 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
             Ok(result.failed.is_empty())
         }
         Task::Scenario { members, rate, scenario } => {
-            let rig =
-                Rig { synod: synod()?, members, packets: true, images: false, lease: "1s", settings: vec![] };
+            let rig = Rig {
+                synod: synod()?,
+                members,
+                packets: true,
+                images: false,
+                reboots: false,
+                lease: "1s",
+                settings: vec![],
+            };
             play(&Stage { rig, rate, out }, scenario).map(announce)
         }
         Task::Record(recording) => record(synod()?, &out, recording).map(announce),
@@ -166,12 +173,13 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
 
 fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
     let plan = Plan::draw(seed, shape.episodes, shape.privileged);
-    let Plan { members, packets, images, lease, mix, ref settings, .. } = plan;
+    let Plan { members, packets, images, reboots, lease, mix, ref settings, .. } = plan;
     if packets || images {
         enter_namespaces()?;
     }
     let dir = out.join(format!("seed-{seed}"));
-    let rig = Rig { synod: synod.into(), members, packets, images, lease, settings: settings.clone() };
+    let rig =
+        Rig { synod: synod.into(), members, packets, images, reboots, lease, settings: settings.clone() };
     let trial = Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix, seed };
     let passed = trial.conduct(|cluster, context| {
         let _lying = cluster.turn(&cluster.all_but(&[]), Knob::SyncSkipped, shape.lying_disks.into())?;

@@ -15,6 +15,7 @@ pub struct Meters {
     pub epoch: Gauge,
     pub leader: Gauge,
     pub voter: Gauge,
+    pub surveying: Gauge,
     pub has_primary: Gauge,
     refusals: [Counter; REASONS.len()],
 }
@@ -34,7 +35,9 @@ impl Meters {
             chosen: metrics.gauge("synod_log_chosen_position", "The last position known to be chosen"),
             epoch: metrics.gauge("synod_log_epoch", "The newest epoch known to be chosen"),
             leader: metrics.gauge("synod_log_leader", "1 if this node leads"),
-            voter: metrics.gauge("synod_log_voter", "1 if this node's disk holds a vote"),
+            voter: metrics.gauge("synod_log_voter", "1 if this node's disk holds a vote, and may cast it"),
+            surveying: metrics
+                .gauge("synod_log_surveying", "1 while this node checks its disk against its peers"),
             has_primary: metrics.gauge("synod_log_has_primary", "1 if this node knows of a live lease"),
             refusals: REASONS.map(refusals),
         }
@@ -54,6 +57,7 @@ impl Meters {
     /// Healthy means doing its share: whether the others do theirs is for their own checks to say.
     pub fn health(&self) -> Health {
         match (self.voter.get(), self.leader.get()) {
+            (0, _) if self.surveying.get() == 1 => Err("no vote: waiting for peers to check its disk".into()),
             (0, _) => Err("no vote: still catching up, or not a member".into()),
             (_, 0) => Ok("voter".into()),
             _ => Ok("leader".into()),

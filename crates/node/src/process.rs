@@ -133,6 +133,14 @@ fn open(config: &Config) -> Result<Opened> {
     if let Some(renewal) = &opened.renewal {
         warn!("{renewal}: this log node has no vote until it has caught up");
     }
+    if !opened.recovered.verified {
+        info!(
+            "this machine cannot tell whether the disk is old: no vote until the other members have answered"
+        );
+    }
+    if let Some(error) = opened.storage.receipt_error() {
+        warn!("{error}: after every restart, this log node will wait for the other members before it votes");
+    }
     Ok(opened)
 }
 

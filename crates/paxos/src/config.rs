@@ -10,9 +10,6 @@ pub type Time = Duration;
 pub struct Config {
     /// The longest that writes may stop when the primary fails, election included.
     pub lease: Duration,
-    /// After a restart, catch up with a majority of the other members before voting.
-    /// To be sure of its effect, every member needs it.
-    pub strict_rejoin: bool,
     /// Chosen entries kept in memory. A follower that needs older ones skips to a base.
     pub window_bytes: usize,
     /// Entries waiting to be chosen, or for the local disk. Beyond this, appends are turned away.
@@ -30,7 +27,6 @@ impl Config {
     pub fn new(lease: Duration) -> Self {
         Self {
             lease,
-            strict_rejoin: false,
             // About three seconds of a cluster at its peak: a hiccup leaves no hole.
             window_bytes: 32 << 20,
             backlog_bytes: 32 << 20,

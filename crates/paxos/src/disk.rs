@@ -57,6 +57,10 @@ impl Disk {
         id <= self.synced
     }
 
+    pub fn last_write(&self) -> WriteId {
+        self.issued
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unsynced.is_empty()
     }

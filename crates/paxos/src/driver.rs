@@ -45,6 +45,8 @@ pub struct Core {
     pub(crate) me: Witness,
     /// Until this write is synced the node is deaf and mute: nobody may see an unsaved boot.
     pub(crate) identity_saved: WriteId,
+    /// False from a start with a disk that may be old, until the disk is told that the survey is over.
+    pub(crate) verified: bool,
     pub(crate) promised: Epoch,
     /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
     pub(crate) owed_promise: Option<(MemberId, u64)>,
@@ -69,24 +71,25 @@ pub struct Core {
 
 impl Core {
     /// Starts from what was found on disk. `nonce` must be drawn at random for each start.
-    pub fn new(config: Config, Recovered { durable, entries }: Recovered, nonce: u64, now: Time) -> Self {
+    pub fn new(config: Config, recovered: Recovered, nonce: u64, now: Time) -> Self {
+        let Recovered { durable, entries, verified } = recovered;
+        let boot = durable.next_boot(verified);
         let mut log = Log::new(durable.base);
         entries.into_iter().for_each(|entry| log.push(entry));
         let began = Mark { promised: durable.promised.max(log.last_epoch()), slot: log.end() };
         let promised = if planted::is_on(Bug::ForgetPromise) { log.last_epoch() } else { began.promised };
         let reached = Mark { promised, slot: Slot(0) };
-        // An empty disk has a new identity, and so nothing that it could have forgotten.
-        let must_survey = config.strict_rejoin && !log.membership().members().is_empty();
         let mut core = Self {
-            me: Witness { node: durable.node, boot: durable.boots + 1, nonce, began, reached, old: false },
+            me: Witness { node: durable.node, boot, nonce, began, reached, old: false },
             identity_saved: WriteId::default(),
+            verified,
             promised,
             owed_promise: None,
             owed_surveys: Vec::new(),
             log,
             disk: Disk::new(reached, now),
             saved: Saved::default(),
-            state: if must_survey { State::Surveying(Survey::new(now)) } else { State::Follower },
+            state: if verified { State::Follower } else { State::Surveying(Survey::new(now)) },
             following: Following::default(),
             loyalty: Loyalty::none(now),
             // Two beats, to hear of a leader before looking for one.
@@ -129,7 +132,7 @@ impl Core {
                 self.handle_fetched(now, peer, epoch, piece);
             }
             // Everything below is a vote of some kind, or leads to one.
-            _ if matches!(self.state, State::Surveying(_)) => {}
+            _ if matches!(self.state, State::Surveying(_)) => self.begin_survey_with(peer),
             Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
             Message::Willing { summary } => self.handle_willing(from, summary),
             Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
@@ -268,6 +271,12 @@ impl Core {
             base,
             witnesses,
         })
+    }
+
+    /// A write after which the present boot of `peer` is durably witnessed.
+    pub(crate) fn save_witness_of(&mut self, now: Time, peer: &Witness) -> WriteId {
+        let is_saved = |saved: &Witness| (saved.node, saved.nonce) == (peer.node, peer.nonce);
+        if self.saved.witnesses.iter().any(is_saved) { self.disk.last_write() } else { self.save(now) }
     }
 
     fn poll_saved(&mut self, now: Time) {

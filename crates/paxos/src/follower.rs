@@ -186,8 +186,8 @@ impl Core {
                 headroom: self.headroom,
                 store: self.store.progress(now),
             };
-            let send = if self.config.strict_rejoin { Core::send_with_witnesses } else { Core::send };
-            send(self, leader, Message::Ack(ack));
+            // With witnesses, so that this vote cancels any that an old disk has forgotten.
+            self.send_with_witnesses(leader, Message::Ack(ack));
         }
     }
 }

@@ -87,7 +87,7 @@ impl fmt::Display for Event {
             Self::Implausible { from } => {
                 write!(f, "ignored a message from member {from} that is malformed or implausibly far ahead")
             }
-            Self::Rejoined => write!(f, "level with a majority of the other members; voting again"),
+            Self::Rejoined => write!(f, "this disk is level with the other members; voting again"),
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::{Config, Core, StoreProgress, Time};
 /// What a log node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
-    /// Restarted under strict rejoin, and waiting for a majority of the other members.
+    /// Checking a disk that may be old against the other members, and casting no vote meanwhile.
     Surveying,
     /// Following a leader, or waiting for one.
     Follower,

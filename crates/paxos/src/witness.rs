@@ -90,6 +90,8 @@ impl Core {
         let incarnation = Incarnation(old.incarnation.0.rotate_left(1) ^ self.me.nonce);
         self.me.node = NodeId { incarnation, ..old };
         self.owed_promise = None;
+        // With nothing to have forgotten, it needs no survey either.
+        self.state = State::Follower;
         self.identity_saved = self.save(now);
         self.out.push(Output::Event(Event::Renounced { old, new: self.me.node }));
     }

@@ -76,7 +76,7 @@ pub struct Cluster {
 impl Cluster {
     /// The settings that most scripts use. A restarted member votes at once.
     pub fn config() -> Config {
-        Config { strict_rejoin: false, ..Config::new(LEASE) }
+        Config::new(LEASE)
     }
 
     /// A cluster of `size` founders that has just been created.
@@ -88,7 +88,7 @@ impl Cluster {
         let mut cluster = Self { now, in_flight, oracle, sends_probes: false, config, machines, drawn: 1 };
         for member in members {
             let durable = Durable::new(member, Incarnation::FOUNDING, base.clone());
-            cluster.start_on(member, Recovered { durable, entries: Vec::new() });
+            cluster.start_on(member, Recovered { durable, entries: Vec::new(), verified: true });
         }
         cluster
     }
@@ -150,7 +150,7 @@ impl Cluster {
     /// Starts the member on an empty disk. It gets no vote until it has [filled](Self::fill) its log.
     pub fn start_empty(&mut self, member: MemberId) {
         let durable = Durable::new(member, Incarnation(self.drawn), Base::default());
-        self.start_on(member, Recovered { durable, entries: Vec::new() });
+        self.start_on(member, Recovered { durable, entries: Vec::new(), verified: true });
     }
 
     /// The member has fetched all the history that it lacked.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use synod_sim::Verdict;
-use synod_sim::simulation::DiskFault::{self, Copied, Empty, Overwritten, RolledBack};
+use synod_sim::simulation::DiskFault::{Copied, Empty, Overwritten, RolledBack};
 use synod_sim::simulation::{Fault, LEASE, Plan, World};
 use synod_types::MemberId;
 
@@ -12,10 +12,8 @@ const FOR_GOOD: Duration = Duration::from_secs(1000);
 const AT_ONCE: Duration = Duration::ZERO;
 
 /// A cluster that is committing, and its members with the primary first.
-fn start<const N: usize>(strict_rejoin: bool) -> Result<(World, [MemberId; N]), String> {
-    let mut plan = Plan::calm(N as u8);
-    plan.config.strict_rejoin = strict_rejoin;
-    let mut world = World::new(plan);
+fn start<const N: usize>() -> Result<(World, [MemberId; N]), String> {
+    let mut world = World::new(Plan::calm(N as u8));
     world.run_for(2 * LEASE)?;
     let mut members = world.members();
     members.sort_by_key(|&member| Some(member) != world.primary());
@@ -43,7 +41,7 @@ fn stays_stopped(world: &mut World) -> Verdict {
 fn writes_resume_within_one_period_however_the_primary_fails() -> Verdict {
     use Fault::*;
     for fault in [PowerCut(FOR_GOOD), Pause(FOR_GOOD, false), Isolate(FOR_GOOD), FreezeDatabase(FOR_GOOD)] {
-        let (mut world, [primary, ..]) = start::<5>(false)?;
+        let (mut world, [primary, ..]) = start::<5>()?;
         world.inject(primary, fault)?;
         fails_over_within(&mut world, LEASE)?;
     }
@@ -53,7 +51,7 @@ fn writes_resume_within_one_period_however_the_primary_fails() -> Verdict {
 #[test]
 fn a_death_that_is_seen_is_not_waited_out() -> Verdict {
     for fault in [Fault::Kill(FOR_GOOD), Fault::KillDatabase(FOR_GOOD)] {
-        let (mut world, [primary, ..]) = start::<3>(false)?;
+        let (mut world, [primary, ..]) = start::<3>()?;
         world.inject(primary, fault)?;
         fails_over_within(&mut world, LEASE / 5)?;
     }
@@ -62,7 +60,7 @@ fn a_death_that_is_seen_is_not_waited_out() -> Verdict {
 
 #[test]
 fn a_leader_that_can_send_but_not_hear_lets_go() -> Verdict {
-    let (mut world, [a, b, c]) = start(false)?;
+    let (mut world, [a, b, c]) = start()?;
     world.inject(b, Fault::CutTo(a, FOR_GOOD))?;
     world.inject(c, Fault::CutTo(a, FOR_GOOD))?;
     fails_over_within(&mut world, LEASE)
@@ -71,7 +69,7 @@ fn a_leader_that_can_send_but_not_hear_lets_go() -> Verdict {
 /// A deaf machine gets no TCP acknowledgements either, so its connections soon stop sending.
 #[test]
 fn a_deaf_leader_is_replaced_in_time_though_its_release_never_arrives() -> Verdict {
-    let (mut world, [a, b, c]) = start(false)?;
+    let (mut world, [a, b, c]) = start()?;
     world.inject(b, Fault::CutTo(a, FOR_GOOD))?;
     world.inject(c, Fault::CutTo(a, FOR_GOOD))?;
     world.run_for(LEASE * 2 / 5)?;
@@ -81,7 +79,7 @@ fn a_deaf_leader_is_replaced_in_time_though_its_release_never_arrives() -> Verdi
 
 #[test]
 fn a_primary_that_wakes_after_its_lease_is_refused() -> Verdict {
-    let (mut world, [a, _, _]) = start(false)?;
+    let (mut world, [a, _, _]) = start()?;
     // Its clock stands still too, so it wakes believing that its lease is live.
     world.inject(a, Fault::Isolate(5 * LEASE / 2))?;
     world.inject(a, Fault::Pause(2 * LEASE, true))?;
@@ -90,7 +88,7 @@ fn a_primary_that_wakes_after_its_lease_is_refused() -> Verdict {
 
 #[test]
 fn neither_a_stall_nor_a_half_cut_follower_deposes_the_primary() -> Verdict {
-    let (mut world, [a, b, c]) = start(false)?;
+    let (mut world, [a, b, c]) = start()?;
     let epoch = world.oracle.base().epoch();
     for member in [a, b, c] {
         world.inject(member, Fault::Pause(LEASE * 3 / 10, false))?;
@@ -107,7 +105,7 @@ fn neither_a_stall_nor_a_half_cut_follower_deposes_the_primary() -> Verdict {
 #[test]
 fn a_stall_of_the_store_and_then_of_its_log_node_is_survived() -> Verdict {
     for phase in 0..20 {
-        let (mut world, [a, _, _]) = start(false)?;
+        let (mut world, [a, _, _]) = start()?;
         let epoch = world.oracle.base().epoch();
         world.run_for(LEASE * phase / 200)?;
         world.inject(a, Fault::FreezeDatabase(LEASE * 3 / 10))?;
@@ -121,7 +119,7 @@ fn a_stall_of_the_store_and_then_of_its_log_node_is_survived() -> Verdict {
 
 #[test]
 fn a_switchover_goes_to_the_member_named() -> Verdict {
-    let (mut world, [a, .., e]) = start::<5>(false)?;
+    let (mut world, [a, .., e]) = start::<5>()?;
     world.inject(a, Fault::Switchover(e))?;
     fails_over_within(&mut world, LEASE / 10)?;
     assert_eq!(world.primary(), Some(e));
@@ -129,13 +127,13 @@ fn a_switchover_goes_to_the_member_named() -> Verdict {
 }
 
 /// Commits that only A and B hold; then A is down, and B is back with a disk that lacks them.
-fn lose_the_second_copy(strict: bool, disk: DiskFault) -> Verdict {
-    let (mut world, [a, b, c]) = start(strict)?;
+fn lose_the_second_copy(loss: Fault) -> Verdict {
+    let (mut world, [a, b, c]) = start()?;
     world.inject(c, Fault::Isolate(LEASE))?;
     world.inject(b, Fault::BackUp)?;
     world.run_for(LEASE / 2)?;
     world.inject(a, Fault::PowerCut(FOR_GOOD))?;
-    world.inject(b, Fault::LoseDisk(disk, AT_ONCE))?;
+    world.inject(b, loss)?;
     stays_stopped(&mut world)?;
 
     world.heal(&[a, b, c]);
@@ -145,24 +143,103 @@ fn lose_the_second_copy(strict: bool, disk: DiskFault) -> Verdict {
 
 #[test]
 fn the_cluster_waits_for_the_last_copy_of_a_commit() -> Verdict {
-    [Empty, Copied, Overwritten].into_iter().try_for_each(|disk| lose_the_second_copy(false, disk))
+    for disk in [Empty, Copied, Overwritten, RolledBack] {
+        lose_the_second_copy(Fault::LoseDisk(disk, AT_ONCE))?;
+        lose_the_second_copy(Fault::SwapDisk(disk, AT_ONCE))?;
+    }
+    Ok(())
+}
+
+/// B's first machine still has a receipt that fits the backup, however often B is restarted there.
+#[test]
+fn a_machine_cannot_vouch_for_a_disk_that_was_used_elsewhere_and_rolled_back() -> Verdict {
+    let (mut world, [a, b, c]) = start()?;
+    world.inject(b, Fault::Move(AT_ONCE))?;
+    world.run_until("B's survey", LEASE, |world| world.core(b).is_some_and(|b| b.awaited().is_none()))?;
+    world.inject(c, Fault::Isolate(3 * LEASE))?;
+    world.run_for(LEASE)?;
+    world.inject(a, Fault::PowerCut(FOR_GOOD))?;
+    world.inject(b, Fault::LoseDisk(RolledBack, AT_ONCE))?;
+    for _ in 0..3 {
+        world.run_for(LEASE / 10)?;
+        assert_eq!(world.core(b).expect("it runs").awaited(), None, "the receipt fits");
+        world.inject(b, Fault::Kill(AT_ONCE))?;
+    }
+    stays_stopped(&mut world)?;
+    assert_eq!(world.counts.old_disks_exposed, 1);
+
+    world.heal(&[a, b, c]);
+    world.run_until("B to vote again", 5 * LEASE, World::everyone_votes)
+}
+
+/// The backup has the identity that later got the vote, and knows of no members to ask.
+#[test]
+fn a_disk_that_goes_back_to_before_it_caught_up_does_not_vote() -> Verdict {
+    let (mut world, [_, b, _]) = start()?;
+    world.inject(b, Fault::Isolate(LEASE))?;
+    world.inject(b, Fault::LoseDisk(Empty, AT_ONCE))?;
+    world.run_for(LEASE / 2)?;
+    world.inject(b, Fault::BackUp)?;
+    world.run_until("B to vote", 5 * LEASE, World::everyone_votes)?;
+    world.inject(b, Fault::Isolate(2 * LEASE))?;
+    world.inject(b, Fault::LoseDisk(RolledBack, AT_ONCE))?;
+    world.run_for(LEASE)?;
+    assert!(world.core(b).expect("it runs").awaited().is_some());
+    world.run_until("B to vote again", 5 * LEASE, World::everyone_votes)
 }
 
 #[test]
-fn strict_rejoin_waits_for_it_even_when_nobody_can_see_the_rollback() -> Verdict {
-    lose_the_second_copy(true, RolledBack)
+fn disks_that_all_go_back_under_running_machines_stop_the_cluster() -> Verdict {
+    for disk in [Overwritten, RolledBack] {
+        let (mut world, members) = start::<3>()?;
+        members.iter().try_for_each(|&member| world.inject(member, Fault::BackUp))?;
+        world.run_for(LEASE / 2)?;
+        members.iter().try_for_each(|&member| world.inject(member, Fault::SwapDisk(disk, AT_ONCE)))?;
+        stays_stopped(&mut world)?;
+    }
+    Ok(())
 }
 
 #[test]
-fn without_strict_rejoin_that_one_case_loses_a_commit() {
-    let verdict = lose_the_second_copy(false, RolledBack);
-    assert!(verdict.is_err_and(|why| why.contains("is chosen")), "the documented limit has gone");
+fn with_a_member_down_a_restart_costs_a_moment_and_a_reboot_waits_for_that_member() -> Verdict {
+    let (mut world, [a, b, c]) = start()?;
+    world.inject(c, Fault::PowerCut(FOR_GOOD))?;
+    world.inject(a, Fault::Kill(AT_ONCE))?;
+    world.inject(b, Fault::Kill(AT_ONCE))?;
+    fails_over_within(&mut world, LEASE)?;
+
+    world.inject(b, Fault::PowerCut(AT_ONCE))?;
+    world.run_for(LEASE)?;
+    // Restarting it is no way round the wait.
+    world.inject(b, Fault::Kill(AT_ONCE))?;
+    stays_stopped(&mut world)?;
+    assert_eq!(world.core(b).expect("it runs").awaited(), Some(vec![c]));
+    world.heal(&[a, b, c]);
+    fails_over_within(&mut world, 2 * LEASE)
+}
+
+#[test]
+fn five_members_go_on_with_one_down_and_one_rebooted() -> Verdict {
+    let (mut world, [a, b, ..]) = start::<5>()?;
+    world.inject(a, Fault::PowerCut(FOR_GOOD))?;
+    world.inject(b, Fault::PowerCut(AT_ONCE))?;
+    fails_over_within(&mut world, LEASE)?;
+    world.run_for(LEASE / 2)?;
+    assert_eq!(world.core(b).expect("it runs").awaited(), None);
+    Ok(())
+}
+
+#[test]
+fn a_cluster_comes_back_by_itself_after_a_power_cut_everywhere() -> Verdict {
+    let (mut world, members) = start::<5>()?;
+    members.iter().try_for_each(|&member| world.inject(member, Fault::PowerCut(AT_ONCE)))?;
+    fails_over_within(&mut world, LEASE)
 }
 
 /// Two of five is a minority. Neither may take the other's word for what it has forgotten.
 #[test]
 fn two_disks_that_go_back_together_do_not_vouch_for_each_other() -> Verdict {
-    let (mut world, [a, b, c, d, e]) = start(true)?;
+    let (mut world, [a, b, c, d, e]) = start()?;
     for (behind, forgetful) in [(d, b), (e, c)] {
         world.inject(behind, Fault::Isolate(LEASE))?;
         world.inject(forgetful, Fault::BackUp)?;
@@ -179,7 +256,7 @@ fn two_disks_that_go_back_together_do_not_vouch_for_each_other() -> Verdict {
 
 #[test]
 fn a_rollback_is_exposed_by_a_member_that_only_heard_of_it() -> Verdict {
-    let (mut world, [a, b, c]) = start(false)?;
+    let (mut world, [a, b, c]) = start()?;
     world.inject(b, Fault::BackUp)?;
     world.run_for(LEASE / 2)?;
     world.inject(a, Fault::PowerCut(FOR_GOOD))?;
@@ -193,8 +270,8 @@ fn a_rollback_is_exposed_by_a_member_that_only_heard_of_it() -> Verdict {
 }
 
 #[test]
-fn a_strict_restart_does_not_wait_for_a_disk_that_is_gone() -> Verdict {
-    let (mut world, [a, b, _]) = start(true)?;
+fn a_reboot_does_not_wait_for_a_disk_that_is_gone() -> Verdict {
+    let (mut world, [a, b, _]) = start()?;
     world.inject(a, Fault::PowerCut(AT_ONCE))?;
     world.inject(b, Fault::LoseDisk(Empty, AT_ONCE))?;
     fails_over_within(&mut world, 5 * LEASE)?;

@@ -1,8 +1,8 @@
 //! A log node's folder, on a real or a simulated disk.
 //!
 //! - [`Storage`] carries out the Paxos core's [`Write`](synod_types::Write)s, on one thread. When
-//!   it opens a folder that is empty, a copy, or may have lost a promise or an accepted entry, it
-//!   gives that folder a new incarnation, which holds no vote, and keeps what is still good.
+//!   it opens a folder that is empty, a copy, old, or may have lost a promise or an accepted entry,
+//!   it gives that folder a new incarnation, which holds no vote, and keeps what is still good.
 //! - [`History`] is the chosen entries. Any thread may read, fill, scrub and trim it. It may have
 //!   holes, and damage becomes one.
 //! - [`Outcomes`] remembers which transactions were chosen, long after their entries are trimmed.
@@ -13,6 +13,7 @@ mod error;
 mod history;
 mod outcomes;
 mod point;
+mod receipt;
 mod recover;
 mod state;
 mod storage;

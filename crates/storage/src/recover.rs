@@ -9,6 +9,7 @@ use synod_segments::{Folder, Found as Records, Log, Point, Seek};
 use synod_types::{Base, Durable, Entry, Incarnation, Recovered, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
+use crate::receipt::{Receipts, Verdict};
 use crate::state::Found;
 use crate::storage::lock;
 use crate::{Error, History, Options, Storage};
@@ -22,6 +23,8 @@ pub enum Renewal {
     Empty,
     /// Its files are copies, and so may be old.
     Copied,
+    /// It holds less than this machine remembers writing to it.
+    RolledBack,
     /// Neither copy of the state can be read.
     StateLost,
     /// The end of the log, or the record of where it lay, cannot be read.
@@ -35,6 +38,7 @@ impl fmt::Display for Renewal {
         match self {
             Self::Empty => write!(f, "the folder is empty"),
             Self::Copied => write!(f, "the folder is a copy, and may be old"),
+            Self::RolledBack => write!(f, "the folder is older than when this machine last wrote to it"),
             Self::StateLost => write!(f, "both state files are damaged or missing"),
             Self::EndUnknown => write!(f, "the end of the log is damaged or missing"),
             Self::EntryLost(slot) => write!(f, "the entry in slot {slot} is damaged or missing"),
@@ -69,6 +73,7 @@ impl Storage {
             // Without a base, no entry is known to be chosen, and none can follow one.
             None => (Durable::new(options.member, fresh, Base::default()), Some(Point::default())),
         };
+        let sequence = found.newest().map_or(0, |saved| saved.sequence);
         let mut state = found.take_over(&*folder, options.cluster)?;
         let mut log = options.open_log(folder.clone())?;
         let base = end_of(&durable.base);
@@ -79,29 +84,37 @@ impl Storage {
         let entries = read_entries(&log, &durable.base)?;
         let end = entries.last().map_or(base, |entry| span_of(entry).through);
         let is_mixed = log.is_mixed_after(base);
+        let receipts = Receipts::open(&*folder, options);
+        let verdict = receipts.judge(&durable, sequence, &entries);
         let renewal = doubt
             .or(is_mixed.then_some(Renewal::Copied))
             .or((!log.is_end_certain()).then_some(Renewal::EndUnknown))
-            .or((log.end() != end).then_some(Renewal::EntryLost(Slot(end.index + 1))));
+            .or((log.end() != end).then_some(Renewal::EntryLost(Slot(end.index + 1))))
+            .or((verdict == Verdict::Old).then_some(Renewal::RolledBack));
+        // A new incarnation has promised and accepted nothing, so it has forgotten nothing.
+        let verified = renewal.is_some() || verdict == Verdict::Current;
         if renewal.is_some() {
             durable.node.incarnation = fresh;
         }
-        state.save(&durable, None)?;
+        let saved = state.save(&durable, None)?;
         let keep = if is_mixed { base } else { end };
         if log.end() != keep || !log.is_end_certain() {
             log.skip(keep.min(log.end()), keep)?;
         }
 
         let history = History::new(folder, options.cluster, log.segments().clone(), &durable.base);
-        let mut storage = Storage::new(log, state, history, base, lock);
+        let mut storage = Storage::new(log, state, saved, receipts, history, &durable.base, lock);
         if is_mixed {
             // Written afresh, or the next restart might pick the other log's entries for these slots.
             storage.write(&Write::Append(entries.clone()))?;
-            storage.sync()?;
         } else {
             entries.iter().for_each(|entry| storage.note(entry));
         }
-        Ok(Opened { storage, recovered: Recovered { durable, entries }, renewal })
+        if verified {
+            storage.write(&Write::Verified)?;
+        }
+        storage.sync()?;
+        Ok(Opened { storage, recovered: Recovered { durable, entries, verified }, renewal })
     }
 }
 

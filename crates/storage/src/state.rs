@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use synod_segments::{File, Folder, Identity, Point, Wrapper};
 use synod_types::{ClusterId, Durable};
 
+use crate::receipt::StateVersion;
+
 const NAMES: [&str; 2] = ["state-a", "state-b"];
 
 /// Written once. Copying a folder over this one changes its change time, if not its inode.
@@ -22,7 +24,7 @@ const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 2 };
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Saved {
     pub cluster: ClusterId,
-    sequence: u64,
+    pub sequence: u64,
     /// The seal's inode, birth time and change time.
     seal: [u64; 3],
     /// This copy's own inode and birth time, for tools that replace only the files that differ.
@@ -103,7 +105,7 @@ pub struct StateFiles {
 
 impl StateFiles {
     /// Replaces the state, atomically and durably.
-    pub fn save(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<()> {
+    pub fn save(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<StateVersion> {
         self.sequence += 1;
         let Self { cluster, sequence, seal, .. } = *self;
         let mut saved = Saved { cluster, sequence, seal, file: [0; 2], skip_from, durable: durable.clone() };
@@ -112,7 +114,7 @@ impl StateFiles {
             file.write_at(&WRAPPER.wrap(&postcard::to_stdvec(&saved).expect("the state encodes")), 0)?;
             file.sync()?;
         }
-        Ok(())
+        Ok(StateVersion::of(durable, sequence))
     }
 }
 

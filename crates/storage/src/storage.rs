@@ -8,6 +8,7 @@ use synod_segments::{Folder, Lock, Log, Point};
 use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId, Record, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
+use crate::receipt::{Receipt, Receipts, StateVersion};
 use crate::state::{self, Found, StateFiles};
 use crate::{Error, History};
 
@@ -35,9 +36,14 @@ impl Options {
 pub struct Storage {
     log: Log,
     state: StateFiles,
+    /// What the state files hold.
+    saved: StateVersion,
+    receipts: Receipts,
+    /// Until the disk is verified it gets no receipt, so that a restart cannot cut a survey short.
+    verified: bool,
     history: History,
-    /// The saved base's point, then each later entry's: all the places where the log may be cut.
-    points: VecDeque<Point>,
+    /// The saved base's point and epoch, then each later entry's: all the places where the log may be cut.
+    points: VecDeque<(Point, Epoch)>,
     /// The slots of the epoch records that are not yet history.
     epochs: Vec<(Slot, Epoch)>,
     failed: bool,
@@ -53,7 +59,9 @@ impl Storage {
         }
         options.open_log(folder.clone())?.skip(Point::default(), end_of(&base))?;
         let mut state = Found::read(&*folder)?.take_over(&*folder, options.cluster)?;
-        Ok(state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?)
+        let end = (base.slot, base.epoch());
+        let state = state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?;
+        Ok(Receipts::open(&*folder, options).put(Some(Receipt { state, end }))?)
     }
 
     /// Has a folder that is not in use take a new incarnation when it is next opened.
@@ -62,8 +70,39 @@ impl Storage {
         Ok(state::break_seal(folder)?)
     }
 
-    pub(crate) fn new(log: Log, state: StateFiles, history: History, base: Point, lock: Lock) -> Self {
-        Self { log, state, history, points: [base].into(), epochs: Vec::new(), failed: false, _lock: lock }
+    pub(crate) fn new(
+        log: Log,
+        state: StateFiles,
+        saved: StateVersion,
+        receipts: Receipts,
+        history: History,
+        base: &Base,
+        lock: Lock,
+    ) -> Self {
+        let (points, epochs) = ([(end_of(base), base.epoch())].into(), Vec::new());
+        Self {
+            log,
+            state,
+            saved,
+            receipts,
+            verified: false,
+            history,
+            points,
+            epochs,
+            failed: false,
+            _lock: lock,
+        }
+    }
+
+    /// Whether the folder would open as [verified](synod_types::Recovered::verified) after the next
+    /// sync, if only the process were restarted.
+    pub fn is_verified(&self) -> bool {
+        self.verified
+    }
+
+    /// Why the folder will never open as verified on this machine, if that is so.
+    pub fn receipt_error(&self) -> Option<&io::Error> {
+        self.receipts.error()
     }
 
     /// The chosen entries, for other threads.
@@ -78,12 +117,16 @@ impl Storage {
             Write::Cut { after } => storage.cut(*after),
             Write::Save(durable) => storage.save(durable),
             Write::Skip { keep, durable } => storage.skip(*keep, durable),
+            Write::Verified => {
+                storage.verified = true;
+                storage.sync_log()
+            }
         })
     }
 
     /// Makes every write so far durable. It costs nothing if they already are.
     pub fn sync(&mut self) -> Result<(), Error> {
-        self.attempt(|storage| storage.log.sync())
+        self.attempt(Self::sync_log)
     }
 
     /// Makes the entries up to `slot` history, ahead of the next saved base. It does no I/O.
@@ -103,6 +146,22 @@ impl Storage {
         Ok(action(self).inspect_err(|_| self.failed = true)?)
     }
 
+    fn sync_log(&mut self) -> io::Result<()> {
+        self.log.sync()?;
+        self.put_receipt()
+    }
+
+    /// Everything written so far must be durable.
+    fn put_receipt(&mut self) -> io::Result<()> {
+        let receipt = Receipt { state: self.saved, end: self.end_at(self.points.len() - 1) };
+        self.receipts.put(self.verified.then_some(receipt))
+    }
+
+    fn end_at(&self, offset: usize) -> (Slot, Epoch) {
+        let (point, epoch) = self.points[offset];
+        (Slot(point.index), epoch)
+    }
+
     fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
         for entry in entries {
             let span = span_of(entry);
@@ -115,7 +174,7 @@ impl Storage {
 
     /// Takes account of an entry that is in the log.
     pub(crate) fn note(&mut self, entry: &Entry) {
-        self.points.push_back(span_of(entry).through);
+        self.points.push_back((span_of(entry).through, entry.epoch));
         if let Record::Epoch { .. } = entry.record {
             self.epochs.push((entry.slot, entry.epoch));
         }
@@ -127,38 +186,41 @@ impl Storage {
         if kept + 1 < self.points.len() {
             self.points.truncate(kept + 1);
             self.epochs.retain(|&(start, _)| start <= after);
-            self.log.cut(self.points[kept])?;
+            self.receipts.cut(self.end_at(kept))?;
+            self.log.cut(self.points[kept].0)?;
         }
         Ok(())
     }
 
     fn save(&mut self, durable: &Durable) -> io::Result<()> {
         let covered = self.offset_of(durable.base.slot);
-        assert_eq!(self.points[covered], end_of(&durable.base), "a base lies within the log");
+        assert_eq!(self.points[covered].0, end_of(&durable.base), "a base lies within the log");
         self.log.sync()?;
         self.log.check_tail()?;
-        self.state.save(durable, None)?;
+        self.saved = self.state.save(durable, None)?;
         self.points.drain(..covered);
         self.mark_chosen(durable.base.slot);
         self.history.set_saved(durable.base.slot);
-        Ok(())
+        self.put_receipt()
     }
 
     /// The first save commits the skip: opening the folder finishes one that is under way.
     fn skip(&mut self, keep: Slot, durable: &Durable) -> io::Result<()> {
-        let (keep, resume) = (self.points[self.offset_of(keep)], end_of(&durable.base));
+        let kept = self.offset_of(keep);
+        let (keep, resume) = (self.points[kept].0, end_of(&durable.base));
         self.log.sync()?;
+        self.receipts.cut(self.end_at(kept))?;
         self.state.save(durable, Some(keep))?;
         self.log.skip(keep, resume)?;
-        self.state.save(durable, None)?;
-        (self.points, self.epochs) = ([resume].into(), Vec::new());
+        self.saved = self.state.save(durable, None)?;
+        (self.points, self.epochs) = ([(resume, durable.base.epoch())].into(), Vec::new());
         self.history.restart_from(&durable.base);
         Ok(())
     }
 
     /// Where in `points` the nearest to `slot` is.
     fn offset_of(&self, slot: Slot) -> usize {
-        (slot.since(Slot(self.points[0].index)) as usize).min(self.points.len() - 1)
+        (slot.since(Slot(self.points[0].0.index)) as usize).min(self.points.len() - 1)
     }
 }
 

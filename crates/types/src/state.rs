@@ -36,7 +36,7 @@ pub struct Witness {
 pub struct Durable {
     /// The disk's identity.
     pub node: NodeId,
-    /// How often a log node has started on this disk.
+    /// Rises each time a log node starts on this disk. See [`next_boot`](Self::next_boot).
     pub boots: u64,
     /// Nothing of a lower epoch is accepted any more.
     pub promised: Epoch,
@@ -57,6 +57,22 @@ impl Durable {
             witnesses: Vec::new(),
         }
     }
+
+    /// The number of the next boot. Its upper half counts the *cold* boots, which begin with a disk
+    /// that is not [verified](Recovered::verified), and its lower half the others since.
+    ///
+    /// A disk that is moved to another machine boots cold there, and cannot vote until enough peers
+    /// have saved that boot's number. If it is then rolled back and returned, its first machine may
+    /// still vouch for it. But no number of warm boots reaches the number that the peers have seen,
+    /// so every quorum has a member that knows the disk to be old.
+    pub fn next_boot(&self, verified: bool) -> u64 {
+        if verified { self.boots + 1 } else { (self.cold_boots() + 1) << 32 }
+    }
+
+    /// How many boots were cold.
+    pub fn cold_boots(&self) -> u64 {
+        self.boots >> 32
+    }
 }
 
 /// What a log node found on its disk, all of it durable.
@@ -67,6 +83,9 @@ pub struct Recovered {
     pub durable: Durable,
     /// The entries after the base, without gaps.
     pub entries: Vec<Entry>,
+    /// The disk is known to hold all that it has promised and accepted under its present identity.
+    /// If not, it may have been rolled back, and must be checked against its peers before it votes.
+    pub verified: bool,
 }
 
 /// One change to a log node's disk.
@@ -92,4 +111,7 @@ pub enum Write {
         /// The new state.
         durable: Box<Durable>,
     },
+    /// With the changes so far, the disk has made up for anything that it may have forgotten. It
+    /// opens as [verified](Recovered::verified) from now on, until its machine reboots.
+    Verified,
 }

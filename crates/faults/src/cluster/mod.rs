@@ -43,6 +43,8 @@ pub struct Rig {
     pub packets: bool,
     /// Give each member a file system that can lose power. Needs [`enter_namespaces`].
     pub images: bool,
+    /// Have every log node that is stopped come back as after a reboot.
+    pub reboots: bool,
     /// The lease period, such as `1s`.
     pub lease: &'static str,
     /// Each is passed to `synod up --set`.
@@ -172,8 +174,27 @@ impl Cluster {
     /// Ends processes by a signal, and holds them down.
     pub fn stop(&self, processes: &[Process], signal: i32) -> Undo<'_> {
         self.supervisor.stop(processes, signal);
+        if self.rig.reboots {
+            self.clear_memory(processes);
+        }
         let processes = processes.to_vec();
         Undo::new(move || self.supervisor.release(&processes))
+    }
+
+    /// Takes from stopped log nodes what a reboot would: the receipts that they keep in `/dev/shm`.
+    pub fn clear_memory(&self, processes: &[Process]) {
+        let config = std::fs::read_to_string(self.admin_config()).unwrap_or_default();
+        let Some(cluster) = config.lines().find_map(|line| line.strip_prefix("cluster = ")) else { return };
+        for member in
+            processes.iter().filter(|process| process.kind() == "log").filter_map(|log| log.member())
+        {
+            let name = format!("synod-{}-{member}-", cluster.trim_matches('"'));
+            for file in std::fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
+                if file.file_name().to_string_lossy().starts_with(&name) {
+                    let _ = std::fs::remove_file(file.path());
+                }
+            }
+        }
     }
 
     /// Kills processes, and holds them down.
@@ -221,6 +242,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.supervisor.check_outputs();
         self.supervisor.kill_all();
+        self.clear_memory(&Process::of(&Vec::from_iter(1..=9)));
         for disk in (1..=9).map(|member| self.disk(member)).filter(Disk::has_image) {
             let _ = disk.unmount();
         }

@@ -43,6 +43,7 @@ impl Injector<'_> {
         let frozen = self.cluster.freeze(&processes);
         disks.iter().try_for_each(Disk::cut_power)?;
         let down = self.cluster.kill(&processes);
+        self.cluster.clear_memory(&processes);
         drop((frozen, slow));
         disks.iter().try_for_each(|disk| disk.remount(|_| Ok(())))?;
         self.hold(down);
@@ -79,8 +80,11 @@ impl Injector<'_> {
         if self.context.demand_health() {
             let down = self.cluster.kill(&processes);
             disk.remount(|image| Ok(std::fs::rename(&snapshot, image)?))?;
+            if self.rng.random() {
+                self.cluster.clear_memory(&processes);
+            }
             self.hold(down);
-            // Its peers must stay within reach until they have told it.
+            // Until it has caught up it counts as a lost disk.
             self.context.demand_health();
         }
         Ok(())

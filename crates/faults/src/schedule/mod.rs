@@ -74,7 +74,7 @@ enum Kind {
     PowerCut,
     EmptyDisk,
     OldDisk,
-    /// The image goes back in time beneath the file system, so that only peers can tell.
+    /// The image goes back in time beneath the file system, with or without a reboot.
     RolledBackDisk,
     DamagedDisk(Damage),
     /// A bare majority holds the newest commits, goes down, and one of it returns without them.
@@ -145,6 +145,8 @@ pub struct Plan {
     pub packets: bool,
     /// Whether disks are images that can lose power.
     pub images: bool,
+    /// Whether a log node that is stopped always comes back as after a reboot, and so must survey its peers.
+    pub reboots: bool,
     /// The lease period. A short one makes for many elections that nobody ordered.
     pub lease: &'static str,
     /// The clients.
@@ -185,13 +187,12 @@ impl Plan {
             (&[], Mix::Full)
         };
         settings.extend(retention);
-        if rng.random_bool(0.12) {
-            settings.push("log.rejoin=strict");
-        }
+        let reboots = rng.random_bool(0.12);
         Plan {
             members: if seed % 2 == 1 { 3 } else { 5 },
             packets,
             images,
+            reboots,
             lease: if seed.is_multiple_of(7) { "200ms" } else { "1s" },
             mix,
             settings: settings.into_iter().map(String::from).collect(),
@@ -203,7 +204,7 @@ impl Plan {
 fn draw_episode(rng: &mut StdRng, images: bool) -> Episode {
     let kind = if rng.random_bool(0.33) { draw_lasting(rng, images) } else { draw_passing(rng) };
     let mut faults = vec![draw_fault(rng, kind)];
-    // No node can notice a rollback while those who know better are out of reach, and none is promised to.
+    // A rollback demands a healthy cluster between its two steps, so it has no companion.
     if kind != Kind::RolledBackDisk && rng.random_bool(0.45) {
         let companion = draw_passing(rng);
         faults.push(draw_fault(rng, companion));

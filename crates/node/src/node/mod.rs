@@ -7,7 +7,7 @@ mod shared;
 use std::time::Duration;
 
 use synod_client::{Status, View};
-use synod_config::{Config, Rejoin};
+use synod_config::Config;
 use synod_net::Credentials;
 use synod_paxos::{Core, Output, Ticket, Time};
 use synod_types::{Epoch, Holdings, MemberId, Position, Recovered, Slot};
@@ -52,9 +52,8 @@ pub struct Node {
 
 impl Node {
     fn new(config: &Config, recovered: Recovered, disk: Disk) -> Self {
-        let strict_rejoin = config.log.rejoin == Rejoin::Strict;
-        let settings = synod_paxos::Config { strict_rejoin, ..synod_paxos::Config::new(config.lease) };
-        let core = Core::new(settings, recovered, rand::random(), Duration::ZERO);
+        let core =
+            Core::new(synod_paxos::Config::new(config.lease), recovered, rand::random(), Duration::ZERO);
         Self {
             links: Links::default(),
             seat: None,
@@ -74,6 +73,7 @@ impl Node {
             node: self.core.node(),
             view: view_of(&self.core, now),
             voter: self.is_voter(),
+            awaited: self.core.awaited(),
             leader: self.core.leader(),
             promised: self.core.promised(),
             chosen: self.core.base().tip.position,

@@ -114,7 +114,9 @@ impl Node {
         meters.chosen.set(base.tip.position.0);
         meters.epoch.set(base.epoch().0);
         meters.leader.set((self.core.leader() == Some(config.member)).into());
-        meters.voter.set(self.is_voter().into());
+        let is_surveying = self.core.awaited().is_some();
+        meters.surveying.set(is_surveying.into());
+        meters.voter.set((self.is_voter() && !is_surveying).into());
         meters.has_primary.set(self.core.primary(now).is_some().into());
 
         shared.history.exchange_with(&mut self.core, peers);

@@ -1,4 +1,7 @@
-//! Strict rejoin: trusting a restarted disk no further than the other members bear it out.
+//! The survey: trusting a disk that may be old no further than the other members bear it out.
+//!
+//! A node surveys whenever it starts with a disk that is not [verified], which is so after every
+//! reboot of its machine, and not after a mere restart of its process.
 //!
 //! Witnesses cannot expose a disk that went back while everyone who knows better is unreachable.
 //! But whatever this node helped to decide, it decided with others, and any majority of the
@@ -14,10 +17,12 @@
 //! this node has forgotten, and be about to add to it one from a node just surveyed. So a node
 //! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
 //! every vote. The later vote then cancels the forgotten one.
+//!
+//! [verified]: synod_types::Recovered::verified
 
 use std::collections::BTreeSet;
 
-use synod_types::{Epoch, MemberId, Witness};
+use synod_types::{Epoch, MemberId, Witness, Write};
 
 use super::adoption::Adoption;
 use super::tally::Tally;
@@ -51,8 +56,16 @@ impl Core {
     pub(crate) fn handle_survey(&mut self, now: Time, from: Witness) {
         let asker = (from.node.member, from.nonce);
         if !self.owed_surveys.iter().any(|(owed, _)| *owed == asker) {
-            let witnessed = self.save(now);
+            let witnessed = self.save_witness_of(now, &from);
             self.owed_surveys.push((asker, witnessed));
+        }
+    }
+
+    /// A disk that knows of no members may have gone back to before it caught up, so it surveys too.
+    /// It asks whoever speaks to it, and learns from the answer whom else to ask.
+    pub(crate) fn begin_survey_with(&mut self, peer: MemberId) {
+        if self.log.membership().members().is_empty() {
+            self.send_with_witnesses(peer, Message::Survey);
         }
     }
 
@@ -110,5 +123,17 @@ impl Core {
             self.state = State::Follower;
             self.tell(Event::Rejoined);
         }
+        if !self.verified && !matches!(self.state, State::Surveying(_)) {
+            self.verified = true;
+            self.disk.write(Write::Verified);
+        }
+    }
+
+    /// `None` unless this node is surveying, and so casts no vote. Then: the members whose answers
+    /// it lacks, which are none while it fetches the highest log.
+    pub fn awaited(&self) -> Option<Vec<MemberId>> {
+        let State::Surveying(survey) = &self.state else { return None };
+        let Survey::Asking { answers, .. } = survey else { return Some(Vec::new()) };
+        Some(answers.count(self.me.node, self.log.summary(), &self.witnesses).silent_voters())
     }
 }

@@ -58,6 +58,9 @@ impl Count {
     /// Whether every other voter has answered, or a majority of them whose own disks are beyond
     /// doubt. A member that has lost its disk still answers, and counts for the first only.
     pub fn covers_the_others(&self, unverified: &BTreeSet<MemberId>) -> bool {
+        if self.best.membership.members().is_empty() {
+            return false;
+        }
         let is_verified = |voter: NodeId| self.includes(&[voter]) && !unverified.contains(&voter.member);
         self.silent_voters().is_empty()
             || quorum::holds(&self.best.membership.without(self.me.member), is_verified)

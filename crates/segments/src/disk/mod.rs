@@ -3,6 +3,7 @@
 //! It lies at file operations, so that the real formats and the real recovery meet the torn writes
 //! and lost syncs of the [`SimDisk`].
 
+mod memory;
 mod real;
 mod sim;
 
@@ -11,6 +12,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
+pub use memory::{MEMORY_BYTES, Memory};
 pub use real::RealFolder;
 pub use sim::SimDisk;
 
@@ -37,6 +39,8 @@ pub trait Folder: Display + Send + Sync {
     fn lock(&self) -> io::Result<Lock>;
     /// How large the disk is, and how much of it is free.
     fn space(&self) -> io::Result<Space>;
+    /// The [`Memory`] of that name on the machine that has this folder. It is no part of the folder.
+    fn memory(&self, name: &str) -> io::Result<Box<dyn Memory>>;
 }
 
 /// An open file. Writes are durable only after [`sync`](Self::sync).

@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use super::{File, Folder, Identity, Lock, Space};
+use super::memory::SharedMemory;
+use super::{File, Folder, Identity, Lock, Memory, Space};
 
 /// A folder on a real disk.
 #[derive(Debug)]
@@ -97,6 +98,10 @@ impl Folder for RealFolder {
         // SAFETY: the call succeeded, so it filled `stats`.
         let stats = unsafe { stats.assume_init() };
         Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+    }
+
+    fn memory(&self, name: &str) -> io::Result<Box<dyn Memory>> {
+        Ok(Box::new(SharedMemory::open(name).map_err(failed("use", Path::new("/dev/shm")))?))
     }
 }
 

@@ -22,7 +22,7 @@ pub(super) struct Node {
 
 impl Node {
     pub fn on_new_disk(durable: Durable) -> Self {
-        Self::start(Recovered { durable, entries: Vec::new() })
+        Self::start(Recovered { durable, entries: Vec::new(), verified: true })
     }
 
     pub fn start(disk: Recovered) -> Self {

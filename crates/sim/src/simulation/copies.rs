@@ -30,7 +30,7 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn recover(&mut self, Recovered { durable, entries }: &Recovered) {
+    pub fn recover(&mut self, Recovered { durable, entries, .. }: &Recovered) {
         self.base = durable.base.slot;
         self.tail = entries.iter().map(|entry| (entry.epoch, entry.position)).collect();
         self.sync();
@@ -48,6 +48,7 @@ impl Ledger {
                 self.sync();
             }
             Write::Skip { durable, .. } => (self.base, self.tail) = (durable.base.slot, Vec::new()),
+            Write::Verified => {}
         }
         self.synced = self.synced.min(self.tail.len());
     }
@@ -92,7 +93,7 @@ impl World {
         self.oracle.base().membership.members().iter().all(|member| !self.has_lost_data(member.id))
     }
 
-    fn has_lost_data(&self, member: MemberId) -> bool {
+    pub(super) fn has_lost_data(&self, member: MemberId) -> bool {
         let machine = &self.machines[usize::from(member.get() - 1)];
         machine.ledger.lost_through.is_some_and(|lost| machine.store.flushed < lost)
     }

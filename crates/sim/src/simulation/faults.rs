@@ -41,8 +41,13 @@ pub enum Fault {
     Switchover(MemberId),
     /// An image of the disk is put aside.
     BackUp,
+    /// The disk is backed up and moved to another machine. The first stays up, with its memory, and
+    /// a later [`LoseDisk`](Self::LoseDisk) that rolls the disk back puts the backup into that one.
+    Move(Duration),
     /// The machine comes back with another disk, or a damaged one.
     LoseDisk(DiskFault, Duration),
+    /// The same, but only the process is stopped meanwhile.
+    SwapDisk(DiskFault, Duration),
     /// The database comes back with no rows.
     LoseStore(Duration),
     /// If it leads, it is asked to add that member, or to remove it if it is one.
@@ -76,6 +81,7 @@ impl World {
         match fault {
             Fault::PowerCut(time) => {
                 machine.disk.crash();
+                machine.is_verified = false;
                 self.stop(member, time);
             }
             Fault::Kill(time) => {
@@ -101,6 +107,21 @@ impl World {
             Fault::SlowDisk(time) => machine.disk_slow_until = now + time,
             Fault::FreezeDatabase(time) => machine.database_stopped_until = now + time,
             Fault::BackUp => machine.backup = Some(machine.disk.snapshot()),
+            Fault::Move(time) => {
+                let backup = machine.disk.snapshot();
+                backup.take_place_of(&machine.disk);
+                machine.disk.crash();
+                (machine.backup, machine.is_verified) = (Some(backup), false);
+                self.stop(member, time);
+            }
+            Fault::SwapDisk(fault, time) => {
+                let former = machine.disk.clone();
+                former.kill();
+                self.stop(member, time);
+                self.note_loss(member);
+                self.swap_disk(member, fault);
+                self.machine(member).disk.take_place_of(&former);
+            }
             Fault::LoseDisk(fault, time) => {
                 machine.disk.crash();
                 self.stop(member, time);
@@ -156,7 +177,8 @@ impl World {
 
     fn swap_disk(&mut self, member: MemberId, fault: DiskFault) {
         let (machine, random) = (&mut self.machines[usize::from(member.get() - 1)], &mut self.random);
-        machine.is_tampered = true;
+        (machine.is_tampered, machine.is_verified) = (true, false);
+        self.counts.rollbacks += u64::from(matches!(fault, DiskFault::RolledBack));
         match (fault, machine.backup.take()) {
             (DiskFault::Copied, Some(backup)) => machine.disk = backup.copy(),
             (DiskFault::Overwritten, Some(backup)) => machine.disk.overwrite_with(&backup),
@@ -271,18 +293,30 @@ impl World {
 
     fn draw_disk_fault(&mut self, member: MemberId, time: Duration) -> Fault {
         use DiskFault::*;
-        // One disk at a time is what the promises cover: the next goes once the last is mended.
-        let may_lose =
-            self.plan.loses_majority_of_disks || (self.everyone_votes() && self.every_loss_is_mended());
+        // The promises cover the loss of a minority of disks. Mostly the next goes once the last is
+        // mended. Rollbacks overlap where the members stay the same, since they may hide each other.
+        let has_spare = self.plan.only_rollbacks && self.plan.spares == 0 && self.may_lose_another_disk();
+        let may_lose = self.plan.loses_majority_of_disks
+            || has_spare
+            || (self.everyone_votes() && self.every_loss_is_mended());
         if !may_lose || self.machine(member).backup.is_none() {
-            return Fault::BackUp;
+            return if self.random.random_bool(0.25) { Fault::Move(time) } else { Fault::BackUp };
         }
-        // Only strict rejoin promises to survive a disk that nothing can tell from a good one.
-        let fault = match self.plan.config.strict_rejoin && !self.plan.loses_majority_of_disks {
-            true => RolledBack,
-            false => pick(&mut self.random, &[Empty, Copied, Overwritten, Damaged, Damaged]),
+        let faults: &[_] = match (self.plan.loses_majority_of_disks, self.plan.only_rollbacks) {
+            // When most disks go back and leave no trace, nothing is left that could tell.
+            (true, _) => &[Empty, Copied, Copied, Damaged, Damaged],
+            (false, true) => &[RolledBack],
+            (false, false) => &[Empty, Copied, Overwritten, RolledBack, Damaged, Damaged],
         };
-        Fault::LoseDisk(fault, time)
+        let fault = pick(&mut self.random, faults);
+        if self.random.random_bool(0.3) { Fault::SwapDisk(fault, time) } else { Fault::LoseDisk(fault, time) }
+    }
+
+    fn may_lose_another_disk(&self) -> bool {
+        let members = self.members();
+        let unwell =
+            members.iter().filter(|&&member| !self.votes(member) || self.has_lost_data(member)).count();
+        unwell < (members.len() - 1) / 2
     }
 
     fn draw_member(&mut self) -> MemberId {

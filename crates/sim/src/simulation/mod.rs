@@ -3,7 +3,8 @@
 //! A seed picks a cluster, its limits and a mix of faults ([`Plan`]). The run then has three acts, or four:
 //!
 //! 1. **Chaos**, with safety checked at every step.
-//! 2. **A bare majority** is healed, and must commit and confirm reads.
+//! 2. **A bare majority** is healed, and must commit and confirm reads. If some of it has just
+//!    rebooted, the others are cut off only once it has heard from them.
 //! 3. **Everyone** is healed, and must end up voting, each with a copy of the data and with the
 //!    same outcomes.
 //! 4. In one run of three, **a majority is lost** in more chaos. The rest are forced to go on, the
@@ -68,6 +69,14 @@ fn play(world: &mut World) -> Verdict {
         let mut majority = world.members();
         majority.shuffle(&mut world.random);
         majority.truncate(majority.len() / 2 + 1);
+        // After a reboot a member must hear from more than a bare majority, once.
+        let is_verified =
+            |world: &World, member: MemberId| world.machines[usize::from(member.get() - 1)].is_verified;
+        let may_vote = |world: &World| majority.iter().all(|&member| is_verified(world, member));
+        if !may_vote(world) {
+            world.heal(&world.members());
+            world.run_until("rebooted members to finish their surveys", PATIENCE * LEASE, may_vote)?;
+        }
         world.heal(&majority);
         demand_progress(world, &majority)?;
     }

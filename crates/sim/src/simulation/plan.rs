@@ -59,6 +59,8 @@ pub struct Plan {
     /// The chance of a fault right after a step that matters, such as a promise or a choice.
     pub(super) ambush: f64,
     pub(super) loses_majority_of_disks: bool,
+    /// Every disk that is lost is rolled back, so that such faults meet each other.
+    pub(super) only_rollbacks: bool,
     pub(super) loss: f64,
     pub(super) duplication: f64,
     /// The chance that a message is held back for up to two periods.
@@ -78,7 +80,7 @@ impl Plan {
             seed: 0,
             founders,
             spares: 0,
-            config: Config { strict_rejoin: true, ..Config::new(LEASE) },
+            config: Config::new(LEASE),
             history: Settings {
                 retention_minimum: 1 << 20,
                 retention_budget: 1 << 30,
@@ -94,6 +96,7 @@ impl Plan {
             gap: LEASE,
             ambush: 0.0,
             loses_majority_of_disks: false,
+            only_rollbacks: false,
             loss: 0.0,
             duplication: 0.0,
             straggling: 0.0,
@@ -131,9 +134,9 @@ impl Plan {
         ];
         let kinds: Vec<_> = all.into_iter().filter(|_| random.random_bool(0.45)).collect();
         let millis = Duration::from_millis;
+        let only_rollbacks = random.random_bool(0.15);
         // Tiny limits bring skipping, back-pressure and piecewise fetches within reach of a short run.
         let config = Config {
-            strict_rejoin: random.random_bool(0.15),
             window_bytes: pick(random, &[0, 1 << 10, 16 << 10, 1 << 20]),
             backlog_bytes: pick(random, &[1 << 10, 1 << 20]),
             in_flight_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
@@ -151,6 +154,7 @@ impl Plan {
             gap: millis(pick(random, &[80, 300, 1000])),
             ambush: pick(random, &[0.0, 0.1, 0.4]),
             loses_majority_of_disks: kinds.contains(&LoseDisk) && random.random_bool(0.2),
+            only_rollbacks,
             kinds,
             loss: pick(random, &[0.0, 0.02, 0.2]),
             duplication: pick(random, &[0.0, 0.02, 0.2]),
@@ -173,8 +177,7 @@ impl Plan {
 
     /// Whether any majority of the founders is sure to be a quorum when the chaos ends.
     pub(super) fn a_majority_suffices(&self) -> bool {
-        !self.config.strict_rejoin
-            && !self.kinds.iter().any(|kind| matches!(kind, Kind::LoseDisk | Kind::ChangeMembers))
+        !self.kinds.iter().any(|kind| matches!(kind, Kind::LoseDisk | Kind::ChangeMembers))
     }
 }
 

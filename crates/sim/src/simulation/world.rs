@@ -39,6 +39,8 @@ pub struct Counts {
     pub forces: u64,
     pub forces_refused: u64,
     pub logs_set_aside: u64,
+    pub surveys: u64,
+    pub rollbacks: u64,
 }
 
 impl Counts {
@@ -61,6 +63,8 @@ impl Counts {
         self.forces += other.forces;
         self.forces_refused += other.forces_refused;
         self.logs_set_aside += other.logs_set_aside;
+        self.surveys += other.surveys;
+        self.rollbacks += other.rollbacks;
     }
 }
 
@@ -159,15 +163,16 @@ impl World {
 
     /// Whether every member is running, agrees on who the members are, and has its vote.
     pub fn everyone_votes(&self) -> bool {
-        let membership = &self.oracle.base().membership;
-        membership.members().iter().all(|member| {
-            self.core(member.id).is_some_and(|core| {
-                let status = core.status(Duration::ZERO);
-                status.voter
-                    && status.membership == *membership
-                    && core.waiting_removal().is_none()
-                    && status.leader.is_some()
-            })
+        self.oracle.base().membership.members().iter().all(|member| self.votes(member.id))
+    }
+
+    pub(super) fn votes(&self, member: MemberId) -> bool {
+        self.core(member).is_some_and(|core| {
+            let status = core.status(Duration::ZERO);
+            status.voter
+                && status.membership == self.oracle.base().membership
+                && core.waiting_removal().is_none()
+                && status.leader.is_some()
         })
     }
 
@@ -250,7 +255,10 @@ impl World {
         }
         match machine.start(self.now, &self.plan, &mut self.random) {
             Ok(renewed) => {
-                ensure!(!renewed || machine.is_tampered, "member {member}'s honest disk lost its vote")
+                ensure!(!renewed || machine.is_tampered, "member {member}'s honest disk lost its vote");
+                let waits = machine.process.as_ref().is_some_and(|process| process.core.awaited().is_some());
+                ensure!(!waits || !machine.is_verified, "member {member} waits after a mere restart");
+                self.counts.surveys += u64::from(waits);
             }
             Err(error) => return self.handle_disk_error(member, &error),
         }
@@ -286,6 +294,7 @@ impl World {
                     return self.handle_disk_error(member, &error);
                 }
                 *is_syncing = false;
+                machine.is_verified = storage.is_verified();
                 core.handle_synced(now, id);
                 machine.ledger.sync();
             }

@@ -91,6 +91,7 @@ fn assert_recovers(mut cluster: Cluster) {
         let payment = cluster.append(leader);
         cluster.settle(&[A, B, C]);
         assert_eq!(cluster.committed(), payment);
+        cluster.machine(leader).disk.verified = false;
         cluster.restart(leader);
         [A, B, C]
             .into_iter()
@@ -141,7 +142,7 @@ impl Story {
 
 #[test]
 fn no_number_in_any_message_stops_the_cluster() {
-    let config = Config { strict_rejoin: true, window_bytes: 0, ..Cluster::config() };
+    let config = Config { window_bytes: 0, ..Cluster::config() };
     let mut cluster = Cluster::new(3, config);
     cluster.sends_probes = true;
     let mut story = Story { cluster, kinds: BTreeSet::new(), harmful: Vec::new() };
@@ -165,9 +166,10 @@ fn no_number_in_any_message_stops_the_cluster() {
     story.cluster.append(A);
     story.run(300, &[A, B, C]);
 
-    // A message from before B's restart arrives after it, and is answered with a testimony.
+    // A message from before B's reboot arrives after it, and is answered with a testimony.
     story.cluster.read(B);
     let late = story.cluster.intercept(B, C);
+    story.cluster.machine(B).disk.verified = false;
     story.cluster.restart(B);
     story.run(300, &[A, B, C]);
     story.cluster.receive(C, late);

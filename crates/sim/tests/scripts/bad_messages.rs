@@ -1,6 +1,6 @@
 //! Messages that are late, meant for another boot, or wrong. Each is a real one with one field altered.
 
-use synod_paxos::{Config, Envelope, Message, Role};
+use synod_paxos::{Envelope, Message, Role};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{Entry, Epoch, MemberId, Position, Slot};
 
@@ -39,7 +39,8 @@ fn a_promise_to_another_boot_is_not_counted() {
 
 #[test]
 fn a_survey_answered_to_another_boot_is_not_counted() {
-    let mut cluster = Cluster::led_by_a(3, Config { strict_rejoin: true, ..Cluster::config() });
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.machine(C).disk.verified = false;
     cluster.restart(C);
     cluster.round_trip(C, A);
     cluster.deliver(C, B);

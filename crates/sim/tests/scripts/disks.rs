@@ -1,6 +1,6 @@
 //! Members that come back with an empty or an old disk.
 
-use synod_paxos::{Config, Core, Output, Role};
+use synod_paxos::{Core, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
 use synod_types::Write;
 
@@ -123,8 +123,9 @@ fn what_is_seen_of_a_peer_is_saved_within_a_lease_period() {
 
 /// Two of the other four may both have missed a commit that this member helped to choose.
 #[test]
-fn after_a_strict_restart_a_member_neither_votes_nor_stands_until_most_others_have_answered() {
-    let mut cluster = Cluster::led_by_a(5, Config { strict_rejoin: true, ..Cluster::config() });
+fn after_a_reboot_a_member_neither_votes_nor_stands_until_most_others_have_answered() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    cluster.machine(B).disk.verified = false;
     cluster.restart(B);
     cluster.round_trip(B, D);
     cluster.round_trip(B, E);

@@ -18,9 +18,9 @@ struct Model {
 }
 
 impl Model {
-    fn recovered(&self) -> Recovered {
+    fn recovered(&self, verified: bool) -> Recovered {
         let entries = self.chain.between(self.durable.base.slot.0, self.chain.end());
-        Recovered { durable: self.durable.clone(), entries }
+        Recovered { durable: self.durable.clone(), entries, verified }
     }
 }
 
@@ -89,7 +89,8 @@ impl Run {
     /// Checks an opened folder, and returns the state that it is in.
     fn check(&self, opened: &Opened, seed: u64) -> Model {
         assert_eq!(opened.renewal, None, "seed {seed}: a crash must not cost the vote");
-        let state = self.states.iter().rfind(|state| state.recovered() == opened.recovered);
+        let state =
+            self.states.iter().rfind(|state| state.recovered(opened.recovered.verified) == opened.recovered);
         let state = state.unwrap_or_else(|| panic!("seed {seed}: not a prefix of the writes"));
         for slot in missing(&opened.storage.history(), &state.chain) {
             assert!(state.excused.contains(&slot), "seed {seed}: slot {slot} is lost");
@@ -107,6 +108,8 @@ impl Run {
             disk.fail_after(run.random.random_range(0..120));
             if let Ok(mut opened) = try_open(&disk) {
                 run.states = vec![run.check(&opened, seed)];
+                // Receipts must never take the work of a crash for a rollback.
+                drop(opened.storage.write(&Write::Verified));
                 while run.step(&mut opened.storage).is_ok() {}
             }
             if run.random.random() { disk.crash() } else { disk.kill() }
@@ -155,7 +158,7 @@ fn damage_after(prelude: fn(&mut Run, &SimDisk, u64)) {
 
         let Opened { storage, recovered, .. } = open(&disk);
         let has_vote = recovered.durable.node.incarnation == Incarnation::FOUNDING;
-        let explains = |state: &&Model| match state.recovered() {
+        let explains = |state: &&Model| match state.recovered(recovered.verified) {
             whole if has_vote => whole == recovered,
             whole => {
                 whole.durable.base == recovered.durable.base && whole.entries.starts_with(&recovered.entries)

@@ -78,10 +78,12 @@ fn entries_of_an_old_backup_copied_among_the_files_are_never_served_or_recovered
 fn real_copying_tools_are_caught_and_moving_the_folder_is_not_copying() {
     let root = tempfile::tempdir().unwrap();
     let folder = |name: &str| Arc::new(RealFolder::open(root.path().join(name)).unwrap());
-    let renewal = |name| Storage::open(folder(name), &OPTIONS, FRESH).unwrap().renewal;
+    // Receipts go by the cluster's ID, and are shared by the whole machine.
+    let options = Options { cluster: ClusterId(rand::random()), ..OPTIONS };
+    let renewal = |name| Storage::open(folder(name), &options, FRESH).unwrap().renewal;
     let shell =
         |line| assert!(Command::new("sh").args(["-c", line]).current_dir(&root).status().unwrap().success());
-    Storage::create(folder("first"), &OPTIONS, founding()).unwrap();
+    Storage::create(folder("first"), &options, founding()).unwrap();
     fs::rename(root.path().join("first"), root.path().join("log")).unwrap();
     assert_eq!(renewal("log"), None);
     // Time stamps tick in milliseconds.

@@ -191,14 +191,15 @@ async fn force_names_a_refused_transaction_that_it_would_commit() {
 }
 
 #[tokio::test]
-async fn force_ends_the_wait_of_members_that_restarted_under_strict_rejoin() {
+async fn force_ends_the_wait_of_members_that_have_rebooted() {
     // Two of three are a majority, and yet each waits for the third.
     for size in [5, 3] {
-        let cluster = Cluster::of(size).set("log.rejoin=strict").start().await;
+        let cluster = Cluster::of(size).start().await;
         let ledger = cluster.pay().await.finish().await;
         cluster.wait_until_settled().await;
         cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
         for member in [1, 2] {
+            cluster.clear_memory(member);
             cluster.restart_member(member).await;
         }
         force(&cluster, "--yes").await.ok();

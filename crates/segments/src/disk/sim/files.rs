@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::Rng;
 
 use super::{Inode, SimDisk, State};
-use crate::{File, Folder, Identity, Lock, Space};
+use crate::{File, Folder, Identity, Lock, MEMORY_BYTES, Memory, Space};
 
 /// What a disk without a capacity reports.
 const ROOMY: u64 = 1 << 40;
@@ -71,6 +71,21 @@ impl Folder for SimDisk {
         let state = self.0.lock();
         let total = state.capacity.unwrap_or(ROOMY);
         Ok(Space { total, free: total.saturating_sub(state.used()) })
+    }
+
+    fn memory(&self, _name: &str) -> io::Result<Box<dyn Memory>> {
+        Ok(Box::new(self.clone()))
+    }
+}
+
+impl Memory for SimDisk {
+    fn read(&self) -> io::Result<[u8; MEMORY_BYTES]> {
+        Ok(self.0.lock().memory)
+    }
+
+    fn write(&self, bytes: &[u8; MEMORY_BYTES]) -> io::Result<()> {
+        self.0.lock().memory = *bytes;
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::Identity;
+use super::{Identity, MEMORY_BYTES};
 use inode::Inode;
 
 /// A simulated disk with one [`Folder`](super::Folder). Clones are handles to the same disk.
@@ -37,6 +37,8 @@ struct State {
     bytes_read: u64,
     fail_from: Option<u64>,
     capacity: Option<u64>,
+    /// The memory of the machine that the disk is in.
+    memory: [u8; MEMORY_BYTES],
 }
 
 impl SimDisk {
@@ -55,6 +57,7 @@ impl SimDisk {
             bytes_read: 0,
             fail_from: None,
             capacity: None,
+            memory: [0; MEMORY_BYTES],
         })
     }
 
@@ -63,7 +66,8 @@ impl SimDisk {
     }
 
     /// Cuts the power. Any part of what was not synced is lost: single sectors of a write, in any
-    /// order, and single creations, renames and removals. Then as [`kill`](Self::kill).
+    /// order, and single creations, renames and removals. So is the machine's memory. Then as
+    /// [`kill`](Self::kill).
     pub fn crash(&self) {
         self.kill();
         let state = &mut *self.0.lock();
@@ -79,6 +83,13 @@ impl SimDisk {
         }
         state.names.clone_from(&state.durable_names);
         state.forget_unnamed();
+        state.memory = [0; MEMORY_BYTES];
+    }
+
+    /// Puts this disk into the running machine that `other` is in, whose memory stays as it is.
+    pub fn take_place_of(&self, other: &Self) {
+        let memory = other.0.lock().memory;
+        self.0.lock().memory = memory;
     }
 
     /// Ends the process but not the machine: unsynced writes stay visible, and stay unsynced.

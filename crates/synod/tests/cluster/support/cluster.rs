@@ -248,6 +248,11 @@ impl Cluster {
         self.restart(store(member)).await;
     }
 
+    /// Takes from a stopped member what a reboot would: its log node's receipt.
+    pub fn clear_memory(&self, member: u8) {
+        clear_memory(&self.folder, MemberId::new(member));
+    }
+
     /// Freezes both of a member's processes.
     pub fn freeze_member(&self, member: u8) {
         [log(member), store(member)].into_iter().for_each(|process| self.freeze(process));
@@ -291,6 +296,7 @@ impl Drop for Cluster {
         let mut processes = self.folder.processes();
         processes.extend(self.children.lock().keys());
         processes.iter().for_each(|&process| self.kill(process));
+        self.members().into_iter().for_each(|member| self.clear_memory(member));
         let has_bug = |process: &&Process| self.output(**process).contains("this is a bug in Synod");
         let panicked = processes.iter().find(has_bug);
         if std::thread::panicking() || panicked.is_some() {
@@ -302,6 +308,16 @@ impl Drop for Cluster {
             }
         }
         assert!(std::thread::panicking() || panicked.is_none(), "{} panicked", panicked.unwrap());
+    }
+}
+
+pub(super) fn clear_memory(folder: &Folder, member: MemberId) {
+    let Ok(config) = folder.member(member) else { return };
+    let name = format!("synod-{}-{member}-", config.cluster);
+    for file in std::fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
+        if file.file_name().to_string_lossy().starts_with(&name) {
+            std::fs::remove_file(file.path()).ok();
+        }
     }
 }
 

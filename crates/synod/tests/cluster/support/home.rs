@@ -8,6 +8,7 @@ use synod::layout::Folder;
 use tempfile::TempDir;
 
 use super::PortBlock;
+use super::cluster::clear_memory;
 
 /// An empty folder. Dropping it kills whatever runs from it, or from a folder directly inside.
 pub struct Home {
@@ -51,6 +52,7 @@ impl Drop for Home {
                     eprintln!("---- {process} in {folder} ----\n{}", folder.last_words(process));
                 }
             }
+            folder.members().into_iter().for_each(|member| clear_memory(&folder, member));
         }
     }
 }
