@@ -12,7 +12,9 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
             "No log node answers ({reason}). If the cluster is stopped, `synod up` starts it."
         )];
     }
-    on_the_whole(primary, votes, members).into_iter().chain(members.iter().filter_map(on_member)).collect()
+    let on_each =
+        members.iter().filter_map(|member| on_waiting(member, members).or_else(|| on_member(member)));
+    on_the_whole(primary, votes, members).into_iter().chain(on_each).collect()
 }
 
 fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport]) -> Option<String> {
@@ -21,10 +23,9 @@ fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport
     let heard =
         present - members.iter().filter(|it| it.voter && it.obstacle == Some(Obstacle::CutOff)).count();
     match primary {
-        None if present < majority => Some(format!(
-            "No writes: only {present} of {votes} voters answer. Bring the others back with their disks. \
-             Only if those are lost for good, see `synod member force --help`."
-        )),
+        None if present < majority => {
+            Some(format!("No writes: only {present} of {votes} voters answer and can vote. {}", to_regain_majority(members)))
+        }
         None if members.iter().any(|member| member.obstacle == Some(Obstacle::NoLeader)) => Some(
             "No writes: no log node leads. An election takes about a lease period. If this lasts, they cannot \
              reach each other: check the network."
@@ -36,6 +37,35 @@ fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport
         }
         Some(_) => None,
     }
+}
+
+fn to_regain_majority(members: &[MemberReport]) -> &'static str {
+    if members.iter().any(|member| member.log_error.is_some()) {
+        "Bring the others back with their disks. Only if those are lost for good, see `synod member force --help`."
+    } else if members.iter().any(|member| member.awaited.is_some()) {
+        "The others are checking their disks against each other."
+    } else {
+        "The other folders are copies, empty or old, and only a majority can give them votes. Put the \
+         original folders back, or see `synod member force --help`."
+    }
+}
+
+/// For a member that is surveying the others.
+fn on_waiting(member: &MemberReport, members: &[MemberReport]) -> Option<String> {
+    let (id, awaited) = (member.id, member.awaited.as_ref()?);
+    let why = format!(
+        "Member {id} cannot tell whether its disk is old, as after a reboot, and casts no vote until"
+    );
+    if awaited.is_empty() {
+        return Some(format!("{why} it has fetched the newest log from its peers."));
+    }
+    let names: Vec<_> = awaited.iter().map(|id| format!("member {id}")).collect();
+    let is_down = |other: &MemberReport| awaited.contains(&other.id) && other.log_error.is_some();
+    let remedy = match members.iter().any(is_down) {
+        true => "Start the missing log nodes.",
+        false => "If that lasts, check the network between them.",
+    };
+    Some(format!("{why} it has heard from {}. {remedy}", names.join(" and ")))
 }
 
 fn on_member(member: &MemberReport) -> Option<String> {
@@ -92,6 +122,7 @@ mod tests {
             role: if is_up { Role::Replica } else { Role::Down },
             voter: true,
             copy: None,
+            awaited: None,
             sql: String::new(),
             chosen: None,
             applied: None,

@@ -59,6 +59,7 @@ impl Remote {
                 applied: Some(applied),
                 lag: Some(lag),
                 in_touch: true,
+                awaited: None,
                 log_bytes: is_primary.then_some(leader.history.bytes),
                 disks: Disks::default(),
                 log_error: None,

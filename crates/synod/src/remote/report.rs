@@ -53,10 +53,12 @@ pub struct MemberReport {
     pub id: MemberId,
     /// What it does now.
     pub role: Role,
-    /// Whether it has a vote.
+    /// Whether it has a vote, and is not waiting to cast it.
     pub voter: bool,
     /// Whether it alone could rebuild every commit, from its flushed store and its log.
     pub copy: Option<bool>,
+    /// Set while its disk may be old, as after a reboot: the members that it has yet to hear from.
+    pub awaited: Option<Vec<MemberId>>,
     /// Its SQL address.
     pub sql: String,
     /// The last position that its log node knows to be chosen.
@@ -187,11 +189,13 @@ impl MemberReport {
             (None, log) => log.is_none_or(|log| log.voter),
         };
         let obstacle = Obstacle::of(id, seen, survey);
+        let awaited = log.and_then(|log| log.awaited.clone());
         let report = Self {
             id,
             role: role(id, seen, survey),
-            voter,
+            voter: voter && awaited.is_none(),
             copy: None,
+            awaited,
             sql: seen.addresses.sql.clone(),
             chosen: log.map(|log| log.chosen),
             applied: store.map(|store| store.applied),

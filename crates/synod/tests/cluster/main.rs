@@ -22,6 +22,7 @@ mod log;
 mod log_disk;
 mod membership;
 mod monitoring;
+mod old_disks;
 mod protocol;
 mod reads;
 mod rebuild;
