@@ -11,7 +11,7 @@ use synod_types::{Base, Durable, Entry, Incarnation, Recovered, Slot, Write};
 use crate::point::{self, end_of, span_of};
 use crate::receipt::{Receipts, Verdict};
 use crate::state::Found;
-use crate::storage::lock;
+use crate::storage::{REVOKED, lock};
 use crate::{Error, History, Options, Storage};
 
 const READ_BYTES: usize = 1 << 20;
@@ -23,6 +23,8 @@ pub enum Renewal {
     Empty,
     /// Its files are copies, and so may be old.
     Copied,
+    /// An operator has taken its vote.
+    Revoked,
     /// It holds less than this machine remembers writing to it.
     RolledBack,
     /// Neither copy of the state can be read.
@@ -38,6 +40,7 @@ impl fmt::Display for Renewal {
         match self {
             Self::Empty => write!(f, "the folder is empty"),
             Self::Copied => write!(f, "the folder is a copy, and may be old"),
+            Self::Revoked => write!(f, "the folder's vote was revoked"),
             Self::RolledBack => write!(f, "the folder is older than when this machine last wrote to it"),
             Self::StateLost => write!(f, "both state files are damaged or missing"),
             Self::EndUnknown => write!(f, "the end of the log is damaged or missing"),
@@ -63,8 +66,10 @@ impl Storage {
         let lock = lock(&*folder)?;
         let found = Found::read(&*folder)?;
         check_owner(&*folder, &found, options)?;
+        let is_revoked = folder.open(REVOKED)?.is_some();
         let doubt = match found.newest() {
-            Some(_) => (!found.is_original(&*folder)?).then_some(Renewal::Copied),
+            _ if is_revoked => Some(Renewal::Revoked),
+            Some(_) => (!found.is_original()?).then_some(Renewal::Copied),
             None if folder.list()?.is_empty() => Some(Renewal::Empty),
             None => Some(Renewal::StateLost),
         };
@@ -73,7 +78,7 @@ impl Storage {
             // Without a base, no entry is known to be chosen, and none can follow one.
             None => (Durable::new(options.member, fresh, Base::default()), Some(Point::default())),
         };
-        let sequence = found.newest().map_or(0, |saved| saved.sequence);
+        let sequence = found.sequence();
         let mut state = found.take_over(&*folder, options.cluster)?;
         let mut log = options.open_log(folder.clone())?;
         let base = end_of(&durable.base);
@@ -97,6 +102,10 @@ impl Storage {
             durable.node.incarnation = fresh;
         }
         let saved = state.save(&durable, None)?;
+        if is_revoked {
+            folder.remove(REVOKED)?;
+            folder.sync()?;
+        }
         let keep = if is_mixed { base } else { end };
         if log.end() != keep || !log.is_end_certain() {
             log.skip(keep.min(log.end()), keep)?;

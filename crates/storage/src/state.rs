@@ -14,9 +14,6 @@ use crate::receipt::StateVersion;
 
 const NAMES: [&str; 2] = ["state-a", "state-b"];
 
-/// Written once. Copying a folder over this one changes its change time, if not its inode.
-const SEAL: &str = "seal";
-
 /// This version also stands for the encoding of the entries in the segments.
 const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 2 };
 
@@ -24,10 +21,9 @@ const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 2 };
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Saved {
     pub cluster: ClusterId,
-    pub sequence: u64,
-    /// The seal's inode, birth time and change time.
-    seal: [u64; 3],
-    /// This copy's own inode and birth time, for tools that replace only the files that differ.
+    sequence: u64,
+    /// This file's own inode and birth time. Its change time would also show a copy made in place,
+    /// but `chown` and `touch` move that too. Such a copy is a rollback, and is caught as one.
     file: [u64; 2],
     /// Set while a skip is under way: the log is to be cut here, and to go on from the base.
     pub skip_from: Option<Point>,
@@ -60,22 +56,23 @@ impl Found {
     }
 
     /// Whether these are the very files that were last written.
-    pub fn is_original(&self, folder: &dyn Folder) -> io::Result<bool> {
-        let seal = folder.open(SEAL)?.map(|seal| seal.identity()).transpose()?.map(seal_marks);
+    pub fn is_original(&self) -> io::Result<bool> {
         for (file, saved) in self.copies.iter().flatten() {
             if saved.file != file_marks(file.identity()?) {
                 return Ok(false);
             }
         }
-        Ok(self.newest().is_some_and(|saved| Some(saved.seal) == seal))
+        Ok(true)
+    }
+
+    /// How often the state has been saved.
+    pub fn sequence(&self) -> u64 {
+        self.newest().map_or(0, |saved| saved.sequence)
     }
 
     /// Makes the folder this process's own. The next save completes that.
     pub fn take_over(self, folder: &dyn Folder, cluster: ClusterId) -> io::Result<StateFiles> {
-        let (sequence, seal) = match self.newest() {
-            Some(saved) if self.is_original(folder)? => (saved.sequence, saved.seal),
-            newest => (newest.map_or(0, |saved| saved.sequence), new_seal(folder)?),
-        };
+        let sequence = self.sequence();
         // The newest copy is overwritten last: it may be the only one, or have been acted upon.
         let mut copies: Vec<_> = NAMES.into_iter().zip(self.copies).collect();
         copies.sort_by_key(|(_, copy)| copy.as_ref().map(|(_, saved)| saved.sequence));
@@ -92,7 +89,7 @@ impl Found {
             });
         }
         folder.sync()?;
-        Ok(StateFiles { files, cluster, sequence, seal })
+        Ok(StateFiles { files, cluster, sequence })
     }
 }
 
@@ -100,15 +97,14 @@ pub struct StateFiles {
     files: Vec<Arc<dyn File>>,
     cluster: ClusterId,
     sequence: u64,
-    seal: [u64; 3],
 }
 
 impl StateFiles {
     /// Replaces the state, atomically and durably.
     pub fn save(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<StateVersion> {
         self.sequence += 1;
-        let Self { cluster, sequence, seal, .. } = *self;
-        let mut saved = Saved { cluster, sequence, seal, file: [0; 2], skip_from, durable: durable.clone() };
+        let Self { cluster, sequence, .. } = *self;
+        let mut saved = Saved { cluster, sequence, file: [0; 2], skip_from, durable: durable.clone() };
         for file in &self.files {
             saved.file = file_marks(file.identity()?);
             file.write_at(&WRAPPER.wrap(&postcard::to_stdvec(&saved).expect("the state encodes")), 0)?;
@@ -118,28 +114,6 @@ impl StateFiles {
     }
 }
 
-/// A folder without its seal passes for a copy.
-pub fn break_seal(folder: &dyn Folder) -> io::Result<()> {
-    if folder.open(SEAL)?.is_some() {
-        folder.remove(SEAL)?;
-    }
-    folder.sync()
-}
-
-fn new_seal(folder: &dyn Folder) -> io::Result<[u64; 3]> {
-    let seal = folder.create(SEAL)?;
-    seal.write_at(
-        b"If this file is copied or changed in any way, the log node must earn its vote again.\n",
-        0,
-    )?;
-    seal.sync_all()?;
-    seal.identity().map(seal_marks)
-}
-
-fn seal_marks(Identity { inode, born, changed }: Identity) -> [u64; 3] {
-    [inode, born, changed]
-}
-
-fn file_marks(Identity { inode, born, .. }: Identity) -> [u64; 2] {
+fn file_marks(Identity { inode, born }: Identity) -> [u64; 2] {
     [inode, born]
 }

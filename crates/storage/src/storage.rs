@@ -9,8 +9,11 @@ use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId,
 
 use crate::point::{self, end_of, span_of};
 use crate::receipt::{Receipt, Receipts, StateVersion};
-use crate::state::{self, Found, StateFiles};
+use crate::state::{Found, StateFiles};
 use crate::{Error, History};
+
+/// An empty file. A folder that has it takes a new incarnation when it is opened.
+pub(crate) const REVOKED: &str = "revoked";
 
 /// Whose folder it is, and how it is kept.
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +70,8 @@ impl Storage {
     /// Has a folder that is not in use take a new incarnation when it is next opened.
     pub fn revoke_vote(folder: &dyn Folder) -> Result<(), Error> {
         let _lock = lock(folder)?;
-        Ok(state::break_seal(folder)?)
+        folder.create(REVOKED)?;
+        Ok(folder.sync()?)
     }
 
     pub(crate) fn new(

@@ -55,8 +55,6 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Makes its bytes and its size durable.
     fn sync(&self) -> io::Result<()>;
-    /// Makes its [`Identity`] durable as well.
-    fn sync_all(&self) -> io::Result<()>;
     /// What tells it from a copy.
     fn identity(&self) -> io::Result<Identity>;
     /// Drops a range from the page cache, so that the next read of it reaches the disk.
@@ -78,8 +76,6 @@ pub struct Identity {
     pub inode: u64,
     /// When it was created, in nanoseconds; zero where the file system does not say.
     pub born: u64,
-    /// When its bytes or attributes last changed, in nanoseconds.
-    pub changed: u64,
 }
 
 /// The size of a disk, in bytes.

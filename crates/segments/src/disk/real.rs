@@ -142,18 +142,10 @@ impl File for RealFile {
         self.file.sync_data().map_err(failed("sync", &self.path))
     }
 
-    fn sync_all(&self) -> io::Result<()> {
-        self.file.sync_all().map_err(failed("sync", &self.path))
-    }
-
     fn identity(&self) -> io::Result<Identity> {
         let metadata = self.file.metadata().map_err(failed("identify", &self.path))?;
         let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(Identity {
-            inode: metadata.ino(),
-            born: born.map_or(0, |since| since.as_nanos() as u64),
-            changed: metadata.ctime().wrapping_mul(1_000_000_000).wrapping_add(metadata.ctime_nsec()) as u64,
-        })
+        Ok(Identity { inode: metadata.ino(), born: born.map_or(0, |since| since.as_nanos() as u64) })
     }
 
     fn uncache(&self, offset: u64, length: u64) {

@@ -1,11 +1,10 @@
 //! Which folders keep their vote, which lose it, and which are refused.
 
-use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 
 use synod_segments::{Folder, RealFolder, SimDisk, Wrapper};
-use synod_storage::{Error, Options, Renewal, Storage};
+use synod_storage::{Error, Opened, Options, Renewal, Storage};
 use synod_types::*;
 
 use crate::support::*;
@@ -29,10 +28,11 @@ fn a_copy_loses_its_vote_and_nothing_else() {
     let chain = Chain::through(40);
     let disk = chain.on_disk(30);
     let copy = disk.copy();
+    drop(open(&disk));
     disk.overwrite_with(&copy);
-    for disk in [copy, disk] {
+    for (disk, renewal) in [(copy, Renewal::Copied), (disk, Renewal::RolledBack)] {
         let opened = open(&disk);
-        assert_eq!(opened.renewal, Some(Renewal::Copied));
+        assert_eq!(opened.renewal, Some(renewal));
         assert_eq!(
             (opened.recovered.durable.node.incarnation, opened.recovered.durable.promised),
             (FRESH, Epoch(11))
@@ -74,24 +74,96 @@ fn entries_of_an_old_backup_copied_among_the_files_are_never_served_or_recovered
     }
 }
 
+/// A real folder, `log`, and a shell beside it.
+struct Real {
+    root: tempfile::TempDir,
+    options: Options,
+}
+
+impl Real {
+    fn new() -> Self {
+        // Receipts go by the cluster's ID, and the whole machine shares them.
+        let options = Options { cluster: ClusterId(rand::random()), ..OPTIONS };
+        let real = Self { root: tempfile::tempdir().unwrap(), options };
+        Storage::create(real.folder(), &options, founding()).unwrap();
+        real
+    }
+
+    fn folder(&self) -> Arc<RealFolder> {
+        Arc::new(RealFolder::open(self.root.path().join("log")).unwrap())
+    }
+
+    /// Runs `line`, and then opens the folder.
+    fn after(&self, line: &str) -> (Option<Renewal>, bool) {
+        // Time stamps tick in milliseconds.
+        let line = format!("sleep 0.02; {line}");
+        assert!(Command::new("sh").args(["-ec", &line]).current_dir(&self.root).status().unwrap().success());
+        let opened = Storage::open(self.folder(), &self.options, FRESH).unwrap();
+        (opened.renewal, opened.recovered.verified)
+    }
+
+    fn reboot(&self) -> String {
+        format!("rm -f /dev/shm/synod-{}-*", self.options.cluster)
+    }
+}
+
+impl Drop for Real {
+    fn drop(&mut self) {
+        Command::new("sh").args(["-c", &self.reboot()]).status().ok();
+    }
+}
+
 #[test]
-fn real_copying_tools_are_caught_and_moving_the_folder_is_not_copying() {
-    let root = tempfile::tempdir().unwrap();
-    let folder = |name: &str| Arc::new(RealFolder::open(root.path().join(name)).unwrap());
-    // Receipts go by the cluster's ID, and are shared by the whole machine.
-    let options = Options { cluster: ClusterId(rand::random()), ..OPTIONS };
-    let renewal = |name| Storage::open(folder(name), &options, FRESH).unwrap().renewal;
-    let shell =
-        |line| assert!(Command::new("sh").args(["-c", line]).current_dir(&root).status().unwrap().success());
-    Storage::create(folder("first"), &options, founding()).unwrap();
-    fs::rename(root.path().join("first"), root.path().join("log")).unwrap();
-    assert_eq!(renewal("log"), None);
-    // Time stamps tick in milliseconds.
-    for restore in ["cp -a old/* log/", "rm -r log; cp -a old log", "cp old/state-a x; mv x log/state-a"] {
-        shell("rm -rf old; cp -a log old; sleep 0.02");
-        assert_eq!(renewal("log"), None, "being copied from changes nothing");
-        shell(restore);
-        assert_eq!(renewal("log"), Some(Renewal::Copied), "{restore}");
+fn real_copying_tools_are_caught() {
+    for restore in [
+        "rm -r log; cp -a old log",
+        "cp old/state-a x; mv x log/state-a",
+        "cp -a old/* log/",
+        "cd old; for file in *; do dd if=$file of=../log/$file conv=notrunc status=none; done",
+    ] {
+        let real = Real::new();
+        assert_eq!(real.after("cp -a log old").0, None, "being copied from changes nothing");
+        assert!(matches!(real.after(restore).0, Some(Renewal::Copied | Renewal::RolledBack)), "{restore}");
+    }
+}
+
+#[test]
+fn tools_that_change_no_byte_take_no_vote_even_after_a_reboot() {
+    for line in [
+        "chown -R $(id -u) log",
+        "chmod -R go-rwx log",
+        "touch log log/*",
+        "cp -al log links",
+        "mv log x; mv x log",
+    ] {
+        let real = Real::new();
+        assert_eq!(real.after(line), (None, true), "{line}");
+        assert_eq!(real.after(&format!("rm -rf links; {line}; {}", real.reboot())), (None, false), "{line}");
+    }
+}
+
+/// A snapshot is taken before each kind of write, and put back under the running machine after it.
+#[test]
+fn a_receipt_exposes_the_loss_of_any_synced_write() {
+    let (chain, other) = (Chain::through(40), branch(20, 25, 30));
+    for writes in [
+        vec![Write::Append(Chain::through(41).between(40, 41))],
+        vec![Write::Save(chain.durable_at(10))],
+        vec![Write::Cut { after: Slot(20) }, Write::Append(other.between(20, 25))],
+        vec![Write::Skip { keep: Slot(10), durable: Chain::through(50).durable_at(50) }],
+    ] {
+        let disk = chain.on_disk(10);
+        let mut storage = open(&disk).storage;
+        let snapshot = disk.snapshot();
+        writes.iter().for_each(|write| storage.write(write).unwrap());
+        storage.sync().unwrap();
+        disk.kill();
+        snapshot.take_place_of(&disk);
+        assert_eq!(open(&snapshot).renewal, Some(Renewal::RolledBack), "{writes:?}");
+        assert!(matches!(
+            open(&disk),
+            Opened { renewal: None, recovered: Recovered { verified: true, .. }, .. }
+        ));
     }
 }
 
@@ -189,7 +261,7 @@ fn a_vote_is_lost_once_for_each_cause_and_the_cause_is_named() {
     let causes: [(fn(&SimDisk), _); 3] = [
         (|disk| ["state-a", "state-b"].iter().for_each(|name| disk.delete(name)), Renewal::StateLost),
         (|disk| disk.delete("watermark"), Renewal::EndUnknown),
-        (|disk| Storage::revoke_vote(disk).unwrap(), Renewal::Copied),
+        (|disk| Storage::revoke_vote(disk).unwrap(), Renewal::Revoked),
     ];
     for (cause, named) in causes {
         let disk = Chain::through(9).on_disk(5);

@@ -107,8 +107,7 @@ async fn files_restored_in_place_before_a_reboot_cost_no_commit() {
     let cluster = Cluster::start().await;
     let folder = cluster.data(log(2)).display().to_string();
     let restore = async || {
-        shell(format!("cd {folder}.old; for file in *; do [ $file = seal ] || cp $file {folder}; done"))
-            .await;
+        shell(format!("cp -a {folder}.old/* {folder}")).await;
         cluster.clear_memory(2);
     };
     let advice =
@@ -142,4 +141,27 @@ async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it(
     cluster.restart_member(3).await;
     payments.wait_for_more(100).await;
     payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_chown_takes_no_votes_but_copying_every_folder_does_and_status_says_what_to_do() {
+    let cluster = Cluster::start().await;
+    let restart_all_after = async |line: &str| {
+        cluster.members().into_iter().for_each(|member| cluster.kill_member(member));
+        for member in cluster.members() {
+            shell(format!("cd {}/..; {line}", cluster.data(log(member)).display())).await;
+            cluster.clear_memory(member);
+            cluster.restart_member(member).await;
+        }
+    };
+    restart_all_after("chown -R $(id -u) .; chmod -R u+r .; touch log/*").await;
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+
+    restart_all_after("mv log original; cp -a original log").await;
+    let advice = cluster.status().await.advice.join("\n");
+    assert!(advice.contains("Put the original folders back") && !advice.contains("by itself"), "{advice}");
+
+    restart_all_after("rm -r log; mv original log").await;
+    cluster.write("CREATE TABLE IF NOT EXISTS u (id INT PRIMARY KEY)").await;
+    cluster.wait_until_settled().await;
 }

@@ -106,10 +106,7 @@ impl SimFile {
         state.operate()?;
         let size = self.inode(state)?.cached.len() as u64;
         state.make_room(reach.saturating_sub(size))?;
-        let now = state.tick();
-        let inode = self.inode(state)?;
-        inode.identity.changed = now;
-        change(inode);
+        change(self.inode(state)?);
         Ok(())
     }
 }
@@ -148,10 +145,6 @@ impl File for SimFile {
             Err(_) => {}
         }
         outcome
-    }
-
-    fn sync_all(&self) -> io::Result<()> {
-        self.sync()
     }
 
     fn identity(&self) -> io::Result<Identity> {

@@ -28,7 +28,7 @@ struct State {
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
     unsynced_names: Vec<Relink>,
-    /// Ticks at every change, and serves as both the time and the next inode number.
+    /// Ticks for every new file, and serves as both the time and the next inode number.
     clock: u64,
     /// Files opened before the last crash or kill are dead.
     life: u64,
@@ -146,7 +146,7 @@ impl SimDisk {
         let mut state = self.0.lock();
         for (name, number) in &other.names {
             let target = state.names.get(name).copied().unwrap_or_else(|| state.create(name));
-            let identity = Identity { changed: state.tick(), ..state.inodes[&target].identity };
+            let identity = state.inodes[&target].identity;
             state.inodes.insert(target, Inode::new(identity, other.inodes[number].cached.clone()));
         }
         state.sync_names();
@@ -217,7 +217,7 @@ impl State {
 
     fn create(&mut self, name: &str) -> u64 {
         let now = self.tick();
-        self.inodes.insert(now, Inode::new(Identity { inode: now, born: now, changed: now }, Vec::new()));
+        self.inodes.insert(now, Inode::new(Identity { inode: now, born: now }, Vec::new()));
         self.relink(vec![(name.into(), Some(now))]);
         now
     }
