@@ -59,7 +59,8 @@ impl Core {
         let mut exposed = false;
         for &seen in envelope.witnesses.iter().chain([&envelope.from]) {
             if seen.node == me.node {
-                exposed |= seen.boot > me.boot || merge(me, seen).old;
+                // Further on in this very boot means that the machine's memory went back too.
+                exposed |= (seen.boot, seen.reached) > (me.boot, me.reached) || merge(me, seen).old;
             } else {
                 self.witnesses.record(seen, self.log.membership());
             }

@@ -135,3 +135,24 @@ fn after_a_reboot_a_member_neither_votes_nor_stands_until_most_others_have_answe
     cluster.round_trip(B, C);
     assert_eq!(cluster.role(B), Role::Follower);
 }
+
+/// The process never restarts, so its boot is the same. Only how far it has got gives it away.
+#[test]
+fn a_machine_resumed_from_an_old_snapshot_is_exposed_by_a_peer_that_saw_it_further_on() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let (memory, disk) = (cluster.core(B).clone(), cluster.machine(B).disk.clone());
+    cluster.append(A);
+    cluster.settle(&[A, B]);
+
+    // C lacks the payment, but a heartbeat tells it how far B has got.
+    cluster.now += LEASE / 10;
+    cluster.poll(A);
+    cluster.deliver(A, C);
+    cluster.in_flight.clear();
+
+    (cluster.machine(B).core, cluster.machine(B).disk) = (memory.clone(), disk);
+    cluster.campaign(C);
+    cluster.settle(&[B, C]);
+    assert_ne!(cluster.core(B).node(), memory.node());
+    assert_eq!(cluster.role(C), Role::Candidate);
+}
