@@ -13,8 +13,17 @@ use crate::{Core, Envelope, Event, Message, Output, Reason, Time};
 /// Room for every member's disk and a few former ones each. Non-voters are forgotten first.
 pub(crate) const MAX_WITNESSES: usize = 32;
 
+/// Whether a recovery was forced between two accounts of a node. The operator took the disks as they
+/// were, so what a member that was given up remembers of them from before then counts no more.
+fn supersedes(newer: Witness, older: Witness) -> bool {
+    newer.reached.promised.is_forced_since(older.reached.promised)
+}
+
 /// What two accounts of one node say together.
 fn merge(a: Witness, b: Witness) -> Witness {
+    if supersedes(a, b) || supersedes(b, a) {
+        return if a.reached > b.reached { a } else { b };
+    }
     let (earlier, later) = if a.boot <= b.boot { (a, b) } else { (b, a) };
     let old = a.old || b.old;
     if earlier.boot < later.boot {
@@ -60,7 +69,8 @@ impl Core {
         for &seen in envelope.witnesses.iter().chain([&envelope.from]) {
             if seen.node == me.node {
                 // Further on in this very boot means that the machine's memory went back too.
-                exposed |= (seen.boot, seen.reached) > (me.boot, me.reached) || merge(me, seen).old;
+                let is_further_on = (seen.boot, seen.reached) > (me.boot, me.reached) || supersedes(seen, me);
+                exposed |= !supersedes(me, seen) && (is_further_on || merge(me, seen).old);
             } else {
                 self.witnesses.record(seen, self.log.membership());
             }
