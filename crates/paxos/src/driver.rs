@@ -132,7 +132,7 @@ impl Core {
                 self.handle_fetched(now, peer, epoch, piece);
             }
             // Everything below is a vote of some kind, or leads to one.
-            _ if matches!(self.state, State::Surveying(_)) => self.begin_survey_with(peer),
+            _ if matches!(self.state, State::Surveying(_)) => self.survey_stranger(peer),
             Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
             Message::Willing { summary } => self.handle_willing(from, summary),
             Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),

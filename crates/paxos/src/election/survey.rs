@@ -61,10 +61,10 @@ impl Core {
         }
     }
 
-    /// A disk that knows of no members may have gone back to before it caught up, so it surveys too.
-    /// It asks whoever speaks to it, and learns from the answer whom else to ask.
-    pub(crate) fn begin_survey_with(&mut self, peer: MemberId) {
-        if self.log.membership().members().is_empty() {
+    /// An old log may name none of the present members, or none at all if it is from before this disk
+    /// caught up. So a stranger that speaks is asked too, and its answer shows whom else to ask.
+    pub(crate) fn survey_stranger(&mut self, peer: MemberId) {
+        if self.log.membership().get(peer).is_none() {
             self.send_with_witnesses(peer, Message::Survey);
         }
     }
