@@ -12,7 +12,6 @@ use synod_telemetry::Metrics;
 use synod_wire::Door;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 use crate::denials::Denials;
 use crate::{connection, tls};
@@ -43,7 +42,7 @@ pub struct Server {
 
 pub(crate) struct Shared {
     pub replica: Replica,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<tls::Acceptor>,
     pub require_tls: bool,
     /// With none, anyone may log in. The configuration allows that only on loopback.
     pub users: Vec<User>,
@@ -72,7 +71,7 @@ impl Server {
     /// Serves clients until `shutdown`, which should come after the replica has ended its sessions.
     pub async fn serve(self, replica: Replica, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
         let Self { door, config } = self;
-        let tls = tls::acceptor(&replica);
+        let tls = replica.credentials().and_then(|it| it.server_certificate()).map(tls::Acceptor::start);
         let descriptors = Descriptors::of_this_process();
         let mut door = door.with_lobby_of(descriptors.logins);
         let limit = config.store.max_connections.min(descriptors.sessions).min(u32::MAX as usize);

@@ -1,19 +1,61 @@
 //! The TLS that SQL clients are offered. They prove who they are by password, not by certificate.
+//!
+//! So anybody can ask for a handshake, and a stranger cannot be told from a client until it is over.
+//! Handshakes therefore run on one thread of low priority: a flood of them takes the CPU that
+//! payments leave, and keeps no session waiting.
 
+use std::io;
 use std::sync::Arc;
 
 use rustls::ServerConfig;
-use synod_replica::Replica;
+use rustls::server::ResolvesServerCert;
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
-/// It shows whichever certificate the member uses at the time, so a reload reaches SQL clients too.
-pub fn acceptor(replica: &Replica) -> Option<TlsAcceptor> {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
-    let provider = rustls::crypto::ring::default_provider();
-    let config = ServerConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .expect("ring has TLS 1.2 and 1.3")
-        .with_no_client_auth()
-        .with_cert_resolver(replica.credentials()?.server_certificate()?);
-    Some(Arc::new(config).into())
+/// With this niceness a thread still gets a tenth of a busy core, which is a few hundred logins a second.
+const NICENESS: i32 = 10;
+
+pub struct Acceptor {
+    tls: TlsAcceptor,
+    thread: Handle,
+    /// The thread ends when this is dropped.
+    _stop: oneshot::Sender<()>,
+}
+
+impl Acceptor {
+    /// Shows whichever certificate the member uses at the time, so a reload reaches SQL clients too.
+    pub fn start(certificate: Arc<dyn ResolvesServerCert>) -> Self {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+        let provider = rustls::crypto::ring::default_provider();
+        let config = ServerConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()
+            .expect("ring has TLS 1.2 and 1.3")
+            .with_no_client_auth()
+            .with_cert_resolver(certificate);
+
+        // It has no I/O driver: a socket stays with the runtime that will serve its session.
+        let runtime = Builder::new_current_thread().build().expect("such a runtime needs no resources");
+        let (thread, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let run = move || {
+            // On Linux this concerns the calling thread only. If it fails, the limit is one core.
+            let _ = rustix::process::nice(NICENESS);
+            runtime.block_on(stopped)
+        };
+        std::thread::Builder::new()
+            .name("sql-handshakes".into())
+            .spawn(run)
+            .expect("a thread can be started");
+        Self { tls: Arc::new(config).into(), thread, _stop: stop }
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        // A set, so that the handshake ends when the login is given up.
+        let mut task = JoinSet::new();
+        task.spawn_on(self.tls.accept(socket), &self.thread);
+        task.join_next().await.expect("one was spawned")?
+    }
 }

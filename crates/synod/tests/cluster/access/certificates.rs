@@ -29,23 +29,6 @@ async fn assert_undisturbed(cluster: &Cluster, before: Report, payments: Payment
     ledger.check(cluster).await;
 }
 
-async fn logs_in_trusting(cluster: &Cluster, ca: &Path) -> bool {
-    let (port, password) = (format!("-P{}", cluster.ports.router().port()), format!("-p{PASSWORD}"));
-    let ca = format!("--ssl-ca={}", ca.display());
-    let args = [
-        "--no-defaults",
-        "-h127.0.0.1",
-        &port,
-        "-u",
-        USER,
-        &password,
-        &ca,
-        "--ssl-verify-server-cert",
-        "-eSELECT 1",
-    ];
-    run("mysql", &args).await.code == Some(0)
-}
-
 #[tokio::test]
 async fn every_certificate_is_renewed_and_the_old_ones_revoked_without_a_failover() {
     let cluster = patient_cluster().await;

@@ -87,3 +87,23 @@ async fn a_flood_of_strangers_gets_fifty_handshakes_a_second_and_delays_no_membe
     }
     payments.finish().await.check(&cluster).await;
 }
+
+/// How often a process's thread of that name has gone to sleep, and its niceness.
+fn thread_named(cluster: &Cluster, process: Process, name: &str) -> (u64, i32) {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.pid(process).unwrap().as_raw_nonzero()));
+    let read = |thread: &Path, file| std::fs::read_to_string(thread.join(file)).unwrap_or_default();
+    let thread =
+        threads.unwrap().map(|it| it.unwrap().path()).find(|it| read(it, "comm").trim() == name).unwrap();
+    let (status, stat) = (read(&thread, "status"), read(&thread, "stat"));
+    let sleeps = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")).unwrap();
+    (sleeps.trim().parse().unwrap(), stat.split(' ').nth(18).unwrap().parse().unwrap())
+}
+
+#[tokio::test]
+async fn handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments() {
+    let cluster = Cluster::of(1).start().await;
+    let (before, niceness) = thread_named(&cluster, store(1), "sql-handshakes");
+    assert!(niceness == 19 || niceness > thread_named(&cluster, store(1), "worker").1);
+    assert!(logs_in_trusting(&cluster, &cluster.folder.path().join("tls/admin/ca.pem")).await);
+    assert!(thread_named(&cluster, store(1), "sql-handshakes").0 > before);
+}

@@ -59,3 +59,21 @@ async fn wait_until_shut_out(cluster: &Cluster, caller: &Credentials, members: &
         wait_until(&format!("member {member} to refuse {caller:?}"), is_shut_out).await;
     }
 }
+
+/// Whether the stock client logs in through the router over TLS, with that CA file.
+async fn logs_in_trusting(cluster: &Cluster, ca: &Path) -> bool {
+    let (port, password) = (format!("-P{}", cluster.ports.router().port()), format!("-p{PASSWORD}"));
+    let ca = format!("--ssl-ca={}", ca.display());
+    let args = [
+        "--no-defaults",
+        "-h127.0.0.1",
+        &port,
+        "-u",
+        USER,
+        &password,
+        &ca,
+        "--ssl-verify-server-cert",
+        "-eSELECT 1",
+    ];
+    run("mysql", &args).await.code == Some(0)
+}
