@@ -1,8 +1,9 @@
 //! A removal revokes the member's certificates, and nobody else's.
 
 use synod_client::Client;
-use synod_net::Error;
-use synod_types::MemberId;
+use synod_net::{Error, Listener};
+use synod_telemetry::Metrics;
+use synod_types::{Epoch, MemberId};
 
 use super::*;
 
@@ -51,4 +52,28 @@ async fn a_member_that_slept_through_the_changes_follows_a_leader_it_has_never_h
     cluster.restart_member(5).await;
     payments.finish().await.check(&cluster).await;
     wait_until_shut_out(&cluster, &former, &[5]).await;
+}
+
+#[tokio::test]
+async fn a_router_does_not_follow_a_removed_member_that_calls_itself_primary() {
+    let cluster = Cluster::start().await;
+    let (former, address) = (credentials_in(&cluster, THREE, "m3/tls"), cluster.config(3).log.listen);
+    let mut view = cluster.admin(1).status().await.unwrap().view;
+    cluster.synod("member remove 3").await.ok();
+    // The router has heard of the removal from both others once it has followed them to a later epoch.
+    for _ in 0..2 {
+        cluster.synod("switchover").await.ok();
+        cluster.write("CREATE DATABASE IF NOT EXISTS afterwards").await;
+    }
+
+    (view.epoch, view.primary) = (Epoch(1_000_003), Some(MemberId::new(3)));
+    let mut impostor = Listener::<Call>::bind(&former, &address.to_string(), &Metrics::new()).await.unwrap();
+    // Twice, so that the router has surely acted on the first.
+    for _ in 0..2 {
+        let mut router = impostor.accept().await.0.into_connection();
+        router.sender.post(&(&view, PATIENCE));
+        let hung_up = tokio::time::timeout(PATIENCE, router.receiver.recv::<()>()).await;
+        assert!(hung_up.is_ok(), "the router listens to a removed member");
+    }
+    assert!(!cluster.output(Process::Router).contains("epoch 1000003"));
 }
