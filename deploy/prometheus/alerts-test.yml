@@ -54,3 +54,17 @@ tests:
           - exp_labels: {cluster: a, severity: page}
             exp_annotations:
               summary: "a refuses writes until a full disk has room. `synod status` says which."
+
+  - name: a certificate is announced thirty days before it expires
+    interval: 1m
+    input_series:
+      # Thirty days and ten minutes after the test's clock starts.
+      - {series: 'synod_certificate_expiry_timestamp_seconds{instance="db1"}', values: "2592600x20"}
+    alert_rule_test:
+      - {alertname: SynodCertificateExpiring, eval_time: 5m, exp_alerts: []}
+      - {alertname: SynodCertificateAboutToExpire, eval_time: 15m, exp_alerts: []}
+      - alertname: SynodCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: db1, severity: ticket}
+            exp_annotations: {summary: "The certificate of db1 expires within 30 days. Run `synod cert renew`."}

@@ -94,3 +94,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A statement met a bug on {{ $labels.instance }}, and its session was closed. See the store's log."
+
+      - alert: SynodCertificateExpiring
+        expr: synod_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `synod cert renew`."
+
+      - alert: SynodCertificateAboutToExpire
+        expr: synod_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "Within 3 days {{ $labels.instance }} will be unable to connect. Run `synod cert renew`."
+
+      - alert: SynodHandshakeFlood
+        expr: rate(synod_handshakes_shed_total{callers="strangers"}[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Callers without a key of the cluster are flooding {{ $labels.instance }}."
