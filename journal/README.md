@@ -23,6 +23,9 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [history](history.md): one policy for trimming, filling and mending
 - [outcomes](outcomes.md): expiry without the time of day, and never running ahead of the log
 - [connections](connections.md): who gets in, and how a dead link is noticed
+- [revocation](revocation.md): who gives orders, and how certificates are revoked and rotated
+- [crowds](crowds.md): thousands of routers, and floods of handshakes
+- [absurd-messages](absurd-messages.md): no number in a message stops a cluster
 - [client-library](client-library.md): push back, don't resend
 
 ## The store

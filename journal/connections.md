@@ -13,11 +13,11 @@ server never sees a connection that has not passed both, so it cannot forget a c
 (reasoned about, not built) would have put an X.509 parser before the login. Eight plain bytes come before TLS. They cost
 a round trip for each connection, and turn "received corrupt message" into "one end uses TLS and the other does not".
 
-Handshakes that hang are not queued behind a limit, since a limit is just what a stranger would fill. Of more than 256 the
-*oldest* is dropped, so a prompt caller loses only if 256 others arrive during its own handshake.
+Handshakes that hang are not queued behind a limit, since a limit is just what a stranger would fill. When there are too
+many the *oldest* is dropped, so a prompt caller loses only if hundreds of others arrive during its own handshake.
 
-Left out: certificates do not expire and cannot be revoked. A member that is removed can still read the log until the
-cluster's authority is replaced.
+At first certificates did not expire and could not be revoked, and handshakes ran on the consensus thread. Both were
+mistakes: see [revocation](revocation.md) and [crowds](crowds.md).
 
 ## TCP's back-off must not outlast a partition
 
