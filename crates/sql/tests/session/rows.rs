@@ -181,3 +181,16 @@ async fn two_corners_in_which_mariadb_once_disagreed() {
     ];
     Server::start().await.client().await.expect(&script).await;
 }
+
+#[tokio::test]
+async fn table_definitions_cannot_grow_without_bound() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    let default = "x".repeat(22 << 20);
+    let create = |name| format!("CREATE TABLE {name} (id INT PRIMARY KEY, b LONGBLOB DEFAULT '{default}')");
+    let mut answers = Vec::new();
+    for sql in [create("a"), create("b"), create("c"), "DROP TABLE a".into(), create("c")] {
+        answers.push(client.ask(&sql).await);
+    }
+    assert_eq!(answers, ["changed 0", "changed 0", "error 1235", "changed 0", "changed 0"]);
+}

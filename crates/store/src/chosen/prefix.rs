@@ -114,7 +114,7 @@ impl Prefix {
                             txn.position
                         ))
                     })?;
-                    dropped.extend(catalog.dropped_by(&change));
+                    dropped.extend(catalog.dropped_by(&change).iter().map(|table| table.id()));
                     catalog = Arc::new(next);
                 }
             }

@@ -18,6 +18,9 @@ use crate::{Error, Result};
 /// Databases and tables together. The engine stores the catalog whole, as one value.
 const MAX_ENTRIES: usize = 10_000;
 
+/// The same bound in bytes, since a table may have thousands of columns, and large defaults.
+const MAX_BYTES: usize = 64 << 20;
+
 /// A transaction that changes the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaChange {
@@ -37,6 +40,8 @@ pub struct Catalog {
     position: Position,
     databases: Map<String, Map<String, Arc<Table>>>,
     ids: Set<TableId>,
+    /// The memory that the tables take.
+    bytes: usize,
 }
 
 /// The stored form: the position, the databases, and the tables.
@@ -90,11 +95,11 @@ impl Catalog {
     }
 
     /// The tables of this catalog that `change` drops.
-    pub(crate) fn dropped_by(&self, change: &SchemaChange) -> Vec<TableId> {
+    pub(crate) fn dropped_by(&self, change: &SchemaChange) -> Vec<&Arc<Table>> {
         match change {
-            SchemaChange::DropDatabase(name) => self.tables(name).map(|table| table.id()).collect(),
+            SchemaChange::DropDatabase(name) => self.tables(name).collect(),
             SchemaChange::DropTables(names) => {
-                names.iter().filter_map(|(database, name)| Some(self.table(database, name)?.id())).collect()
+                names.iter().filter_map(|(database, name)| self.table(database, name)).collect()
             }
             SchemaChange::CreateDatabase(_) | SchemaChange::CreateTable(_) => Vec::new(),
         }
@@ -128,8 +133,9 @@ impl Catalog {
                 }
             }
         }
-        for id in self.dropped_by(change) {
-            next.ids.remove_mut(&id);
+        for table in self.dropped_by(change) {
+            next.ids.remove_mut(&table.id());
+            next.bytes -= table.bytes();
         }
         if next.databases.size() + next.ids.size() > MAX_ENTRIES {
             return Err(Error::BadSchema(format!(
@@ -139,6 +145,18 @@ impl Catalog {
         Ok(next)
     }
 
+    /// Refuses a catalog that has grown too large since `earlier`. Only a primary checks this, so that
+    /// whatever is in the log can always be applied.
+    pub(crate) fn check_growth(&self, earlier: &Self) -> Result<()> {
+        if self.bytes > MAX_BYTES.max(earlier.bytes) {
+            return Err(Error::BadSchema(format!(
+                "table definitions of over {} MiB in all",
+                MAX_BYTES >> 20
+            )));
+        }
+        Ok(())
+    }
+
     fn add(&mut self, table: Table) -> Result<()> {
         let missing = || Error::NoSuchDatabase(table.database.clone());
         let tables = self.databases.get_mut(&table.database).ok_or_else(missing)?;
@@ -146,6 +164,7 @@ impl Catalog {
             return Err(Error::TableExists(table.name.clone()));
         }
         self.ids.insert_mut(table.id());
+        self.bytes += table.bytes();
         tables.insert_mut(table.name.clone(), Arc::new(table));
         Ok(())
     }
@@ -159,7 +178,7 @@ impl Catalog {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (position, names, tables): Stored = postcard::from_bytes(bytes).ok()?;
         let databases = names.into_iter().map(|name| (name, Map::default())).collect();
-        let mut catalog = Self { position, databases, ids: Set::default() };
+        let mut catalog = Self { position, databases, ids: Set::default(), bytes: 0 };
         for (id, schema) in tables {
             catalog.add(Table::new(id, schema)).ok()?;
         }

@@ -103,6 +103,15 @@ impl Deref for Table {
 }
 
 impl Table {
+    /// About how much memory its definition takes.
+    pub(super) fn bytes(&self) -> usize {
+        let column = |column: &Column| {
+            let default = if let Some(Value::Bytes(default)) = &column.default { default.len() } else { 0 };
+            size_of::<Column>() + column.name.len() + default
+        };
+        self.legend.len() + self.columns.iter().map(column).sum::<usize>()
+    }
+
     pub(super) fn new(id: TableId, schema: Schema) -> Self {
         let columns = schema.columns.iter().map(|column| column.name.as_str()).collect();
         let legend =

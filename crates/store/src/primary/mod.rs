@@ -221,6 +221,7 @@ impl Turn<'_> {
     ) -> Result<(TxnId, Position)> {
         let shared = &self.primary.0;
         let catalog = Arc::new(self.sequencer.catalog.with(change, self.sequencer.position().next())?);
+        catalog.check_growth(&self.sequencer.catalog)?;
         let payload = record::encode_schema_change(change);
         // Dropping tables is one way to make room, so a full disk must not prevent it.
         if !matches!(change, SchemaChange::DropDatabase(_) | SchemaChange::DropTables(_)) {
