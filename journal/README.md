@@ -44,6 +44,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [rollback-and-retry](rollback-and-retry.md): what an error does to a transaction, and what it may claim
 - [range-writes](range-writes.md): a hole in snapshot isolation, and the test that hid it
 - [mysql-server](mysql-server.md): the protocol, and the threads that serve it
+- [session-limits](session-limits.md): deadlines, KILL, the budget of memory, panics and users
 - [router](router.md): finding the primary, and leaving a former one
 
 ## Speed and scale
