@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use synod_segments::{Point, Seek, Span};
 use synod_storage::{Adoption, Import, Read};
-use synod_types::{Base, Slot};
+use synod_types::{Base, Epoch, Slot};
 
 use crate::host::blocking_with;
 use crate::peer::Peer;
@@ -179,9 +179,9 @@ fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
 }
 
 fn forget(adoption: Adoption, chosen: &Base, through: Point) {
-    // If the table has dropped that slot's epoch a later one will do: more IDs then count as forgotten.
+    // If the table has dropped that slot's epoch, all that it has dropped count as forgotten.
     let last = through.index;
-    let epoch = chosen.epoch_at(Slot(last)).unwrap_or_else(|| chosen.epochs[0].epoch);
+    let epoch = chosen.epoch_at(Slot(last)).unwrap_or_else(|| Epoch(chosen.epochs[0].epoch.0 - 1));
     tracing::warn!("no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten");
     adoption.give_up(through, epoch);
 }

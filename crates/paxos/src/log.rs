@@ -182,6 +182,10 @@ impl Log {
         entry
     }
 
+    pub fn forget_epochs(&mut self, flushed: Position) {
+        self.base.forget_epochs(flushed);
+    }
+
     /// Shrinks the window to `bytes`, but keeps what the disk could not give back yet.
     pub fn evict(&mut self, bytes: usize, durable: Slot) {
         while self.window_bytes > bytes && self.floor < durable {

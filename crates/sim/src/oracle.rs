@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use synod_paxos::{Core, Event, Halt, Output, Ticket};
 use synod_types::{
-    Base, Entry, Epoch, EpochStart, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip,
-    TxnId,
+    Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip, TxnId,
 };
 
 /// `Err` says which property broke.
@@ -239,26 +238,13 @@ impl Oracle {
         Ok(())
     }
 
-    /// The rows that a base at `slot` must have.
-    fn table_at(&self, slot: Slot) -> Vec<EpochStart> {
-        if self.base.horizon().is_none() {
-            return self.base.epochs.iter().copied().take_while(|start| start.slot <= slot).collect();
-        }
-        let row = |entry: &Entry| match entry.record {
-            Record::Epoch { primary, .. } if entry.slot <= slot => {
-                Some(EpochStart { epoch: entry.epoch, slot: entry.slot, after: entry.position, primary })
-            }
-            _ => None,
-        };
-        let mut rows: Vec<_> = self.entries.iter().filter_map(row).collect();
-        rows.split_off(rows.len().saturating_sub(Base::EPOCHS_KEPT))
-    }
-
     /// The epoch table answers "which of my transactions were never agreed", so it must be the
     /// true one even on a node that skipped to a base or read it back from disk.
     fn check_base(&self, base: &Base) -> Verdict {
         let position = self.entry(base.slot).map(|entry| entry.position).unwrap_or_default();
-        let epochs = self.table_at(base.slot);
+        let epochs = &self.base.epochs[..self.base.epochs.partition_point(|start| start.slot <= base.slot)];
+        let kept = base.epochs.len().max(Base::EPOCHS_KEPT);
+        let epochs = &epochs[epochs.len().saturating_sub(kept)..];
         ensure!(
             base.slot <= self.base.slot && base.tip.position == position && base.epochs == epochs,
             "its base at slot {} is not the chosen log's",

@@ -30,7 +30,7 @@ struct Shared {
     epochs: Mutex<Arc<Epochs>>,
 }
 
-/// Where each of the chosen log's last [`Base::EPOCHS_KEPT`] epochs starts.
+/// Where each epoch of the chosen log starts, as far back as the saved base remembers.
 #[derive(Clone, Default)]
 struct Epochs(Vec<(Slot, Epoch)>);
 
@@ -57,11 +57,6 @@ impl Epochs {
             (None, _) => Ok(Epoch(0)),
         }
     }
-
-    fn push(&mut self, start: (Slot, Epoch)) {
-        self.0.push(start);
-        self.0.drain(..self.0.len().saturating_sub(Base::EPOCHS_KEPT));
-    }
 }
 
 impl History {
@@ -77,19 +72,22 @@ impl History {
         let starts = base.epochs.iter().map(|start| (start.slot, start.epoch));
         *self.0.epochs.lock() = Arc::new(Epochs(starts.collect()));
         self.extend_to(base.slot, []);
-        self.set_saved(base.slot);
+        self.set_saved(base);
     }
 
     /// Adds the slots up to `chosen`, among which `epochs` start.
     pub(crate) fn extend_to(&self, chosen: Slot, epochs: impl IntoIterator<Item = (Slot, Epoch)>) {
         for start in epochs {
-            Arc::make_mut(&mut self.0.epochs.lock()).push(start);
+            Arc::make_mut(&mut self.0.epochs.lock()).0.push(start);
         }
         self.0.chosen.fetch_max(chosen.0, Ordering::Release);
     }
 
-    pub(crate) fn set_saved(&self, base: Slot) {
-        self.0.saved.store(base.0, Ordering::Release);
+    pub(crate) fn set_saved(&self, base: &Base) {
+        self.0.saved.store(base.slot.0, Ordering::Release);
+        if let Some(oldest) = base.horizon() {
+            Arc::make_mut(&mut self.0.epochs.lock()).0.retain(|&(start, _)| start >= oldest.slot);
+        }
     }
 
     fn epochs(&self) -> Arc<Epochs> {

@@ -204,7 +204,7 @@ impl Storage {
         self.saved = self.state.save(durable, None)?;
         self.points.drain(..covered);
         self.mark_chosen(durable.base.slot);
-        self.history.set_saved(durable.base.slot);
+        self.history.set_saved(&durable.base);
         self.put_receipt()
     }
 

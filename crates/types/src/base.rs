@@ -37,7 +37,7 @@ pub struct Base {
     pub tip: Tip,
     /// The newest membership.
     pub membership: Membership,
-    /// The last [`EPOCHS_KEPT`](Self::EPOCHS_KEPT) epochs that got into the log, oldest first.
+    /// The epochs that got into the log, oldest first, apart from those that are [forgotten](Self::forget_epochs).
     pub epochs: Vec<EpochStart>,
 }
 
@@ -57,15 +57,6 @@ impl Base {
 
     /// Covers one more chosen entry.
     pub fn advance(&mut self, entry: &Entry) {
-        self.advance_keeping_epochs(entry);
-        if self.epochs.len() > Self::EPOCHS_KEPT {
-            self.epochs.drain(..self.epochs.len() - Self::EPOCHS_KEPT);
-        }
-    }
-
-    /// The same, but drops no row of the epoch table. This is for summing up a log with its unchosen
-    /// entries, which must not push out the epoch of its chosen point.
-    pub fn advance_keeping_epochs(&mut self, entry: &Entry) {
         assert_eq!(entry.slot, self.slot.next(), "a base advances one slot at a time");
         self.slot = entry.slot;
         match &entry.record {
@@ -79,6 +70,19 @@ impl Base {
             }
             Record::Membership(membership) => self.membership = membership.clone(),
             Record::Batch(batch) => self.tip = batch.through(),
+        }
+    }
+
+    /// Drops the rows beyond [`EPOCHS_KEPT`](Self::EPOCHS_KEPT), as far as a majority's stores have
+    /// `flushed` their transactions.
+    ///
+    /// A member that returns from before the table must discard the entries that it has accepted and
+    /// does not know to be chosen, since nothing can bear them out. For that member it is the same as
+    /// trimming them, and so it is safe on the same condition.
+    pub fn forget_epochs(&mut self, flushed: Position) {
+        let spare = self.epochs.len().saturating_sub(Self::EPOCHS_KEPT);
+        if spare > 0 {
+            self.epochs.drain(..self.epochs[1..=spare].partition_point(|next| next.after <= flushed));
         }
     }
 
@@ -159,6 +163,10 @@ mod tests {
                 base.advance(&Entry { slot: base.slot.next(), epoch, position, record });
             }
         }
+        let whole = base.clone();
+        base.forget_epochs(Position(0));
+        assert_eq!(base, whole, "nothing is flushed yet");
+        base.forget_epochs(base.tip.position);
         base
     }
 

@@ -18,7 +18,7 @@ impl Core {
     /// stretches of chosen transactions in its history.
     pub fn survivor(&self, files: Vec<(Position, Position)>) -> Survivor {
         let mut log = self.log.base().clone();
-        self.log.unchosen().for_each(|entry| log.advance_keeping_epochs(entry));
+        self.log.unchosen().for_each(|entry| log.advance(entry));
         let txns = self.log.unchosen().filter_map(Entry::batch).flat_map(|batch| batch.txns());
         Survivor {
             node: self.me.node,

@@ -4,11 +4,20 @@ use synod_paxos::{Accept, Message};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{Base, Closing, Epoch};
 
-fn elect_until_forgotten(cluster: &mut Cluster) {
+fn elect_many_times(cluster: &mut Cluster) {
     for _ in 0..=Base::EPOCHS_KEPT {
         cluster.elect(B, &[B, C]);
     }
-    cluster.run_for(LEASE / 10, &[B, C]);
+    cluster.run_for(LEASE / 2, &[B, C]);
+}
+
+fn elect_until_forgotten(cluster: &mut Cluster) {
+    elect_many_times(cluster);
+    let flushed = cluster.committed();
+    for member in [B, C] {
+        cluster.machine(member).store.as_mut().unwrap().flushed = flushed;
+    }
+    cluster.run_for(LEASE / 2, &[B, C]);
     assert_eq!(cluster.core(B).base().epochs.len(), Base::EPOCHS_KEPT);
 }
 
@@ -26,11 +35,23 @@ fn a_former_primary_catches_up_and_is_told_nothing_false_about_its_epoch() {
     elect_until_forgotten(&mut cluster);
 
     cluster.run_for(LEASE / 2, &[A, B, C]);
-    assert_eq!(cluster.core(A).base(), cluster.oracle.base());
+    assert_eq!(cluster.core(A).base(), cluster.core(B).base());
     assert_eq!(cluster.core(A).base().closing(epoch), Closing::Forgotten);
     let payment = cluster.append(B);
     cluster.settle(&[A, B]);
     assert_eq!(cluster.committed(), payment, "it has kept its vote");
+}
+
+/// A is one of the two that have the payment, and does not know that it was chosen. If the table could
+/// not tell it so, it would have to discard its copy.
+#[test]
+fn an_epoch_is_remembered_until_a_majority_of_stores_have_flushed_it() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let (epoch, payment) = (cluster.core(A).promised(), cluster.append(A));
+    cluster.deliver(A, B);
+    cluster.in_flight.clear();
+    elect_many_times(&mut cluster);
+    assert_eq!(cluster.core(B).base().closing(epoch), Closing::At(payment));
 }
 
 /// The founding slot's epoch is never forgotten, but that of the entry after it is.

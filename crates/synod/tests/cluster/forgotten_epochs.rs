@@ -16,7 +16,7 @@ async fn set_lease(cluster: &Cluster, lease: Duration) {
 
 #[tokio::test]
 async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
-    let cluster = Cluster::of(3).no_tls().start().await;
+    let cluster = Cluster::of(3).no_tls().set("store.flush_interval=200ms").start().await;
     cluster.synod("switchover --to 1").await.ok();
     let epoch: Epoch = cluster.status().await.epoch;
     let payments = cluster.pay().await;
@@ -38,7 +38,7 @@ async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
         };
         eventually("a switchover", hand_over).await;
         epochs += 1;
-        assert!(epochs <= Base::EPOCHS_KEPT + 1, "the table is not bounded");
+        assert!(epochs < 2 * Base::EPOCHS_KEPT, "the table is not bounded");
     }
 
     set_lease(&cluster, Duration::from_secs(1)).await;
