@@ -2,6 +2,9 @@
 //!
 //! The copies are overwritten in place, one after the other, so one of them is always whole. A save
 //! counts only when both are durable, so either one alone holds every promise that was made.
+//!
+//! The state is saved once a lease period under load, and most of it is the epoch table, which changes
+//! only at elections. So the table comes first in the file, and a save writes only the blocks that differ.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +18,12 @@ use crate::receipt::StateVersion;
 const NAMES: [&str; 2] = ["state-a", "state-b"];
 
 /// This version also stands for the encoding of the entries in the segments.
-const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 2 };
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 3 };
+
+const BLOCK_BYTES: usize = 4096;
+
+/// One save in this many writes every block, so that damage at rest cannot gather in both copies.
+const REWRITE_EVERY: u64 = 1024;
 
 /// What one copy holds.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +38,19 @@ pub struct Saved {
     pub durable: Durable,
 }
 
+impl Saved {
+    fn encode(mut self) -> Vec<u8> {
+        let epochs = std::mem::take(&mut self.durable.base.epochs);
+        WRAPPER.wrap(&postcard::to_stdvec(&(epochs, self)).expect("the state encodes"))
+    }
+
+    fn decode(body: &[u8]) -> Option<Self> {
+        let (epochs, mut saved): (_, Self) = postcard::from_bytes(body).ok()?;
+        saved.durable.base.epochs = epochs;
+        Some(saved)
+    }
+}
+
 /// The state files as they were found.
 pub struct Found {
     copies: [Option<(Arc<dyn File>, Saved)>; 2],
@@ -40,7 +61,7 @@ impl Found {
     pub fn read(folder: &dyn Folder) -> io::Result<Self> {
         let read = |name| {
             let Some(file) = folder.open(name)? else { return Ok(None) };
-            let saved = WRAPPER.open(&file.read_all()?)?.and_then(|body| postcard::from_bytes(body).ok());
+            let saved = WRAPPER.open(&file.read_all()?)?.and_then(Saved::decode);
             io::Result::Ok(saved.map(|saved| (file, saved)))
         };
         Ok(Self { copies: [read(NAMES[0])?, read(NAMES[1])?] })
@@ -89,12 +110,14 @@ impl Found {
             });
         }
         folder.sync()?;
-        Ok(StateFiles { files, cluster, sequence })
+        Ok(StateFiles { files, written: Default::default(), cluster, sequence })
     }
 }
 
 pub struct StateFiles {
     files: Vec<Arc<dyn File>>,
+    /// What this process last wrote to each.
+    written: [Vec<u8>; 2],
     cluster: ClusterId,
     sequence: u64,
 }
@@ -104,11 +127,19 @@ impl StateFiles {
     pub fn save(&mut self, durable: &Durable, skip_from: Option<Point>) -> io::Result<StateVersion> {
         self.sequence += 1;
         let Self { cluster, sequence, .. } = *self;
-        let mut saved = Saved { cluster, sequence, file: [0; 2], skip_from, durable: durable.clone() };
-        for file in &self.files {
-            saved.file = file_marks(file.identity()?);
-            file.write_at(&WRAPPER.wrap(&postcard::to_stdvec(&saved).expect("the state encodes")), 0)?;
+        for (file, written) in self.files.iter().zip(&mut self.written) {
+            let marks = file_marks(file.identity()?);
+            let bytes =
+                Saved { cluster, sequence, file: marks, skip_from, durable: durable.clone() }.encode();
+            let before = std::mem::take(written);
+            let mut old_blocks = before.chunks(BLOCK_BYTES);
+            for (index, block) in bytes.chunks(BLOCK_BYTES).enumerate() {
+                if old_blocks.next() != Some(block) || sequence.is_multiple_of(REWRITE_EVERY) {
+                    file.write_at(block, (index * BLOCK_BYTES) as u64)?;
+                }
+            }
             file.sync()?;
+            *written = bytes;
         }
         Ok(StateVersion::of(durable, sequence))
     }

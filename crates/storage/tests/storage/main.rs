@@ -5,4 +5,5 @@ mod fixture;
 mod history;
 mod outcomes;
 mod renewal;
+mod state;
 mod support;
