@@ -42,7 +42,8 @@ impl Story {
         let (epoch, tip) = (story.epoch, Tip::default());
         story.says(FromStore::Report(REPORT));
         story.cluster.step(A, |core, now| story.seat.grant(core, now, epoch, tip));
-        assert_eq!(story.told().await[0], ToStore::Granted { epoch, tip });
+        let granted = [ToStore::Headroom(Headroom::UNLIMITED), ToStore::Granted { epoch, tip }];
+        assert_eq!(story.told().await[..2], granted);
         story
     }
 
