@@ -2,7 +2,7 @@
 
 use synod_paxos::{Config, Message, Output, Reason, Role};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{Batch, BatchBuilder, Position, Tip, TurnedAway, Write};
+use synod_types::{Batch, BatchBuilder, Headroom, Position, Tip, TurnedAway, Write};
 
 /// A batch of A's epoch with one transaction for each letter, of which the first `skip` are left out.
 fn batch(cluster: &Cluster, letters: &str, skip: u64) -> Batch {
@@ -156,4 +156,37 @@ fn a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full() {
     cluster.run_for(LEASE * 3 / 10, &[A, B, C]);
     let epoch = cluster.core(A).promised();
     assert!(cluster.machine(A).outputs.contains(&Output::LeaseEnded { epoch, reason: Reason::DiskStalled }));
+}
+
+#[test]
+fn choosing_one_entry_makes_room_for_one_more() {
+    let mut cluster = Cluster::led_by_a(3, Config { backlog_bytes: 25_000, ..Cluster::config() });
+    offer_bytes(&mut cluster, 10_000).unwrap();
+    cluster.deliver(A, B);
+    (0..2).for_each(|_| offer_bytes(&mut cluster, 10_000).unwrap());
+    cluster.deliver(B, A);
+    offer_bytes(&mut cluster, 10_000).unwrap();
+    assert_eq!(offer_bytes(&mut cluster, 1), Err(TurnedAway::Overloaded));
+}
+
+#[test]
+fn a_chosen_entry_stays_in_memory_until_it_can_be_read_from_the_disk() {
+    let mut cluster = Cluster::led_by_a(3, Config { window_bytes: 0, ..Cluster::config() });
+    cluster.stall_disk(A, true);
+    cluster.append(A);
+    cluster.settle(&[A, B, C]);
+    assert_eq!(cluster.core(A).chosen_since(Position(0)).map(Iterator::count), Some(1));
+}
+
+#[test]
+fn only_a_follower_with_no_room_at_all_is_spared_entries() {
+    for (room, entries) in [(0, vec![]), (1 << 20, vec![1])] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        cluster.step(B, |core, _| core.set_headroom(Headroom(room)));
+        cluster.step(C, |core, _| core.set_headroom(Headroom(9 << 20)));
+        cluster.run_for(LEASE / 2, &[A, B, C]);
+        assert_eq!(cluster.core(A).headroom(cluster.now), Headroom(9 << 20));
+        cluster.append(A);
+        assert_eq!(entries_sent_to_b(&mut cluster), entries);
+    }
 }

@@ -156,3 +156,19 @@ fn a_machine_resumed_from_an_old_snapshot_is_exposed_by_a_peer_that_saw_it_furth
     assert_ne!(cluster.core(B).node(), memory.node());
     assert_eq!(cluster.role(C), Role::Candidate);
 }
+
+/// It has been seen to hold nothing that it lacks, but it may have promised anything in the boots between.
+#[test]
+fn a_disk_that_has_forgotten_a_boot_is_not_listened_to() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let backup = cluster.machine(B).disk.clone();
+    cluster.restart(B);
+    cluster.restart(B);
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+
+    let promised = cluster.core(C).promised();
+    cluster.start_on(B, backup);
+    cluster.campaign(B);
+    cluster.deliver(B, C);
+    assert_eq!(cluster.core(C).promised(), promised);
+}

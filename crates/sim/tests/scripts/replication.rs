@@ -2,7 +2,7 @@
 
 use synod_paxos::{Config, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
-use synod_types::{MemberId, Position};
+use synod_types::{MemberId, Position, Write};
 
 #[test]
 fn the_leader_counts_its_own_copy_only_once_it_is_durable() {
@@ -157,4 +157,17 @@ fn a_follower_that_lacks_only_what_is_in_memory_does_not_skip() {
     cluster.run_for(LEASE / 5, &[A, B, C]);
     assert_eq!(cluster.core(C).base().tip.position, payment);
     assert!(!cluster.machine(C).outputs.iter().any(|output| matches!(output, Output::Skipped { .. })));
+}
+
+/// A cut costs a sync of its own, and a heartbeat behind a large entry costs the lease.
+#[test]
+fn an_append_cuts_nothing_and_a_heartbeat_does_not_travel_with_the_entries() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.read(A);
+    let sent = cluster.intercept(A, B);
+    assert_eq!(sent.iter().map(|sent| sent.message.is_bulk()).collect::<Vec<_>>(), [true, false]);
+    cluster.receive(B, sent);
+    let is_cut = |output: &Output| matches!(output, Output::Write { write: Write::Cut { .. }, .. });
+    assert!(!cluster.machine(B).outputs.iter().any(is_cut));
 }

@@ -119,3 +119,15 @@ fn past_failures_do_not_delay_the_next_failover() {
     cluster.run_for(LEASE / 5, &[A, B, C]);
     assert_eq!(who_stands_without_a(&mut cluster, &[B, C]), [B]);
 }
+
+#[test]
+fn a_candidate_with_a_ready_store_does_not_give_way_to_a_vacant_epoch() {
+    let mut cluster = Cluster::new(3, Cluster::config());
+    cluster.machine(A).store = Some(StoreReport::default());
+    cluster.elect(A, &[A, B, C]);
+    cluster.now += LEASE / 5;
+    cluster.poll(A);
+    cluster.campaign(B);
+    cluster.deliver(A, B);
+    assert_eq!(cluster.role(B), Role::Candidate);
+}
