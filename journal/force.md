@@ -63,9 +63,9 @@ A divergence with no recovery behind it still stops the node, because a person s
 
 ## In the simulator
 
-One run in three now ends with a lost majority, a recovery and the members' return. The first 5,000 seeds force 1,433 times,
+One run in three now ends with a lost majority, a recovery and the members' return. At d37b9fe the first 5,000 seeds force 1,433 times,
 are refused 60 times for want of a copy, and set 647 logs aside. With the two fixes taken out (`ForceIgnoresHoles`,
-`OutcomesAhead`), seeds 48 and 18 fail. The six cluster tests were all passing when the simulator first ran, and it still
+`OutcomesAhead`), a seed among the first 200 fails for each. The six cluster tests were all passing when the simulator first ran, and it still
 found six more bugs:
 
 | runs that failed | bug |
