@@ -69,8 +69,13 @@ impl Scene {
 
     async fn deploy_settings(&self) {
         let [member, router] = Section::named("Changing a setting").blocks();
-        let members = self.in_restart_order().await.into_iter().map(|id| (Member(id), &member));
-        for (machine, commands) in members.chain([(Router, &router)]) {
+        self.deploy(&member, &router).await;
+    }
+
+    /// Takes fresh files to each machine that runs, and runs its commands there.
+    async fn deploy(&self, member: &[String], router: &[String]) {
+        let members = self.in_restart_order().await.into_iter().map(|id| (Member(id), member));
+        for (machine, commands) in members.chain([(Router, router)]) {
             self.site.copy_files_to(machine).await;
             self.site.follow(machine, commands).await;
             self.payments.wait_for_more(20).await;
@@ -135,6 +140,23 @@ async fn changing_the_lease_and_adding_a_user() {
     assert_eq!(cluster.status().await.lease_ms, Some(2000));
     Connection::open(&Options::new(cluster.ports.router(), "auditor", "PASSWORD")).await.unwrap();
     scene.finish(&[1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn renewing_revoking_and_replacing_the_authority() {
+    let scene = Scene::of(3).await;
+    let [renew, member, router, revoke, rotate] = Section::named("Certificates").blocks();
+    let follow_and_deploy = async |commands: Vec<String>| {
+        for command in commands {
+            scene.site.follow(Operator, &[command]).await;
+            scene.deploy(&member, &router).await;
+        }
+    };
+    follow_and_deploy([renew, revoke].concat()).await;
+    // The authority is replaced only once every member can take part.
+    scene.site.follow(Operator, &Section::named(CHANGING_MEMBERS).inline("synod member remove")).await;
+    follow_and_deploy(rotate).await;
+    scene.finish(&[1, 2]).await;
 }
 
 #[tokio::test]

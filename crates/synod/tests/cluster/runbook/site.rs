@@ -130,6 +130,7 @@ impl Site {
         let (units, verb): (Vec<_>, Vec<_>) = arguments.split(' ').partition(|word| word.contains('@'));
         let (stops, starts) = match verb[..] {
             ["start"] | ["enable", "--now"] => (false, true),
+            ["reload"] => (false, false),
             ["stop"] => (true, false),
             ["restart"] => (true, true),
             _ => panic!("the stand-in for systemctl cannot {verb:?}"),
@@ -138,6 +139,12 @@ impl Site {
         units.sort_by_key(|unit| unit.values("After").any(|other| other.starts_with("synod-")));
         for unit in units.iter().rev().filter(|unit| stops && self.cluster.pid(unit.process).is_some()) {
             assert!(self.cluster.stop(unit.process).await.success(), "{} did not stop cleanly", unit.process);
+        }
+        for unit in units.iter().filter(|_| verb == ["reload"]) {
+            let pid = self.cluster.pid(unit.process).unwrap().as_raw_nonzero();
+            self.shell(machine, &format!("MAINPID={pid}; {}", unit.values("ExecReload").next().unwrap()))
+                .await
+                .ok();
         }
         for unit in units.iter().filter(|_| starts) {
             let line = self.adapt(machine, unit.values("ExecStart").next().unwrap());
