@@ -59,9 +59,8 @@ impl Policy {
         self.bytes() > self.budget
     }
 
-    /// Filling goes on while writes are refused, but leaves half of the reserve to consensus.
     pub fn has_room_to_fill(&self) -> bool {
-        self.disk.is_none_or(|disk| disk.free >= disk.reserve / 2)
+        self.disk.is_none_or(DiskSpace::allows_catching_up)
     }
 
     /// Whether to hold a file, or fill a hole, that ends at `end`.

@@ -23,6 +23,11 @@ impl DiskSpace {
         Self { free, reserve: reserve.min(total / 8) }
     }
 
+    /// Catching up goes on while writes are refused, but leaves half of the reserve to consensus.
+    pub fn allows_catching_up(self) -> bool {
+        self.free >= self.reserve / 2
+    }
+
     /// What is free beyond the reserve.
     pub fn headroom(self) -> Headroom {
         let bytes = self.free.checked_signed_diff(self.reserve).unwrap_or(i64::MAX);

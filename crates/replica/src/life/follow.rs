@@ -15,6 +15,9 @@ use tokio::time::{sleep, timeout};
 use super::{Life, Memory, Setback};
 use crate::handle::confirm;
 
+/// This much is applied between two looks at the disk, so a short backlog never waits for room.
+const MEASURE_DISK_EVERY_BYTES: usize = 1 << 20;
+
 /// Follows the log until this store is granted the lease and has applied everything before it.
 pub(super) async fn until_granted(
     life: &Life,
@@ -52,8 +55,14 @@ impl Follower<'_> {
             let _ = self.chain_checked.set(());
         }
         let mut subscription = self.life.log.subscribe(self.store.position()).await?;
+        let mut unmeasured = 0;
         loop {
             let batch = subscription.next().await?;
+            unmeasured += batch.body().len();
+            if unmeasured > MEASURE_DISK_EVERY_BYTES {
+                unmeasured = 0;
+                self.life.wait_for_room().await;
+            }
             self.life.state.lag.lock().regained += batch.body().len() as u64;
             self.store.apply(batch).await?;
             // Batches that have already arrived never make this wait, and renewals share the thread.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease};
 use synod_store::Tenure;
-use synod_types::{Batch, Epoch, Position};
+use synod_types::{Batch, Epoch, Headroom, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::pacing::Pacer;
@@ -252,7 +252,7 @@ impl<'a> Pump<'a> {
 
     /// Holds commits to what the store's disk and the log's disks can take.
     fn throttle(&mut self, now: Instant) {
-        let headroom = self.life.headroom().min(self.attachment.headroom());
+        let headroom = Headroom::of(self.life.measure_disk()).min(self.attachment.headroom());
         let elapsed = now - std::mem::replace(&mut self.throttled_at, now);
         let was_slowed = self.tenure.throttle(headroom.bytes(), elapsed);
         self.life.state.pressure.lock().observe(headroom, was_slowed.then_some(elapsed));

@@ -18,7 +18,7 @@ use std::time::Duration;
 use synod_client::{Attachment, Client, Credentials};
 use synod_config::Config;
 use synod_store::Fault;
-use synod_types::{Addresses, Headroom, MemberId, Membership, Position};
+use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -210,10 +210,22 @@ impl Life {
     }
 
     /// Measures the store's own disk.
-    fn headroom(&self) -> Headroom {
+    fn measure_disk(&self) -> Option<DiskSpace> {
         let disk = self.rows.folder().disk(self.config.store.disk_reserve);
         self.state.pressure.lock().disk = disk;
-        Headroom::of(disk)
+        disk
+    }
+
+    /// Waits until the disk can take more rows. A store that ran it full would stop, and so would a
+    /// log node that shares it.
+    async fn wait_for_room(&self) {
+        let has_room = || self.measure_disk().is_none_or(DiskSpace::allows_catching_up);
+        if !has_room() {
+            tracing::warn!("the disk is nearly full: waiting for room before applying more of the log");
+            while !has_room() {
+                sleep(self.config.lease).await;
+            }
+        }
     }
 
     /// Starts serving reads, unless it does already.

@@ -63,7 +63,7 @@ pub(super) async fn watch_lag(life: &Life) -> Infallible {
                 chosen_before = status.chosen;
             }
         }
-        life.headroom();
+        life.measure_disk();
         sleep(period).await;
     }
 }

@@ -21,8 +21,12 @@ struct SmallDisk(PathBuf);
 impl SmallDisk {
     /// Takes up room, until writes may use only `bytes` more.
     fn leave(&self, bytes: u64) {
+        self.leave_free(RESERVE + bytes);
+    }
+
+    fn leave_free(&self, bytes: u64) {
         let stats = rustix::fs::statvfs(&self.0).unwrap();
-        let spare = stats.f_bavail * stats.f_frsize - RESERVE - bytes;
+        let spare = stats.f_bavail * stats.f_frsize - bytes;
         std::fs::write(self.0.join("ballast"), vec![1; spare as usize]).unwrap();
     }
 
@@ -136,6 +140,23 @@ async fn a_follower_that_is_not_needed_waits_for_room_and_slows_nobody() {
     assert_eq!(cluster.metric(store(1), "synod_store_throttled_seconds_total").await, 0.0);
     let advice = cluster.status().await.advice.join("\n");
     assert!(advice.contains("Member 2's log node has only") && !advice.contains("no help"), "{advice}");
+
+    disk.make_room();
+    payments.finish().await.check(&cluster).await;
+}
+
+/// Its log node may share the disk, and must not be left with nothing.
+#[tokio::test]
+async fn a_replica_waits_for_room_before_it_has_used_up_the_reserve() {
+    let Some((cluster, disk)) = start(Cluster::of(3).set("store.flush_interval=200ms"), store(2)).await
+    else {
+        return;
+    };
+    disk.leave_free(RESERVE / 2 - MIB / 4);
+    let payments = cluster.pay_with(4, 4 * MEMO_BYTES).await;
+    payments.wait_for_more(2 * RESERVE as usize / (4 * MEMO_BYTES)).await;
+    assert!(cluster.pid(store(2)).is_some(), "it ran out of room, and stopped");
+    cluster.wait_for_output(store(2), "waiting for room").await;
 
     disk.make_room();
     payments.finish().await.check(&cluster).await;
