@@ -22,6 +22,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [torn-or-damaged](torn-or-damaged.md): telling an unfinished write from a lost one
 - [history](history.md): one policy for trimming, filling and mending
 - [outcomes](outcomes.md): expiry without the time of day, and never running ahead of the log
+- [filling-disks](filling-disks.md): slowing writes before a disk is full, and what else could grow
+- [epoch-table](epoch-table.md): bounding it without ever guessing
 - [connections](connections.md): who gets in, and how a dead link is noticed
 - [revocation](revocation.md): who gives orders, and how certificates are revoked and rotated
 - [crowds](crowds.md): thousands of routers, and floods of handshakes
@@ -64,6 +66,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [checking-the-core](checking-the-core.md): the simulator, the model checker and the planted bugs
 - [fault-harness](fault-harness.md): checking the promises from outside
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
+- [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
 - [fuzzing](fuzzing.md): four targets, and what they leave out
 
 ## Bugs, and how each was found

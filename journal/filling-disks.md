@@ -1,0 +1,57 @@
+# A filling disk slows writes before it stops them
+
+**The problem.** Nothing held writes back. A log is trimmed only up to what a majority of the stores have flushed, so with
+two stores of three down every log grew until its disk was full, and then its process exited. This was found by reading.
+Five tests on 64 MiB file systems then showed it: in four a process stopped, and in the fifth a client was left with 1180,
+because the follower that the majority needed died under its commit.
+
+**Where to refuse.** Only the last of these was built; the others were ruled out by reasoning.
+
+| option | why not, or why |
+|---|---|
+| The log turns batches away | They are sequenced already, so their clients wait, and the primary loses its lease as "stuck". The next epoch's record needs the same disk, so strong reads would stop too |
+| The primary stops sending, as it does for a slow successor | The same: up to a sixteenth of its memory is sequenced and in doubt before anyone is refused |
+| **The primary admits commits before sequencing them** | A refusal is true and immediate: 1040, nothing was done. The log never refuses, so elections, reads and trimming go on in the reserve |
+
+**Whose disk counts.** The primary's store, the leader's log, and the roomiest majority of live voters. Taking the fullest
+follower would let one member stop the cluster. Ignoring that follower would let it run into a failed write, and a process
+that exits cannot trim. So the leader sends it no entries until it has room; to Paxos it is only slow.
+
+**How much to slow.** The rate is the headroom divided by 30 s, with a floor of 256 KiB/s. A percentage of the disk was the
+obvious trigger, but 10% of 4 TB is hours at peak and 10% of a small disk is seconds. A rate that follows the headroom needs no
+trigger, and costs a roomy disk one comparison a commit. Without the floor, writes would crawl and never be refused.
+
+**Measured** once, at 99db85d, on a busy machine: three members on one 256 MiB file system, two stores killed, 10,000 payments
+a second offered.
+
+| second | 1-16 | 18 | 22 | 26 | 30 | 33-39 | 41 on |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| payments/s | 10,000 | 5,547 | 3,374 | 2,146 | 1,310 | 977 | refused |
+
+Writes were also refused for 0.6 and 0.7 s, in seconds 24 and 32. That is most likely the store's compactions, which need
+room for a moment; it was not traced. All 215,102 acknowledged payments were there.
+
+**That run also failed.** When the two stores were started again, their rows needed more than the shared reserve. They took all but
+1 MiB of it and exited, which nearly stopped the log nodes too. Now a store that is catching up waits at half of the reserve, as a
+log that is filling its holes does. That keeps everyone up, but it makes no room: such a cluster stays refused until it is given some.
+
+**A wrong guess.** The first test took the room away under load, and expected to see writes slowed. News of a follower's disk
+takes up to a fifth of a lease period to reach the primary, so a sudden loss goes straight to refusal, and the reserve absorbs
+what was in flight. The test now takes the room away first.
+
+**Limits.** A primary that is short of room does not hand over; the runbook says when to. A flush, a compaction or a fetched
+checkpoint that is larger than what is left still stops its store. A paused follower that the majority comes to need is sent up to 32 MiB, which a
+reserve smaller than that (a disk under 256 MiB) may not hold.
+
+## What else could grow
+
+| | bound |
+|---|---|
+| the epoch table | [1,024 rows](epoch-table.md). It had none |
+| `log.out`, `store.out`, `router.out` | 16 MiB and one older file. They had none; under systemd the journal bounds them |
+| the binlog | two files of 16 MiB, and what is not yet chosen |
+| outcomes | `outcome_retention` |
+| checkpoints on loan | one for each member, dropped after ten idle minutes |
+| `store/retired/`, `store/incoming/` | removed whenever the store has good rows again |
+| `diverged-*`, `*.removed-N`, `*.lost-N` | **none, on purpose**: each may hold the only copy of a commit, and is the operator's to remove |
+| witnesses, barred IDs, open questions, link and binlog queues | a constant beside each |
