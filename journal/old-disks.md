@@ -104,7 +104,8 @@ last slot with its epoch.
 | A receipt older than the disk: the disk ran on another machine, was rolled back, and returned | The receipt fits, wrongly. But the other machine's boot surveyed, so enough peers saved its number, and boots that survey are numbered above any run of boots that do not. Every quorum has a member that exposes the disk |
 
 Taking out the survey, that numbering, the comparison, or the wait for the survey's end each fails a story in
-`crates/sim/tests/stories.rs`.
+`crates/sim/tests/stories.rs`. Random seeds were another matter: with the survey taken out, 5,000 of them passed, because
+the loss takes four faults in the right order. Seeds now draw those four as one fault, and seed 93 found it.
 
 ## A `chown` took every vote
 

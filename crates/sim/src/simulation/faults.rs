@@ -263,6 +263,9 @@ impl World {
             Kind::FreezeDatabase => Fault::FreezeDatabase(time),
             Kind::Switchover => Fault::Switchover(other),
             Kind::ChangeMembers => Fault::Toggle(other),
+            Kind::LoseDisk if self.plan.only_rollbacks && self.random.random() => {
+                return self.back_up_unseen(member);
+            }
             Kind::LoseDisk => {
                 let fault = self.draw_disk_fault(member, time);
                 // The log and the store may share a disk, or each have their own.

@@ -23,6 +23,7 @@ mod machine;
 mod network;
 mod outcomes;
 mod plan;
+mod rollback;
 mod store;
 mod world;
 

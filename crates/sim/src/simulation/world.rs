@@ -87,6 +87,7 @@ pub(super) enum Step {
     Input(MemberId, Option<u64>, Input),
     Start(MemberId),
     Strike,
+    RollBack(MemberId),
     /// A request of one node's history reaches another's, or its response comes back.
     Call(Call),
 }
@@ -230,6 +231,7 @@ impl World {
         self.now = now;
         self.counts.steps += 1;
         match step {
+            Step::RollBack(member) => self.roll_back_unseen(member),
             Step::Strike => self.strike_at_random(),
             Step::Start(member) => self.start(member),
             Step::Call(call) => self.carry_call(call),
