@@ -58,6 +58,16 @@ lint: ## Check the format, and run clippy with warnings denied
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 
+CHECKS ?= bans licenses sources
+DENY   := target/tools/bin/cargo-deny
+
+$(DENY):
+	cargo install --locked --version 0.22.3 --root target/tools cargo-deny
+
+.PHONY: deny
+deny: $(DENY) ## Check the dependencies' licences and sources (CHECKS=advisories needs the internet)
+	$(DENY) check $(CHECKS)
+
 .PHONY: bench
 bench: build ## Measure Synod and its peers, and rewrite docs/benchmarks.md (BENCH=--help for less)
 	@scripts/packages bench
