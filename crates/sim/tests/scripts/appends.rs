@@ -179,13 +179,13 @@ fn a_chosen_entry_stays_in_memory_until_it_can_be_read_from_the_disk() {
 }
 
 #[test]
-fn only_a_follower_with_no_room_at_all_is_spared_entries() {
-    for (room, entries) in [(0, vec![]), (1 << 20, vec![1])] {
+fn only_a_follower_with_no_room_that_the_majority_can_do_without_is_spared_entries() {
+    for (room, room_of_c, entries) in [(0, 9 << 20, vec![]), (1 << 20, 9 << 20, vec![1]), (0, 0, vec![1])] {
         let mut cluster = Cluster::led_by_a(3, Cluster::config());
         cluster.step(B, |core, _| core.set_headroom(Headroom(room)));
-        cluster.step(C, |core, _| core.set_headroom(Headroom(9 << 20)));
+        cluster.step(C, |core, _| core.set_headroom(Headroom(room_of_c)));
         cluster.run_for(LEASE / 2, &[A, B, C]);
-        assert_eq!(cluster.core(A).headroom(cluster.now), Headroom(9 << 20));
+        assert_eq!(cluster.core(A).headroom(cluster.now), Headroom(room_of_c));
         cluster.append(A);
         assert_eq!(entries_sent_to_b(&mut cluster), entries);
     }

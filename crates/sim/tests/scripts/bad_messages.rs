@@ -62,12 +62,14 @@ fn a_read_is_not_confirmed_by_an_answer_to_another_boot() {
 fn a_candidate_adopts_only_the_piece_that_it_asked_for() {
     let mut cluster = Cluster::led_by_a(3, Cluster::config());
     cluster.append(A);
+    let a = cluster.in_flight[0].1.from;
     cluster.settle(&[A, B]);
     cluster.campaign(C);
     cluster.round_trip(C, B);
     cluster.deliver(C, B);
 
     let before = end_of(&cluster, C);
+    deliver_altered(&mut cluster, B, C, |sent| sent.from = a);
     deliver_altered(&mut cluster, B, C, for_another_boot);
     deliver_altered(&mut cluster, B, C, |sent| {
         if let Message::Fetched { epoch, .. } = &mut sent.message {

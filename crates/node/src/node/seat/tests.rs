@@ -9,7 +9,7 @@ use synod_types::ClusterId;
 
 use super::*;
 
-const REPORT: Report = Report { applied: Position(0), flushed: Position(0), needed: Position(0) };
+const REPORT: Report = Report { applied: Position(0), flushed: Position(0), needed: Position(1) };
 
 /// A cluster whose primary is A, A's seat, and the store's end of the connection.
 struct Story {
@@ -123,6 +123,13 @@ async fn a_later_attachment_cannot_use_an_earlier_ones_lease() {
 }
 
 #[tokio::test]
+async fn a_store_cannot_append_in_an_epoch_that_it_was_not_granted() {
+    let mut story = Story::granted().await;
+    story.cluster.elect(A, &[A, B, C]);
+    assert!(matches!(story.append(), Err(TurnedAway::NotPrimary { .. })));
+}
+
+#[tokio::test]
 async fn the_lease_lasts_while_it_is_renewed_and_ends_when_it_is_released() {
     let mut story = Story::granted().await;
     for _ in 0..4 {
@@ -161,6 +168,9 @@ async fn a_fence_is_answered_by_the_holder_of_its_epoch_or_not_at_all() {
     story.says(FromStore::Fenced { question, sequenced_by: Position(7) });
     assert_eq!(first.try_recv(), Ok(Position(7)));
 
+    // Fences whose askers have given up are swept away, and those that are awaited stay.
+    (0..2000).for_each(|number| drop(story.seat.fence(TxnId { epoch, number }, None)));
+    story.told().await;
     story.seat.end_lease(other);
     assert_eq!(second.try_recv(), Err(oneshot::error::TryRecvError::Empty));
     story.seat.end_lease(epoch);
