@@ -47,6 +47,10 @@ model: ## Explore every state of the Paxos core within small bounds
 planted: ## Show that the simulator catches each planted bug
 	@scripts/planted
 
+.PHONY: mutants
+mutants: ## Break the log's safety code in small ways, and show that the tests notice (SINCE=commit for less)
+	@scripts/mutants $(SINCE)
+
 .PHONY: fuzz
 fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SECONDS=600; needs nightly)
 	@scripts/packages build

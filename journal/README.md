@@ -64,6 +64,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 ## Checking
 
 - [checking-the-core](checking-the-core.md): the simulator, the model checker and the planted bugs
+- [mutants](mutants.md): breaking the code on purpose, and the scripts that came of it
 - [fault-harness](fault-harness.md): checking the promises from outside
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise

@@ -21,6 +21,12 @@ fn five_thousand_seeds_are_safe_and_make_progress() {
 }
 
 #[test]
+#[ignore = "`make mutants` runs this for each mutant, in place of the five thousand"]
+fn three_hundred_seeds_are_safe() {
+    simulation::run_many(0..300, 1).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(simulation::run(seed, false), simulation::run(seed, false));
