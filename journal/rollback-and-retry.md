@@ -24,6 +24,11 @@ statement that is cancelled takes its transaction with it, and the session would
 The store used to roll back by itself on a deadlock, a conflict or a lock timeout. That was a second judge with a shorter
 list, so it went. The locks go just as soon, since nothing is awaited between the error and the drop.
 
+**Three ways round the judge** were found by a reviewer, and each committed half a payment. A value sent ahead for a prepared
+statement got its 1041 from the protocol layer, which never told the session. With autocommit off, a first statement too large
+to parse found no transaction to doom. And the exception for reads was wrong for `SELECT ...; UPDATE ...`: the debit was
+skipped, and the credit in the next request went on. The exception now holds only for a request's last statement.
+
 ## A request that has committed (6031434)
 
 **Problem.** The guide advised `BEGIN; ...; COMMIT; SELECT synod_txn_id()`. A primary that steps down sees its commits

@@ -37,6 +37,8 @@ struct LongData {
     by_parameter: BTreeMap<usize, Vec<u8>>,
     /// A piece has no answer of its own, so its fault is reported by the execution.
     fault: Option<ServerError>,
+    /// Likewise a want of memory, which also ends the transaction, and so goes through the session.
+    refusal: Option<synod_sql::Error>,
     charge: Option<Charge>,
 }
 
@@ -89,15 +91,20 @@ impl Statements {
             .get_mut(&request.statement)
             .ok_or_else(|| errors::unknown_statement(request.statement))?;
         let long_data = statement.long_data.take(&mut self.long_data_bytes);
-        if let Some(fault) = long_data.fault {
-            return Err(fault);
-        }
         let count = statement.prepared.parameters();
         let sent_ahead = |index| long_data.by_parameter.get(&index).map(Vec::as_slice);
         let mut values = Vec::with_capacity(count);
-        request
-            .values(count, &mut statement.types, sent_ahead, |value| values.extend(translate(value)))
-            .map_err(|why| errors::bad_arguments(why.0))?;
+        // This comes first, since the client may not send its parameters' types a second time.
+        let decoded =
+            request.values(count, &mut statement.types, sent_ahead, |value| values.extend(translate(value)));
+        if let Some(refusal) = long_data.refusal {
+            session.refuse(&statement.prepared, refusal, answer);
+            return Ok(());
+        }
+        if let Some(fault) = long_data.fault {
+            return Err(fault);
+        }
+        decoded.map_err(|why| errors::bad_arguments(why.0))?;
         if values.len() < count {
             return Err(errors::bad_arguments("a number is malformed or out of range"));
         }
@@ -118,7 +125,7 @@ impl Statements {
             Some(index) => {
                 let charge = statement.long_data.charge.get_or_insert_with(|| session.charge());
                 if let Err(error) = charge.grow(PIECE_OVERHEAD_BYTES + reader.0.len()) {
-                    statement.long_data.fault = Some(errors::from_sql(&error));
+                    statement.long_data.refusal = Some(error);
                     return;
                 }
                 self.long_data_bytes += reader.0.len();

@@ -25,9 +25,9 @@ pub(super) enum Stake {
     Autocommit,
     /// A transaction that is being started.
     Begin,
-    /// An open transaction that has only read from its snapshot.
+    /// A transaction that has at most read from its snapshot.
     Snapshot,
-    /// An open transaction that has locked rows, or is about to.
+    /// A transaction that has locked rows, or may be about to.
     Locks,
 }
 
@@ -76,14 +76,17 @@ impl Session {
     /// What is at stake between statements.
     pub(super) fn stake(&self) -> Stake {
         match &self.state {
+            // With autocommit off there is no `BEGIN`: the very first statement is part of a transaction.
+            State::Idle if !self.variables.autocommit => Stake::Snapshot,
             State::Idle | State::Doomed(_) => Stake::Nothing,
             State::Open(open) if open.locked => Stake::Locks,
             State::Open(_) => Stake::Snapshot,
         }
     }
 
-    /// What is at stake while `statement` runs.
-    pub(super) fn stake_in(&self, statement: &Statement<'_>) -> Stake {
+    /// What is at stake while `statement` runs. If `more_follow` in its request, they are skipped
+    /// when it fails, and any of them may be half of a payment.
+    pub(super) fn stake_in(&self, statement: &Statement<'_>, more_follow: bool) -> Stake {
         let locks = match statement {
             Statement::Begin { .. } => return Stake::Begin,
             Statement::Commit | Statement::Define(_) => return Stake::Nothing,
@@ -91,14 +94,11 @@ impl Session {
             Statement::Select(select) => select.locks(),
             _ => false,
         };
-        match self.state {
-            _ if !locks || self.seat.primary().is_none() => self.stake(),
-            State::Doomed(_) => Stake::Nothing,
-            State::Idle if self.variables.autocommit => match statement {
-                Statement::Change(_) => Stake::Autocommit,
-                _ => Stake::Nothing,
-            },
-            State::Idle | State::Open(_) => Stake::Locks,
+        match (self.stake(), &self.state, statement) {
+            (stake, ..) if self.seat.primary().is_none() => stake,
+            (Stake::Snapshot, ..) if locks || more_follow => Stake::Locks,
+            (_, State::Idle, Statement::Change(_)) => Stake::Autocommit,
+            (stake, ..) => stake,
         }
     }
 

@@ -185,7 +185,7 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
-        let stake = self.stake_in(statement);
+        let stake = self.stake_in(statement, call.more_results);
         let (control, timeout) = (self.control().clone(), self.variables.statement_timeout());
         let result = control.run(timeout, pin!(self.dispatch(statement, call))).await;
         result.inspect_err(|error| self.fail(error, stake))

@@ -103,6 +103,12 @@ impl Session {
         self.end_request(result, sink);
     }
 
+    /// Fails an execution whose parameters could not be received, as if the statement itself had failed.
+    pub fn refuse(&mut self, prepared: &Prepared, error: Error, sink: &mut impl Sink) {
+        self.fail(&error, self.stake_in(prepared.parsed.borrow_dependent(), false));
+        self.end_request(Err(error), sink);
+    }
+
     /// The columns of a table in the default database, for `COM_FIELD_LIST`.
     pub async fn table_columns(&mut self, table: &[u8]) -> Result<Vec<Column>> {
         let name = TableName { database: None, table: crate::error::quote(table) };

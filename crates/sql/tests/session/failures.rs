@@ -1,9 +1,12 @@
 //! An error that tells the client to run its transaction again leaves nothing of the first attempt.
 
+use synod_sql::Limits;
+
 use crate::support::Server;
 
 const OK: &str = "changed 0";
 const DEBIT: &str = "UPDATE accounts SET balance = balance - 5 WHERE id = 1";
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = 2";
 const TOTAL: &str = "SELECT SUM(balance) FROM accounts";
 const UNREACHABLE: &str = "SET synod_wait_ms = 1, synod_min_position = 1000";
 const LOCKING_READ: &str = "SELECT * FROM accounts WHERE id = 2 FOR UPDATE";
@@ -105,4 +108,26 @@ async fn errors_keep_their_numbers_if_nothing_was_committed_or_they_invite_no_re
         (&format!("BEGIN; {TOTAL}; COMMIT; {UNREACHABLE}; {TOTAL}"), "error 1205"),
     ];
     server.client().await.expect(&script).await;
+}
+
+#[tokio::test]
+async fn what_is_sent_behind_a_request_whose_read_failed_before_its_debit_does_not_commit() {
+    let server = Server::start().await;
+    for opening in ["BEGIN", "SET autocommit = 0"] {
+        let mut payer = server.client().await;
+        payer.ok(&format!("{UNREACHABLE}; {opening}")).await;
+        let first_half = format!("{TOTAL}; {DEBIT}");
+        payer.expect(&[(&first_half, "error 1205"), (CREDIT, "error 1205"), ("COMMIT", "error 1205")]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_debit_too_large_to_parse_takes_its_transaction_with_it_however_that_began() {
+    let server = Server::with(Limits { memory_bytes: 0, ..Limits::default() }).await;
+    let debit = format!("{DEBIT} AND 1 IN ({})", ["1"; 100_000].join(","));
+    for opening in ["BEGIN", "SET autocommit = 0"] {
+        let mut payer = server.client().await;
+        payer.ok(opening).await;
+        payer.expect(&[(&debit, "error 1041"), (CREDIT, "error 1041"), ("COMMIT", "error 1041")]).await;
+    }
 }

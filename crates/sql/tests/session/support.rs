@@ -24,10 +24,14 @@ pub struct Server {
 impl Server {
     /// With the table `bank.accounts`, in which accounts 1, 2 and 3 hold 100 each.
     pub async fn start() -> Self {
+        Self::with(Limits::default()).await
+    }
+
+    pub async fn with(limits: Limits) -> Self {
         let (folder, (gate, open)) = (TempDir::new().unwrap(), watch::channel(true));
         let store = Store::open(folder.path(), Options::default()).unwrap();
         let replica = Replica::solo_with_gate(store.clone(), open);
-        let sessions = Sessions::new(Limits::default(), &Metrics::new());
+        let sessions = Sessions::new(limits, &Metrics::new());
         let server = Self { replica, sessions, ids: AtomicU32::new(1), store, gate, _folder: folder };
         let schema = "CREATE DATABASE bank; USE bank; CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL)";
         server

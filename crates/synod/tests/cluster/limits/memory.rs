@@ -81,3 +81,15 @@ async fn values_sent_ahead_count_too() {
     assert!(cluster.metric(store(1), "synod_sql_memory_refusals_total").await > 0.0);
     wait_until_all_is_given_back(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_value_sent_ahead_that_is_refused_takes_its_transaction_with_it() {
+    let cluster = start_with_32_mib().await;
+    let mut payer = cluster.connect_primary().await;
+    let credit = payer.prepare("UPDATE t SET n = n + 5 WHERE id = 2 AND ? <> ''").await.unwrap();
+    payer.query("BEGIN; UPDATE t SET n = n - 5 WHERE id = 1").await.unwrap();
+    let piece = [&credit.id.to_le_bytes()[..], &[0, 0], &vec![b'x'; 12 << 20]].concat();
+    (0..2).for_each(|_| payer.send_command(command::STMT_SEND_LONG_DATA, &piece));
+    assert_eq!(payer.execute(credit, &["".into()]).await.unwrap_err().code(), Some(1041));
+    assert_eq!(ask(&mut payer, "BEGIN; SELECT * FROM t").await, "1 0, 2 0", "the retry committed the debit");
+}
