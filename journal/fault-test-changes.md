@@ -12,7 +12,8 @@ file lists those changes.
 | simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | pending |
 | model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | pending |
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | pending |
-| `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | pending |
+| `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
+| `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
 | `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
 | the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | pending |

@@ -131,3 +131,21 @@ async fn a_debit_too_large_to_parse_takes_its_transaction_with_it_however_that_b
         payer.expect(&[(&debit, "error 1041"), (CREDIT, "error 1041"), ("COMMIT", "error 1041")]).await;
     }
 }
+
+#[tokio::test]
+async fn the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client() {
+    let server = Server::start().await;
+    let (mut loser, mut winner) = (server.client().await, server.client().await);
+    loser.ok(&format!("BEGIN; {TOTAL}; {CREDIT}")).await;
+    winner.ok(DEBIT).await;
+    loser.expect(&[(DEBIT, "error 1020")]).await;
+    assert_eq!(winner.ok(LOCKING_READ).await, "2 100");
+    loser.expect(&[("COMMIT", "error 1020")]).await;
+
+    loser.ok(&format!("BEGIN; {CREDIT}")).await;
+    winner.ok(&format!("BEGIN; {DEBIT}")).await;
+    let waiting = winner.held(LOCKING_READ).await;
+    loser.expect(&[(DEBIT, "error 1213")]).await;
+    assert_eq!(waiting.await, "2 100");
+    loser.expect(&[("COMMIT", "error 1213")]).await;
+}
