@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use synod_net::{Connection, Credentials};
 use synod_types::{Epoch, MemberId, Outcome, Position, TxnId};
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::confirm::Rounds;
@@ -15,6 +16,10 @@ use crate::queries::Queries;
 /// How long the log node holds a question that is simply asked again afterwards. This bounds what
 /// callers that have given up can leave behind there.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// How long the log node holds a lookup the first time. Each wait after it is twice as long, so a
+/// lookup outlives a caller that gives up by little more than that caller had waited.
+const FIRST_LOOKUP_WAIT: Duration = Duration::from_millis(100);
 
 /// Talks to one log node. Cheap to clone; clones share a connection. Needs a Tokio runtime.
 #[derive(Clone)]
@@ -98,9 +103,16 @@ impl Client {
 
     /// The same, on behalf of one of the database's users, who may abort no other's transaction.
     pub async fn outcome_for(&self, id: TxnId, user: Option<&str>, wait: Duration) -> Result<Outcome, Error> {
-        match self.ask(&Question::Outcome { id, user: user.map(String::from), wait }).await? {
-            Answer::Outcome(outcome) => Ok(outcome),
-            _ => Err(Error::unexpected_answer()),
+        let (began, mut longest) = (Instant::now(), FIRST_LOOKUP_WAIT);
+        loop {
+            let left = wait.saturating_sub(began.elapsed());
+            let question = Question::Outcome { id, user: user.map(String::from), wait: left.min(longest) };
+            match self.ask(&question).await? {
+                Answer::Outcome(Outcome::Pending) if began.elapsed() < wait => {}
+                Answer::Outcome(outcome) => return Ok(outcome),
+                _ => return Err(Error::unexpected_answer()),
+            }
+            longest = (longest * 2).min(ASK_AGAIN_AFTER);
         }
     }
 

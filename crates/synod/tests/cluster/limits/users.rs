@@ -1,5 +1,7 @@
 //! What each kind of user may do, and to whom.
 
+use tokio::task::JoinSet;
+
 use super::{ask, log_in, start};
 use crate::support::*;
 
@@ -38,4 +40,27 @@ async fn only_its_own_user_or_an_administrator_aborts_a_transaction_by_looking_i
         let outcome = if aborts { "aborted" } else { "committed" };
         assert_eq!(ask(&mut asker, &status(60_000)).await, outcome, "{user}");
     }
+}
+
+#[tokio::test]
+async fn lookups_whose_askers_have_gone_do_not_crowd_out_a_payers() {
+    let cluster = start(Cluster::of(1)).await;
+    let mut payer = log_in(&cluster, 1, "app").await;
+    let id = ask(&mut payer, "SELECT synod_txn_id()").await;
+    payer.query("UPDATE t SET n = 1").await.unwrap();
+
+    // Together they are more than a log node keeps open. No primary has had this epoch.
+    let mut askers = JoinSet::new();
+    for _ in 0..500 {
+        let mut asker = log_in(&cluster, 1, "report").await;
+        askers.spawn(async move {
+            asker.query("SET synod_wait_ms = 3600000, max_execution_time = 1").await.unwrap();
+            for _ in 0..34 {
+                assert_eq!(ask(&mut asker, "SELECT synod_txn_status('99999991-1')").await, "error 3024");
+            }
+        });
+    }
+    askers.join_all().await;
+    let lookup = format!("SET synod_wait_ms = 20000; SELECT synod_txn_status('{id}')");
+    assert_eq!(ask(&mut payer, &lookup).await, "committed");
 }
