@@ -12,8 +12,8 @@ const FULL_FRAME_BYTES: usize = 0xff_ffff;
 /// What an idle connection holds for reading: enough for any ordinary transaction in one read.
 const READ_BYTES: usize = 4096;
 
-/// A buffer that grew past this is given back once empty, so that thousands of connections do
-/// not each keep the largest packet they ever saw.
+/// A buffer that grew past this is given back once most of it is used up, so that thousands of
+/// connections do not each keep the largest packet they ever saw.
 const KEPT_BYTES: usize = 32 << 10;
 
 /// One whole packet.
@@ -41,14 +41,15 @@ pub struct Inbox {
     received: BytesMut,
     /// The full frames of a packet that has not ended yet.
     joined: BytesMut,
-    grown: bool,
+    /// The most that the buffer behind `received` has held.
+    most_held: usize,
     limit: usize,
 }
 
 impl Inbox {
     /// An inbox that refuses packets of more than `limit` bytes.
     pub fn new(limit: usize) -> Self {
-        Self { received: BytesMut::new(), joined: BytesMut::new(), grown: false, limit }
+        Self { received: BytesMut::new(), joined: BytesMut::new(), most_held: 0, limit }
     }
 
     /// Changes the limit, from the next packet on.
@@ -58,10 +59,6 @@ impl Inbox {
 
     /// The buffer to append received bytes to. It always has room for some.
     pub fn space(&mut self) -> &mut BytesMut {
-        self.grown |= self.received.capacity() > KEPT_BYTES;
-        if self.grown && self.received.is_empty() {
-            (self.received, self.grown) = (BytesMut::new(), false);
-        }
         self.received.reserve(READ_BYTES);
         &mut self.received
     }
@@ -79,6 +76,7 @@ impl Inbox {
 
     /// The next packet, if all of it has arrived.
     pub fn next_packet(&mut self) -> Result<Option<Packet>, TooLarge> {
+        self.shrink();
         while let Some(&[a, b, c, sequence]) = self.received.first_chunk() {
             let length = u32::from_le_bytes([a, b, c, 0]) as usize;
             let next_sequence = sequence.wrapping_add(1);
@@ -100,6 +98,16 @@ impl Inbox {
             }
         }
         Ok(None)
+    }
+
+    /// Even one pending byte would keep the whole buffer of the packets before it.
+    fn shrink(&mut self) {
+        self.most_held = self.most_held.max(self.received.len());
+        if self.most_held > KEPT_BYTES && self.received.len() < self.most_held / 2 {
+            let rest = std::mem::take(&mut self.received);
+            self.received.extend_from_slice(&rest);
+            self.most_held = rest.len();
+        }
     }
 }
 
@@ -206,6 +214,15 @@ mod tests {
                 received(&framed(std::slice::from_ref(&payload)), 1 << 20, MAX_PACKET_BYTES).unwrap();
             assert!(packets == [Packet { next_sequence: frames, payload: payload.into() }]);
         }
+    }
+
+    #[test]
+    fn a_byte_that_follows_a_large_packet_does_not_keep_its_buffer() {
+        let mut inbox = Inbox::new(MAX_PACKET_BYTES);
+        inbox.space().extend_from_slice(&[framed(&[vec![0; 1 << 20]]), vec![1]].concat());
+        let large = inbox.next_packet().unwrap().unwrap();
+        assert_eq!((inbox.next_packet(), inbox.pending()), (Ok(None), 1));
+        assert!(large.payload.is_unique());
     }
 
     #[test]
