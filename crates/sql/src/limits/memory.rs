@@ -1,5 +1,5 @@
-//! The budget of bytes that all sessions share: requests, parsed statements, plans, values being
-//! worked out, sorts, answers not yet sent, and prepared statements.
+//! The budget of bytes that all sessions share: requests, parsed statements, plans, rows being read,
+//! values being worked out, sorts, answers not yet sent, and prepared statements.
 //!
 //! Rows that transactions have locked or written are counted by the store, against its own memory.
 
@@ -13,6 +13,9 @@ use crate::error::{Error, Result};
 /// What a session may hold without drawing on the budget. So a payment is never refused because of
 /// large statements, and shares no counter with them.
 const FREE_BYTES: usize = 128 << 10;
+
+/// A statement has only a few rows and steps' results at a time, so ones this small need not be counted.
+pub(super) const SMALL_BYTES: usize = 8 << 10;
 
 /// What one session holds. Only that session changes it.
 #[derive(Default)]
@@ -53,6 +56,11 @@ impl Charge {
     /// Counts `bytes` in all, if the budget has room.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
         self.count(bytes, false)
+    }
+
+    /// The same, for what a statement holds only a few of at a time: if it is small, it is left out.
+    pub(crate) fn hold(&mut self, bytes: usize) -> Result<()> {
+        self.resize(if bytes > SMALL_BYTES { bytes } else { 0 })
     }
 
     /// Counts `bytes` in all, even beyond the budget: for memory that it is too late to refuse.

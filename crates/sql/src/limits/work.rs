@@ -16,6 +16,7 @@ use std::sync::Arc;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::memory::SMALL_BYTES;
 use super::{Charge, Control};
 use crate::error::{Error, Result};
 
@@ -28,9 +29,6 @@ const TIME_SLICE: usize = 1 << 20;
 
 /// What a long step may spend before it looks for an interrupt and lets the next have its core.
 const LONG_TIME_SLICE: usize = 4 * TIME_SLICE;
-
-/// A statement has only a few steps' results at a time, so results this small need not be counted.
-const SMALL_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {

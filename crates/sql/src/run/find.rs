@@ -56,11 +56,14 @@ pub(super) struct Cursor<'c> {
     spans: std::vec::IntoIter<Span>,
     direction: Direction,
     scan: Option<Scan>,
+    /// For the rows that it has read. They are kept for as long as the client takes over its answer.
+    charge: Charge,
 }
 
 impl<'c> Cursor<'c> {
     pub fn new(table: &'c Table, seek: Seek) -> Self {
-        Self { table, spans: seek.spans.into_iter(), direction: seek.direction, scan: None }
+        let (spans, charge) = (seek.spans.into_iter(), Charge::default());
+        Self { table, spans, direction: seek.direction, scan: None, charge }
     }
 
     pub async fn next(&mut self, txn: &mut Transaction) -> Result<Option<Row>> {
@@ -68,7 +71,7 @@ impl<'c> Cursor<'c> {
             consume_budget().await;
             if let Some(scan) = &mut self.scan {
                 match scan.next().await? {
-                    Some((_, row)) => return Ok(Some(row)),
+                    Some((_, row)) => return self.charge.hold(scan.held_bytes()).map(|()| Some(row)),
                     None => self.scan = None,
                 }
             }
@@ -78,7 +81,7 @@ impl<'c> Cursor<'c> {
                 }
                 Some(Span::Point(key)) => {
                     if let Some(row) = txn.get(self.table, &key).await? {
-                        return Ok(Some(row));
+                        return self.charge.hold(row.as_bytes().len()).map(|()| Some(row));
                     }
                 }
                 None => return Ok(None),

@@ -7,7 +7,7 @@ use tokio::task::coop::consume_budget;
 
 use super::find::{Sorter, matches};
 use crate::error::Result;
-use crate::limits::work;
+use crate::limits::{Charge, work};
 use crate::plan::{Rows, Scope, Seek, Span};
 
 /// Rows that a pass has locked cannot tear the next, so a third is rare. More than this many are
@@ -114,11 +114,12 @@ impl Search<'_> {
         mut scan: Scan,
         locked: &mut Locked,
     ) -> Result<bool> {
-        let mut torn = false;
+        let (mut torn, mut charge) = (false, Charge::default());
         while !self.has_enough(locked)
             && let Some((key, scanned)) = scan.next().await?
         {
             consume_budget().await;
+            charge.hold(scan.held_bytes())?;
             // Going back for rows that do not match, out of key order, would invite deadlocks.
             if !self.first_pass && !self.is_match(Some(&scanned)).await? {
                 continue;

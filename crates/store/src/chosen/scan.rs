@@ -26,6 +26,7 @@ pub struct Scan {
     ready: std::vec::IntoIter<(Key, Row)>,
     unread: Option<KeyRange>,
     chunk_rows: usize,
+    chunk_bytes: usize,
 }
 
 struct Plan {
@@ -56,6 +57,7 @@ impl Scan {
             ready: Vec::new().into_iter(),
             unread: (!range.is_empty()).then_some(range),
             chunk_rows: FIRST_CHUNK_ROWS,
+            chunk_bytes: 0,
         }
     }
 
@@ -70,6 +72,11 @@ impl Scan {
         Ok(self.ready.next())
     }
 
+    /// The most memory that the rows it has read ahead take, with the one that it gave last.
+    pub fn held_bytes(&self) -> usize {
+        self.chunk_bytes
+    }
+
     pub(super) fn next_blocking(&mut self) -> Result<Option<(Key, Row)>> {
         while let Some(range) = self.wanted() {
             self.accept(self.plan.read(range, self.chunk_rows)?);
@@ -82,6 +89,9 @@ impl Scan {
     }
 
     fn accept(&mut self, chunk: Chunk) {
+        let bytes =
+            |(key, row): &(Key, Row)| size_of::<Entry>() + key.as_bytes().len() + row.as_bytes().len();
+        self.chunk_bytes = chunk.rows.iter().map(bytes).sum();
         self.ready = chunk.rows.into_iter();
         self.unread = chunk.unread;
         self.chunk_rows = (self.chunk_rows * 4).min(MAX_CHUNK_ROWS);

@@ -93,3 +93,15 @@ async fn a_value_sent_ahead_that_is_refused_takes_its_transaction_with_it() {
     assert_eq!(payer.execute(credit, &["".into()]).await.unwrap_err().code(), Some(1041));
     assert_eq!(ask(&mut payer, "BEGIN; SELECT * FROM t").await, "1 0, 2 0", "the retry committed the debit");
 }
+
+#[tokio::test]
+async fn rows_that_a_statement_has_read_count_even_if_it_sends_little_of_them() {
+    let cluster = start(Cluster::of(1).set("store.session_memory=16MiB")).await;
+    let mut session = cluster.connect_primary().await;
+    add_big_rows(&mut session, 1).await;
+    let mut hoarder = cluster.connect_primary().await;
+    while hoarder.prepare(&format!("SELECT 1{}", " ".repeat(500_000))).await.is_ok() {}
+    for sql in ["SELECT id FROM big", "SELECT id FROM big WHERE id = 0"] {
+        assert_eq!(ask(&mut session, sql).await, "error 1041", "{sql}");
+    }
+}
