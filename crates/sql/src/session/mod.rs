@@ -33,6 +33,9 @@ use crate::syntax::Parser;
 use crate::syntax::ast::{Show, Statement};
 use crate::{Done, Sink, Status, Value};
 
+/// How much of a client's text is looked at outside a step. It is more than any name takes.
+const GLANCE_BYTES: usize = 1024;
+
 /// Who is at the other end.
 #[derive(Clone, Debug, Default)]
 pub struct Login {
@@ -136,10 +139,15 @@ impl Session {
     }
 
     async fn run_all(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) -> Result<()> {
-        let mut parser = Parser::new(sql);
-        if sql.iter().all(|byte| byte.is_ascii_whitespace() || *byte == b';') {
-            return Err(Error::empty_query());
-        }
+        // Even the first token may lie behind megabytes of comments.
+        let start = || {
+            work::spend(sql.len())?;
+            let is_empty = sql.iter().all(|byte| byte.is_ascii_whitespace() || *byte == b';');
+            if is_empty { Err(Error::empty_query()) } else { Ok(Parser::new(sql)) }
+        };
+        let mut parser = work::step(start).await.inspect_err(|error| {
+            self.fail_unparsed(error, &Parser::new(&sql[..sql.len().min(GLANCE_BYTES)]))
+        })?;
         if parser.is_finished() {
             // Nothing but comments, as in a dump made for another server.
             sink.ok(&Done { status: self.status(), ..Done::default() });
@@ -150,13 +158,17 @@ impl Session {
                 let mut ahead = parser.clone();
                 Ok((if multi_statements { ahead.next_few() } else { vec![ahead.only_statement()] }, ahead))
             };
-            let ((statements, ahead), _charge) = work::build(parse).await.inspect_err(|error| {
-                self.fail(error, if parser.is_at_begin() { Stake::Begin } else { self.stake() });
-            })?;
+            let ((statements, ahead), _charge) =
+                work::build(parse).await.inspect_err(|error| self.fail_unparsed(error, &parser))?;
             parser = ahead;
             self.run_each(statements, !parser.is_finished(), sink).await?;
         }
         Ok(())
+    }
+
+    /// Applies the consequences of an error that kept `parser`'s next statement from being parsed.
+    fn fail_unparsed(&mut self, error: &Error, parser: &Parser<'_>) {
+        self.fail(error, if parser.is_at_begin() { Stake::Begin } else { self.stake() });
     }
 
     async fn run_each(
@@ -269,7 +281,7 @@ impl Session {
 
     /// Makes `name` the default database: `COM_INIT_DB`, or the database named at login.
     pub async fn use_database(&mut self, name: &[u8]) -> Result<()> {
-        let text = String::from_utf8_lossy(name);
+        let text = String::from_utf8_lossy(&name[..name.len().min(GLANCE_BYTES)]);
         self.serve_other(name, async |session| session.enter_database(&text).await).await
     }
 

@@ -100,3 +100,13 @@ async fn killing_a_session_in_its_commit_breaks_the_connection_and_the_commit_go
     server.resume_choosing();
     assert_eq!(killer.ok(BALANCES).await, "101, 100, 100");
 }
+
+#[tokio::test]
+async fn the_comments_before_a_requests_first_word_are_metered_like_the_rest() {
+    let server = Server::start().await;
+    let mut client = server.client().await;
+    let id = id_of(&mut client).await;
+    client.ok(&format!("KILL {id}")).await;
+    // Work that is not metered would run to its end on the SQL thread, and never see the interrupt.
+    assert_eq!(client.ask(&"/**/".repeat(2 << 20)).await, "error 1927");
+}
