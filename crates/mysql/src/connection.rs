@@ -6,12 +6,13 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 
+use synod_config::Access;
 use synod_sql::Session;
 use synod_wire::{
     Challenge, Login, Malformed, Packet, Reader, RowFormat, ServerError, Visit, capability, command,
 };
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::errors;
 use crate::link::{End, Link};
@@ -26,7 +27,26 @@ struct Connection {
     session: Session,
     statements: Statements,
     capabilities: u32,
-    _place: OwnedSemaphorePermit,
+    _place: Place,
+}
+
+/// A session's share of `store.max_connections`.
+struct Place {
+    _among_all: OwnedSemaphorePermit,
+    _among_read_only: Option<OwnedSemaphorePermit>,
+}
+
+impl Place {
+    fn take(client: &Client, access: Access) -> Result<Self, ServerError> {
+        let take = |places: &Arc<Semaphore>| {
+            places.clone().try_acquire_owned().map_err(|_| errors::too_many_connections())
+        };
+        let is_rationed = access == Access::ReadOnly && client.seat.primary().is_some();
+        Ok(Self {
+            _among_read_only: is_rationed.then(|| take(&client.shared.read_only_places)).transpose()?,
+            _among_all: take(&client.shared.places)?,
+        })
+    }
 }
 
 pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, mut visit: Visit) {
@@ -62,8 +82,8 @@ async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> 
     let (mut link, login) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login).await.and_then(|session| {
-        let place = client.shared.places.clone().try_acquire_owned();
-        Ok((session, place.map_err(|_| errors::too_many_connections())?))
+        let place = Place::take(&client, session.access())?;
+        Ok((session, place))
     });
     match admitted {
         Ok((session, _place)) => Some(Connection {

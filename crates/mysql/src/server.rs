@@ -50,6 +50,8 @@ pub(crate) struct Shared {
     pub sessions: Sessions,
     /// One permit for each session that may still be opened.
     pub places: Arc<Semaphore>,
+    /// A read-only user's session on a primary needs one of these too, so that payments find places.
+    pub read_only_places: Arc<Semaphore>,
     /// One permit for each ended session whose socket may wait for its client to close it.
     pub closing: Semaphore,
     pub denials: Denials,
@@ -94,6 +96,7 @@ impl Server {
             default_database: config.database,
             sessions: Sessions::new(limits(&config.store), metrics),
             places,
+            read_only_places: Arc::new(Semaphore::new(limit.div_ceil(2))),
             closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
             denials: Denials::new(metrics),
         });

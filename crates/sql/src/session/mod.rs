@@ -121,6 +121,11 @@ impl Session {
         self.control().attach(peer);
     }
 
+    /// What its user may do.
+    pub fn access(&self) -> Access {
+        self.login().access
+    }
+
     /// An empty charge to this session, for the memory that its connection holds.
     pub fn charge(&self) -> Charge {
         Charge::to(self.control().clone())

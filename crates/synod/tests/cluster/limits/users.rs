@@ -1,5 +1,6 @@
 //! What each kind of user may do, and to whom.
 
+use synod_wire::client::{Connection, Options};
 use tokio::task::JoinSet;
 
 use super::{ask, log_in, start};
@@ -63,4 +64,18 @@ async fn lookups_whose_askers_have_gone_do_not_crowd_out_a_payers() {
     askers.join_all().await;
     let lookup = format!("SET synod_wait_ms = 20000; SELECT synod_txn_status('{id}')");
     assert_eq!(ask(&mut payer, &lookup).await, "committed");
+}
+
+#[tokio::test]
+async fn read_only_users_leave_half_of_a_primarys_sessions_to_others() {
+    let cluster = start(Cluster::of(1).set("store.max_connections=8")).await;
+    let (options, mut reports) = (Options { user: "report".into(), ..cluster.options(1) }, Vec::new());
+    let refusal = loop {
+        match Connection::open(&options).await {
+            Ok(report) => reports.push(report),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!((reports.len(), refusal.code()), (4, Some(1040)));
+    log_in(&cluster, 1, "app").await.query("UPDATE t SET n = 1").await.unwrap();
 }
