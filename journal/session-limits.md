@@ -81,3 +81,18 @@ the noise, so the plainer code stayed. Planning a prepared statement once would 
 - **Wrong passwords** wait half a second: one client that waits for its answers gets 2 guesses a second, not 1,500. One that
   does not wait is bounded only by the places for logins. To stop that, right passwords would have to wait too, and since
   all clients share the router's address, a stranger could then keep the payments out. Long passwords are the defence.
+
+## What a reviewer found
+
+Each was done by a read-only user, on real processes, on four cores of a busy machine.
+
+| | before | after |
+|---|---|---|
+| 17,000 lookups that may wait an hour, each cancelled at once | The log node kept them all, on 1.7 cores, and a committed ID read `pending` | 0.1 cores, and `committed` |
+| 130 sessions each send 15 MiB, and one byte of their next request | 2,015 MB resident, outside the budget | 89 MB |
+| 130 slow readers of small columns, in a scan that has read a 20 MiB row ahead | 2,803 MB | 1,132 MB |
+| 12 sessions send 60 MiB of comments before `SELECT 1` | 227 commits in 12 s, longest gap 1.4 s | 2,374, and 0.25 s |
+| As many idle sessions as the store takes | No payer and no administrator could log in | Read-only users get half of a primary's places |
+
+Dropping a statement cancels only what is in this process. A message to cancel a lookup would be exact, but needs a table of
+open questions at the log node. Instead the client asks again, for twice as long each time, from 100 ms up to 2 s.
