@@ -38,4 +38,6 @@ carry an *anchor*, the slot and epoch of the last entry that they draw on, and a
 that entry. Then nothing ever needs to be undone.
 
 Under load the log's saved base always trails by up to a lease period, so "wait until the log has caught up" would never
-save. Each save writes the draft that the one before it made. Trimming waits for saved outcomes, and so lags by one save more.
+save. So each save makes a draft, and writes the newest draft that the log has caught up with. At first only one draft was
+kept. Trimming waits for saved outcomes, and so trailed by one to two lease periods of writes: a test of disk use saw 22 MB
+where it allows 12, and failed.

@@ -38,6 +38,9 @@ const PAGE_IDS: u64 = 1 << 20;
 /// A quiet page is closed after this part of the retention, so that it too expires about on time.
 const PAGES_PER_RETENTION: u64 = 24;
 
+/// Trimming asks for a save five times in the second that may pass between two saves of the log's base.
+const MAX_DRAFTS: usize = 8;
+
 /// What is known of one transaction ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lookup {
@@ -102,8 +105,8 @@ struct Saving {
     last_number: u64,
     /// When a save first saw the open page.
     open_since: Option<u64>,
-    /// What was to be saved last time, but had to wait for the log.
-    waiting: Option<Draft>,
+    /// What was to be saved earlier, but had to wait for the log. The oldest comes first.
+    waiting: Vec<Draft>,
     /// The number of expiries whose files have been removed.
     swept: u64,
 }
@@ -129,7 +132,8 @@ impl Outcomes {
         files.keep_only(&outlines, u64::MAX)?;
         let state =
             State { anchor, summary, open, outlines, clock, saved: summary.through, ..State::default() };
-        let saving = Saving { clock: Clock::resume(clock), last_number, open_since, waiting: None, swept: 0 };
+        let saving =
+            Saving { clock: Clock::resume(clock), last_number, open_since, waiting: Vec::new(), swept: 0 };
         Ok(Self { files, history, state: state.into(), saving: saving.into() })
     }
 
@@ -196,21 +200,18 @@ impl Outcomes {
             let mut state = self.state.lock();
             state.set_clock(clock);
             state.expire(now.saturating_sub(retention));
-            if !std::mem::take(&mut state.changed) && saving.waiting.is_none() {
+            if !std::mem::take(&mut state.changed) && saving.waiting.is_empty() {
                 return Ok(());
             }
             (state.draft(saving), state.losses)
         };
-        // Under load the log's saved base is always a little behind, so each call writes the draft
-        // that the call before it made.
-        let is_ready = |draft: &Draft| draft.index.anchor.is_saved_in(&self.history);
-        let earlier = saving.waiting.take().filter(|draft| draft.losses == losses);
-        let ready;
-        (ready, saving.waiting) = match earlier {
-            _ if is_ready(&fresh) => (Some(fresh), None),
-            Some(earlier) if is_ready(&earlier) => (Some(earlier), Some(fresh)),
-            earlier => (None, earlier.or(Some(fresh))),
-        };
+        // Under load the log's saved base is always a little behind, so drafts queue up, and the
+        // newest that the log has caught up with is written.
+        saving.waiting.retain(|draft| draft.losses == losses);
+        saving.waiting.truncate(MAX_DRAFTS - 1);
+        saving.waiting.push(fresh);
+        let ready =
+            saving.waiting.extract_if(.., |draft| draft.index.anchor.is_saved_in(&self.history)).last();
         ready.map_or(Ok(()), |draft| self.write(saving, draft))
     }
 

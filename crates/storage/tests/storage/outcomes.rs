@@ -231,6 +231,26 @@ fn outcomes_are_saved_no_further_than_the_log_and_yet_keep_up_with_it() {
     assert_eq!([38, 40].map(|number| lookup(&outcomes_of(&disk), number)), [Lookup::Committed, absent(34)]);
 }
 
+/// Trimming waits for saved outcomes, so whatever they trail by stays on the disk.
+#[test]
+fn outcomes_are_saved_right_up_to_a_base_that_is_saved_less_often() {
+    let chain = Chain::through(20);
+    let mut storage = open(&created(0)).storage;
+    let outcomes = storage.history().open_outcomes().unwrap();
+    for entry in &chain.0 {
+        storage.write(&Write::Append(vec![entry.clone()])).unwrap();
+        outcomes.record(entry);
+        let is_base_due = entry.slot.0 % 5 == 0;
+        if is_base_due {
+            storage.write(&Write::Save(chain.durable_at(entry.slot.0 - 1))).unwrap();
+        }
+        outcomes.save(Duration::ZERO, DAY).unwrap();
+        if is_base_due {
+            assert_eq!(outcomes.saved().index, entry.slot.0 - 1);
+        }
+    }
+}
+
 #[test]
 fn outcomes_that_have_outlived_their_log_are_discarded() {
     let chain = Chain::through(20);
