@@ -46,10 +46,10 @@ the log's safety code, and fails on a survivor that [the list](../scripts/mutant
 | `segments`: format, scan and recovery | 243 | 22 | 177 | 44 |
 
 The code was changing meanwhile, so each row is of a different commit, up to 20d8fa3. We wrote tests for the survivors and
-ran them again at af4d47f, with the store's seat in `node`. Six more tests or cases followed that run. The list now excuses 52:
+ran them again at af4d47f, with the store's seat in `node`. Five more were killed after that run. The list now excuses 52:
 boundaries of timers and soft limits, work done twice, sizes of reads, and code that only a planted bug reaches.
 
-These runs took about 35 minutes in all on six cores of a busy machine. `make mutants SINCE=commit` tries only the lines
+These runs took about an hour in all on six cores of a busy machine, and no single run has yet covered everything. `make mutants SINCE=commit` tries only the lines
 that have changed since then.
 
 No survivor pointed at a bug in the code. They showed what nothing held it to:

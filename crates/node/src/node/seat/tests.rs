@@ -125,6 +125,7 @@ async fn a_later_attachment_cannot_use_an_earlier_ones_lease() {
 #[tokio::test]
 async fn a_store_cannot_append_in_an_epoch_that_it_was_not_granted() {
     let mut story = Story::granted().await;
+    story.cluster.machine(A).store = Some(StoreReport { stands: true, ..StoreReport::default() });
     story.cluster.elect(A, &[A, B, C]);
     assert!(matches!(story.append(), Err(TurnedAway::NotPrimary { .. })));
 }
