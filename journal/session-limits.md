@@ -69,6 +69,9 @@ machine that was 2 to 4 µs, where a whole payment costs the primary about 80. W
 About half is `memcpy`: futures and plans are moved more often. Writing a step's result in place changed nothing beyond
 the noise, so the plainer code stayed. Planning a prepared statement once would remove a good part of the steps.
 
+A second look, with callgrind and a payment of two updates and an insert, found no large move to remove. Of 68,000
+instructions `memcpy` took 3,200, the allocator about 6,000 and the lexer 9,500, and nothing else more than 2,200.
+
 ## The rest
 
 - **The catalog** was copied at each schema change, under the sequencer's lock and again on the thread that renews the
@@ -96,3 +99,7 @@ Each was done by a read-only user, on real processes, on four cores of a busy ma
 
 Dropping a statement cancels only what is in this process. A message to cancel a lookup would be exact, but needs a table of
 open questions at the log node. Instead the client asks again, for twice as long each time, from 100 ms up to 2 s.
+
+**Still open.** A row is counted once it has been read, because its size is not known before. Up to 512 threads read at once,
+so 200 sessions that kept reading one 20 MiB row took the store to a peak of 5.2 GB, with a budget of 1 GiB. Fewer
+reads at once would bound that, but would also slow the payments of a store whose rows are mostly on disk.
