@@ -13,6 +13,12 @@ Each file is hashed from one disk to the other, including a part left by an earl
 are in place, so a rebuild needs room for both; we chose that over deleting what might be the last copy. Damaged rows take
 the same path by becoming an empty store, which tries the log first and a peer second.
 
+**Those hashes say nothing of damage that the lender already had.** With one flipped bit in a replica's files, the borrower
+installed them and reported them as flushed, so the cluster counted two copies where it had none. Its first scrub then threw
+them away, which at 2 TB can be 17 hours later, and it went back to the same lender, since the primary is asked last. Now the
+borrower reads the checkpoint through at full speed before it installs it, and goes on to the next lender if that fails. This
+adds one local read of the rows to every rebuild; we have not timed it at scale. The lender finds out at its own next scrub.
+
 Both ends report the checkpoint's position as needed, but the log's byte budget still wins. **A rebuild therefore never
 finishes if more than `log.retention_budget` is written while it runs.** We learned how real that is from our own test,
 which had a 4 MiB budget: the log passed the checkpoint during a one-second stall, and the transfer rightly started over.

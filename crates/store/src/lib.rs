@@ -35,6 +35,7 @@ pub use data::{
     Catalog, Column, ColumnType, Decimal, Direction, Key, KeyRange, Misfit, Row, Schema, SchemaChange, Table,
     TableId, Value,
 };
+pub use engine::scrub_checkpoint;
 pub use error::{Error, Fault, Result};
 pub use options::Options;
 pub use primary::{Primary, Reservation, Tenure};

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
+use synod_store::{Fault, scrub_checkpoint};
 use synod_types::{MemberId, Position};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::{Manifest, Piece, Request, Shelf, hash_prefix};
@@ -70,7 +72,7 @@ impl Borrower<'_> {
             tracing::warn!("the log cannot bring the rows up to date, and no other member has any to lend");
         }
         let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
-        // By chance among equals, so that one lender with damaged files cannot be asked for ever.
+        // By chance among equals, so that no one lender is always asked first.
         lenders.shuffle(&mut rand::rng());
         lenders.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
         for (lender, address) in lenders {
@@ -138,8 +140,39 @@ impl Borrower<'_> {
                 self.fetch_file(&mut connection, index, path, *size).await?;
             }
         }
+        let scrubbed = self.scrub(&manifest).await;
         connection.sender.post(&Request::Return);
-        Ok(())
+        scrubbed
+    }
+
+    /// The checksums of the transfer cannot show damage that the lender's files had already. Once
+    /// installed, such rows would count as a second copy of the data.
+    async fn scrub(&self, manifest: &Manifest) -> Result<(), Failure> {
+        tracing::info!("the checkpoint has arrived; reading it through before it is used");
+        let (shelf, (read, mut progress)) = (self.shelf(), mpsc::unbounded_channel());
+        let scrubbing =
+            blocking(move || match scrub_checkpoint(&shelf.files(), &mut |bytes| read.send(bytes).is_ok()) {
+                Ok(()) => Ok(()),
+                Err(Fault::Corrupt(why)) => {
+                    shelf.clear()?;
+                    Err(Failure::Declined(format!("its rows are damaged ({why})")))
+                }
+                Err(fault) => Err(io::Error::other(fault).into()),
+            });
+        let showing = async {
+            *self.state.rebuild.lock() =
+                Some(Rebuild { position: manifest.position, meter: Meter::of(manifest.bytes()) });
+            while let Some(bytes) = progress.recv().await {
+                self.advance(bytes);
+            }
+        };
+        tokio::join!(scrubbing, showing).0
+    }
+
+    fn advance(&self, bytes: u64) {
+        if let Some(Rebuild { meter, .. }) = &mut *self.state.rebuild.lock() {
+            meter.set_left(meter.left().saturating_sub(bytes));
+        }
     }
 
     async fn fetch_file(
@@ -167,9 +200,7 @@ impl Borrower<'_> {
             })
             .await?;
             offset += length;
-            if let Some(Rebuild { meter, .. }) = &mut *self.state.rebuild.lock() {
-                meter.set_left(meter.left().saturating_sub(length));
-            }
+            self.advance(length);
         };
         if (checksum, size) != (hash.digest(), offset) {
             // Most likely a part that a power cut left torn.

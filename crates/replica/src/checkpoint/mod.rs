@@ -2,7 +2,8 @@
 //!
 //! A checkpoint is a folder of hard links to the engine's files, so lending one costs no copy. Both
 //! ends keep it, with its manifest, on disk under one ID: after the death of either, the transfer
-//! goes on from the byte that it had reached. Each file is checksummed from one disk to the other.
+//! goes on from the byte that it had reached. Each file is checksummed from one disk to the other,
+//! and the whole is scrubbed before it is used.
 //! Both ends report the checkpoint's position as needed, so the log after it is kept meanwhile.
 
 mod borrow;

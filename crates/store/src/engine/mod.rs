@@ -15,6 +15,7 @@ use synod_types::{Position, Tip};
 use tokio::sync::watch;
 
 pub(crate) use rocks::Rocks;
+pub use rocks::scrub_checkpoint;
 
 use crate::data::Version;
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};

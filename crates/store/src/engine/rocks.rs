@@ -297,6 +297,15 @@ fn scrub_step(
     cursor.status().map(|()| None)
 }
 
+/// Reads every row of a checkpoint that no store has open, as a scrub does. Blocks.
+pub fn scrub_checkpoint(dir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Fault> {
+    let mut resume = Some(Vec::new());
+    while let Some(from) = resume {
+        resume = scrub_step(dir, &from, pace).map_err(classify)?;
+    }
+    Ok(())
+}
+
 fn remove_scrub_folders(dir: &Path) {
     // If they cannot be removed, the next scrub fails and says why.
     for folder in [SCRUB_FOLDER.to_owned(), format!("{SCRUB_FOLDER}.tmp")] {

@@ -180,6 +180,27 @@ async fn a_part_that_was_damaged_between_two_runs_is_fetched_again() {
     behind.check().await;
 }
 
+/// The replica is asked first, and has not yet read the block that is damaged.
+#[tokio::test]
+async fn damage_in_a_lenders_files_is_not_installed_and_the_next_lender_is_asked() {
+    let LeftBehind { cluster, payments, member } = LeftBehind::new().await;
+    let ledger = payments.finish().await;
+    let primary = cluster.primary().await;
+    let lender = cluster.others(primary).into_iter().find(|&other| other != member).unwrap();
+    let tables = files_in(&cluster.data(store(lender)).join("engine"));
+    let tables = tables.iter().filter(|path| path.extension().is_some_and(|it| it == "sst"));
+    flip_a_bit(tables.max_by_key(|path| bytes_in(path)).unwrap());
+
+    cluster.restart(store(member)).await;
+    wait_until("a scrub to end", async || {
+        let count = async |name| cluster.metric(store(member), name).await;
+        assert_eq!(count("synod_store_damage_total").await, 0.0, "the damage was installed");
+        count("synod_store_rebuilds_total").await > 0.0 && count("synod_store_scrubs_total").await > 1.0
+    })
+    .await;
+    ledger.check_member(&cluster, member).await;
+}
+
 /// The store's protocol as an intruder would write it down.
 #[derive(Serialize, Deserialize)]
 enum Call {
