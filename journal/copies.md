@@ -76,3 +76,6 @@ a member that returns empty is promised to catch up before it votes.
   good. What no peer can supply, and stores have, no longer counts.
 - **A silent store went on counting** towards trimming, with what it had last reported. Its disk may be gone, so now it
   counts for nothing.
+- **Status took a follower with a stuck disk for a copy.** It answers heartbeats, so it was assumed to have whatever was
+  chosen since it was asked. With another store down, status said that the data survived one more failure, when it was whole only
+  on the primary. That is now assumed only while no log has been trimmed beyond the follower's end.

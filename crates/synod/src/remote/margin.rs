@@ -82,13 +82,16 @@ pub(super) fn holds_a_copy(survey: &Survey, member: &MemberReport) -> Option<boo
 }
 
 /// The members answer at slightly different moments. One that keeps up with the leader is taken to
-/// have what was chosen in between.
+/// have what was chosen in between. One whose disk is stuck answers the leader too, but what it lacks
+/// is safe only for as long as no log has been trimmed beyond it.
 fn holdings(survey: &Survey, member: &MemberReport) -> Option<Holdings> {
     let log = survey.0.get(&member.id)?.log.as_ref().ok()?;
     let mut holdings = log.holdings.clone();
     let is_following =
         log.leader.is_some() && !matches!(member.obstacle, Some(Obstacle::CutOff | Obstacle::NoLeader));
-    if is_following && log.view.epoch == survey.epoch() && !member.disks.is_full() {
+    let mut logs = survey.0.values().filter_map(|seen| seen.log.as_ref().ok());
+    let is_left_behind = logs.any(|other| other.history.trimmed > log.chosen);
+    if is_following && !is_left_behind && log.view.epoch == survey.epoch() && !member.disks.is_full() {
         holdings.log.push((log.history.whole_after, survey.head()));
     }
     Some(holdings)

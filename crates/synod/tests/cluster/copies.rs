@@ -73,6 +73,45 @@ async fn status_counts_copies_and_not_only_votes() {
     ledger.check(&cluster).await;
 }
 
+/// The thread that writes to a log node's disk. It stands still, and no other does, while this lives.
+struct StuckDisk(libc::pid_t);
+
+impl StuckDisk {
+    fn of(cluster: &Cluster, member: u8) -> Option<Self> {
+        let threads = format!("/proc/{}/task", cluster.pid(log(member)).unwrap().as_raw_nonzero());
+        let is_writer = |thread: &fs::DirEntry| {
+            fs::read_to_string(thread.path().join("comm")).is_ok_and(|name| name.trim() == "log-disk")
+        };
+        let writer = fs::read_dir(threads).unwrap().flatten().find(is_writer).unwrap();
+        let this = Self(writer.file_name().to_str().unwrap().parse().unwrap());
+        // SAFETY: neither request reads or writes any memory.
+        let ask = |request| unsafe { libc::ptrace(request, this.0, 0usize, 0usize) } == 0;
+        (ask(libc::PTRACE_SEIZE) && ask(libc::PTRACE_INTERRUPT)).then_some(this)
+    }
+}
+
+impl Drop for StuckDisk {
+    fn drop(&mut self) {
+        // SAFETY: as above.
+        unsafe { libc::ptrace(libc::PTRACE_DETACH, self.0, 0usize, 0usize) };
+    }
+}
+
+/// Member 3 goes on answering heartbeats, while the other logs are trimmed far beyond its own.
+#[tokio::test]
+async fn a_follower_whose_disk_is_stuck_is_no_copy() {
+    let (cluster, payments) = trimmed(3).await;
+    cluster.synod("switchover --to 1").await.ok();
+    cluster.wait_until_settled().await;
+    let Some(_stuck) = StuckDisk::of(&cluster, 3) else { return eprintln!("skipped: cannot stop a thread") };
+    let status = async |member| cluster.client(member).status().await.unwrap();
+    wait_until("trimming", async || status(2).await.history.trimmed > status(3).await.chosen).await;
+    payments.finish().await;
+    cluster.kill(store(2));
+    let report = cluster.wait_for("a copy to go", |report| report.members[1].copy == Some(false)).await;
+    assert_eq!((report.members[2].copy, report.survives.unwrap().data), (Some(false), Some(0)));
+}
+
 #[tokio::test]
 async fn a_dead_member_is_replaced_after_the_log_has_been_trimmed() {
     let (cluster, payments) = trimmed(3).await;
