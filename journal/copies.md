@@ -79,3 +79,7 @@ a member that returns empty is promised to catch up before it votes.
 - **Status took a follower with a stuck disk for a copy.** It answers heartbeats, so it was assumed to have whatever was
   chosen since it was asked. With another store down, status said that the data survived one more failure, when it was whole only
   on the primary. That is now assumed only while no log has been trimmed beyond the follower's end.
+- **A distant member never counted under load.** Keeping up meant having what was chosen at the last heartbeat, which a
+  member more than 50 ms away never has. It got no vote, and a removal that needed it waited until the load stopped. Simply
+  allowing six heartbeats gave a vote to a disk that had just stalled, which a script caught. So the six are allowed only to a
+  follower that has accepted something within the last two. Beyond a quarter of the lease period, the lease must be lengthened.

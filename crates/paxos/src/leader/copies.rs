@@ -14,7 +14,8 @@
 //! Under load both ends of that keep moving, and the copies might never be seen level with them. So
 //! once enough voters are nearly there, the leader lets them catch up. First it allows no more
 //! trimming than their stores have flushed, which costs nothing. Then it chooses nothing more until
-//! they have accepted all that is chosen, which takes a round trip, or two heartbeats at worst.
+//! they have accepted all that is chosen, which takes a round trip. It gives up after two
+//! heartbeats if they fall silent, and after six if they crawl.
 
 use synod_types::planted::{self, Bug};
 use synod_types::{MemberId, Membership, NodeId, Position, Slot};
@@ -76,19 +77,22 @@ impl Holdback {
 }
 
 impl Core {
-    /// `None` unless that very disk answers, and had all that was chosen a heartbeat ago.
+    /// `None` unless that very disk answers, and keeps up with what is chosen.
     pub(super) fn holder(&self, leader: &Leader, now: Time, node: NodeId) -> Option<Holder> {
-        let (kept_after, accepted) = if node == self.me.node {
-            (self.retained.kept_after()?, self.disk.durable().slot)
+        let [earlier, .., lately] = leader.recently_chosen;
+        let (kept_after, accepted, due) = if node == self.me.node {
+            (self.retained.kept_after()?, self.disk.durable().slot, lately)
         } else {
             let peer = leader.progress_of(node).filter(|peer| peer.is_live(now))?;
-            (peer.kept_after?, peer.accepted)
+            // Under load a distant follower always trails by its round trip, but it never stands still.
+            let is_moving = now < peer.advanced_at + 2 * self.config.heartbeat();
+            (peer.kept_after?, peer.accepted, if is_moving { earlier } else { lately })
         };
         let store = self.store_of(leader, now, node);
         let (applied, flushed) = (store.applied(), store.flushed());
         // A heartbeat that allows more trimming may be on its way to it.
         let kept_after = kept_after.max(self.retained.horizon());
-        (accepted >= leader.recently_chosen).then_some(Holder { kept_after, applied, flushed, accepted })
+        (accepted >= due).then_some(Holder { kept_after, applied, flushed, accepted })
     }
 
     /// Whether `wanted` of these voters hold a copy each.

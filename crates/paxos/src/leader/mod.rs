@@ -33,8 +33,8 @@ pub(crate) struct Leader {
     beat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
-    /// The chosen point at the last heartbeat. A learner that has reached it has caught up.
-    recently_chosen: Slot,
+    /// The chosen point at each of the last few heartbeats, oldest first.
+    recently_chosen: [Slot; 6],
     /// The voter that an operator wants removed, and until when that request stands.
     removal: Option<(MemberId, Time)>,
     holdback: Holdback,
@@ -63,7 +63,7 @@ impl Core {
             preferred: None,
             beat_at: now,
             notice_at: None,
-            recently_chosen: self.log.end().next(),
+            recently_chosen: [self.log.end().next(); _],
             removal: None,
             holdback: Holdback::default(),
         }));
@@ -151,9 +151,11 @@ impl Core {
     fn heartbeat(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
         // Beats are nearly all that an idle cluster costs. The slack that they buy matters under load.
-        let is_idle = leader.recently_chosen == self.log.end();
+        let [.., last] = leader.recently_chosen;
+        let is_idle = last == self.log.end();
         leader.beat_at = now + self.config.heartbeat() * if is_idle { 2 } else { 1 };
-        leader.recently_chosen = leader.recently_chosen.max(self.log.chosen());
+        leader.recently_chosen[0] = last.max(self.log.chosen());
+        leader.recently_chosen.rotate_left(1);
         let State::Leader(leader) = &self.state else { return };
         self.retained.allow(self.allowed_retention(leader, now), self.log.base().tip.position);
         self.beat(now, Core::send_with_witnesses);

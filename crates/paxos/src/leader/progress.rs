@@ -15,6 +15,8 @@ pub(crate) struct Progress {
     pub sent: Slot,
     pub matched: Slot,
     pub accepted: Slot,
+    /// When `accepted` last grew.
+    pub advanced_at: Time,
     /// The chosen point that it was last sent.
     pub told: Slot,
     pub attempt: u32,
@@ -39,6 +41,7 @@ impl Progress {
             sent,
             matched: Slot(0),
             accepted: Slot(0),
+            advanced_at: Time::ZERO,
             told: Slot(0),
             attempt: 0,
             round: 0,
@@ -98,7 +101,7 @@ impl Progress {
         self.in_flight_bytes += bytes;
     }
 
-    pub fn record_ack(&mut self, ack: &Ack, live_until: Time) {
+    pub fn record_ack(&mut self, now: Time, ack: &Ack, live_until: Time) {
         // Answering beats is not enough, for entries travel on another connection. But a slow
         // disk does not count against it: no other leader would find that disk any faster.
         if ack.matched > self.matched || ack.matched >= self.sent {
@@ -109,7 +112,9 @@ impl Progress {
             (self.kept_after, self.store) = (ack.kept_after, ack.store);
         }
         self.matched = self.matched.max(ack.matched);
-        self.accepted = self.accepted.max(ack.accepted);
+        if ack.accepted > self.accepted {
+            (self.accepted, self.advanced_at) = (ack.accepted, now);
+        }
         self.sent = self.sent.max(self.matched);
         self.round = self.round.max(ack.round);
         self.headroom = ack.headroom;

@@ -17,7 +17,7 @@ impl Core {
         if ack.matched.max(ack.accepted) <= self.log.end()
             && let Some(peer) = self.peer_answering(&from, ack.epoch)
         {
-            peer.record_ack(&ack, live_until);
+            peer.record_ack(now, &ack, live_until);
         }
     }
 

@@ -1,7 +1,9 @@
 //! A vote is not a copy: what changes of voters, and trimming, have to wait for.
 
+use std::collections::VecDeque;
+
 use synod_paxos::{Change, ChangeRefused, StoreReport};
-use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
+use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
 use synod_types::{MemberId, Position};
 
 const ALL: [MemberId; 5] = [A, B, C, D, E];
@@ -31,6 +33,42 @@ fn remove(cluster: &mut Cluster, member: MemberId) -> Result<(), ChangeRefused> 
 
 fn voters(cluster: &Cluster) -> usize {
     cluster.core(A).membership().voters().count()
+}
+
+/// A commits without a break for two periods, with B next to it and C three heartbeats away.
+/// In the second period `order` is given to A at every tick.
+fn commit_with_c_far_away(cluster: &mut Cluster, order: Option<Change>) {
+    let (end, mut on_the_way) = (cluster.now + 2 * LEASE, VecDeque::new());
+    while cluster.now < end {
+        cluster.now += TICK;
+        cluster.step(A, |core, now| core.renew(now, core.promised())).unwrap();
+        if let Some(order) = order.clone().filter(|_| cluster.now + LEASE > end) {
+            cluster.step(A, |core, now| core.change_membership(now, order)).ok();
+        }
+        cluster.append(A);
+        cluster.round_trip(A, B);
+        let now = cluster.now;
+        on_the_way.push_back((now + LEASE * 3 / 20, cluster.intercept(A, C)));
+        cluster.receive(C, on_the_way.pop_front_if(|(at, _)| *at <= now).unwrap_or_default().1);
+        cluster.deliver(C, A);
+    }
+}
+
+#[test]
+fn a_distant_voter_counts_as_a_copy_under_load() {
+    let mut cluster = with_three_commits(3);
+    let order = Change::Remove(B);
+    commit_with_c_far_away(&mut cluster, Some(order.clone()));
+    assert!(order.is_made_in(&cluster.core(A).base().membership));
+}
+
+#[test]
+fn a_distant_new_disk_gets_its_vote_under_load() {
+    let mut cluster = with_three_commits(3);
+    cluster.start_empty(C);
+    cluster.fill(C);
+    commit_with_c_far_away(&mut cluster, None);
+    assert!(cluster.core(A).membership().is_voter(cluster.core(C).node()));
 }
 
 #[test]
