@@ -25,3 +25,4 @@ file lists those changes.
 | `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | pending |
 | `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | pending |
 | the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
+| `filling_disks`: the leader's disk, and the primary store's | They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands. These two first kill the other stores, so that nobody can take over; their assertions are the same | pending |

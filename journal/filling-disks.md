@@ -39,7 +39,12 @@ log that is filling its holes does. That keeps everyone up, but it makes no room
 takes up to a fifth of a lease period to reach the primary, so a sudden loss goes straight to refusal, and the reserve absorbs
 what was in flight. The test now takes the room away first.
 
-**Limits.** A primary that is short of room does not hand over; the runbook says when to. A flush, a compaction or a fetched
+**One full disk stopped the cluster.** At first the primary kept its lease while it refused writes, although the other two
+members had room. That was worse than the crash that it replaced, which caused a failover. Now stores report whether they are
+full, and a primary that has to refuse hands over, but only to a member with room on both of its disks, and only if a majority's
+logs have room. So the lease does not go round in circles when all are full.
+
+**Limits.** A primary that is only slowed does not hand over; the runbook says when to. A flush, a compaction or a fetched
 checkpoint that is larger than what is left still stops its store. A paused follower that the majority comes to need is sent up to 32 MiB, which a
 reserve smaller than that (a disk under 256 MiB) may not hold.
 

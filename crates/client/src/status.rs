@@ -15,6 +15,8 @@ pub struct Report {
     pub flushed: Position,
     /// The log after here should be kept: `flushed`, or less while a checkpoint is in transit.
     pub needed: Position,
+    /// Its disk has no room for writes. A primary that says so is asked to hand over to one that has.
+    pub is_full: bool,
 }
 
 /// Who is primary and where, as one log node knows. It may be out of date: among several, the one

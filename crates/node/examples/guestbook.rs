@@ -58,7 +58,7 @@ impl Guestbook {
     async fn become_primary(&mut self) -> Result<Pen> {
         let mut attachment = self.log.attach().await?;
         // Nothing of ours is on disk, so the log must keep everything.
-        let report = Report { applied: self.position(), flushed: Position(0), needed: Position(0) };
+        let report = Report { applied: self.position(), ..Report::default() };
         let lease = attachment.acquire(|| report).await?;
         self.follow_to(lease.tip().position).await?;
         self.led = Some(lease.epoch());

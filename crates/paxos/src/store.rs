@@ -16,6 +16,8 @@ pub struct StoreReport {
     pub flushed: Position,
     /// It, or a checkpoint that it is sending, may yet need the transactions after this one.
     pub needed: Position,
+    /// Its disk has no room for writes.
+    pub is_full: bool,
 }
 
 /// What a log node tells the leader of its store.

@@ -123,6 +123,12 @@ impl Node {
         self.core.set_headroom(Headroom::of(shared.history.status().disk));
         if let Some(seat) = &mut self.seat {
             seat.tell_headroom(self.core.headroom(now));
+            if let Some(heir) = seat.lease().and_then(|_| self.core.heir_with_room(now))
+                && self.core.prefer(now, heir)
+            {
+                warn!("a disk here is full: handing the lease over to member {heir}, which has room");
+                seat.ask_to_hand_over();
+            }
         }
     }
 }

@@ -172,8 +172,11 @@ impl Seat {
     }
 
     fn tell_core(&self, core: &mut Core, now: Time) {
-        if let Some(Report { applied, flushed, needed }) = self.report {
-            core.handle_store(now, Some(StoreReport { stands: self.stands, applied, flushed, needed }));
+        if let Some(Report { applied, flushed, needed, is_full }) = self.report {
+            core.handle_store(
+                now,
+                Some(StoreReport { stands: self.stands, applied, flushed, needed, is_full }),
+            );
         }
     }
 

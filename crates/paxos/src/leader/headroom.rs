@@ -3,13 +3,13 @@
 //! Each log node tells the leader how much more its disk can take. The leader tells its primary
 //! what holds for itself and for a majority, and the primary slows down and then refuses writes. The
 //! log never refuses an entry for want of room: one that is sequenced has to be settled, and reads
-//! and elections wait for that.
+//! and elections wait for that. A primary whose own disks are to blame hands over, if that would help.
 //!
 //! A follower that has no room, and that the majority can do without, is sent no entries until it
 //! has. It stays up, and so goes on trimming, answering heartbeats and voting. None of this bears on
 //! safety: to the protocol it is only a slow follower.
 
-use synod_types::Headroom;
+use synod_types::{Headroom, MemberId};
 
 use super::Leader;
 use crate::driver::State;
@@ -25,6 +25,18 @@ impl Core {
     pub fn headroom(&self, now: Time) -> Headroom {
         let State::Leader(leader) = &self.state else { return self.headroom };
         self.majority_headroom(leader, now).map_or(self.headroom, |majority| majority.min(self.headroom))
+    }
+
+    /// The member to hand the lease to, if this one's own disks stop writes and that one's would not.
+    pub fn heir_with_room(&self, now: Time) -> Option<MemberId> {
+        let State::Leader(leader) = &self.state else { return None };
+        let is_full = self.headroom.is_used_up() || self.store.progress(now).report.is_full;
+        if !is_full || self.majority_headroom(leader, now)?.is_used_up() {
+            return None;
+        }
+        let roomy =
+            self.ready_peers(now).filter(|peer| !peer.headroom.is_used_up() && !peer.store.report.is_full);
+        roomy.max_by_key(|peer| peer.store.report.applied).map(|peer| peer.member)
     }
 
     /// Decides which followers are sent no entries until the next heartbeat.

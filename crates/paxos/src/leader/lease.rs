@@ -90,7 +90,7 @@ impl Core {
         self.ready_peers(now).filter(lacks_nothing).map(|peer| (peer.member, peer.store.report.applied))
     }
 
-    fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
+    pub(super) fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
         let peers = if let State::Leader(leader) = &self.state { &leader.peers[..] } else { &[] };
         peers.iter().filter(move |peer| {
             peer.is_live(now)

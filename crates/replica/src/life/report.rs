@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use synod_client::{Report, Reporter};
-use synod_types::Position;
+use synod_types::{Headroom, Position};
 use tokio::time::{sleep, timeout};
 
 use super::Life;
@@ -41,7 +41,9 @@ fn current(state: &State, lender: &Lender) -> Report {
     let flushed = store.flushed();
     // While a checkpoint is on its way here, the log is needed from there on, not from the old rows.
     let own = state.rebuild.lock().as_ref().map_or(flushed, |rebuild| rebuild.position);
-    Report { applied: store.position(), flushed, needed: lender.oldest().map_or(own, |lent| lent.min(own)) }
+    let needed = lender.oldest().map_or(own, |lent| lent.min(own));
+    let is_full = Headroom::of(state.pressure.lock().disk).is_used_up();
+    Report { applied: store.position(), flushed, needed, is_full }
 }
 
 /// Compares the store with its log node and measures its disk, once a lease period, for status and health.

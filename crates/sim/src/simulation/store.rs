@@ -79,6 +79,7 @@ impl World {
             applied: store.applied,
             flushed: store.flushed,
             needed: store.rebuild.map_or(store.flushed, |rebuild| rebuild.position),
+            is_full: false,
         };
         core.handle_store(now, Some(report));
         if let Some(epoch) = database.epoch() {

@@ -23,7 +23,8 @@ fn with_three_commits(size: u8) -> Cluster {
 fn flush(cluster: &mut Cluster, members: &[MemberId], count: u64) {
     let (applied, flushed) = (Position(3), Position(count));
     for &member in members {
-        cluster.machine(member).store = Some(StoreReport { stands: true, applied, flushed, needed: flushed });
+        cluster.machine(member).store =
+            Some(StoreReport { stands: true, applied, flushed, needed: flushed, is_full: false });
     }
 }
 

@@ -101,9 +101,9 @@ async fn expect_slowing_and_then_refusal(cluster: &Cluster, process: Process) {
     assert!(status.advice.iter().any(|line| line.starts_with(&blame)), "{status:#?}");
 }
 
-async fn fill_and_make_room(process: Process, dead: Option<u8>) {
+async fn fill_and_make_room(process: Process, dead: &[Process]) {
     let Some((cluster, disk)) = start(Cluster::of(3), process).await else { return };
-    dead.into_iter().for_each(|member| cluster.kill_member(member));
+    dead.iter().for_each(|&process| cluster.kill(process));
     let payments = pay_into_little_room(&cluster, &disk).await;
     expect_slowing_and_then_refusal(&cluster, process).await;
 
@@ -117,17 +117,36 @@ async fn fill_and_make_room(process: Process, dead: Option<u8>) {
 
 #[tokio::test]
 async fn the_leaders_disk_slows_writes_and_then_refuses_them_until_it_has_room() {
-    fill_and_make_room(log(1), None).await;
+    fill_and_make_room(log(1), &[store(2), store(3)]).await;
 }
 
 #[tokio::test]
 async fn the_primary_stores_disk_does_the_same() {
-    fill_and_make_room(store(1), None).await;
+    fill_and_make_room(store(1), &[store(2), store(3)]).await;
 }
 
 #[tokio::test]
 async fn so_does_the_disk_of_a_follower_that_the_majority_needs() {
-    fill_and_make_room(log(2), Some(3)).await;
+    fill_and_make_room(log(2), &[log(3), store(3)]).await;
+}
+
+#[tokio::test]
+async fn a_primary_that_has_no_room_hands_over_to_a_member_that_has() {
+    for process in [log(1), store(1)] {
+        let Some((cluster, disk)) = start(Cluster::of(3), process).await else { return };
+        let payments = cluster.pay().await;
+        disk.leave(0);
+        cluster.primary_other_than(1).await;
+        payments.wait_for_more(100).await;
+        assert!(cluster.pid(process).is_some(), "{process} has stopped");
+
+        disk.make_room();
+        let ledger = payments.finish().await;
+        ledger.check(&cluster).await;
+        // As in any switchover, idle sessions are closed, but no payment commits without an answer.
+        let stored = cluster.write("SELECT COUNT(*) FROM synod.payments").await.text();
+        assert_eq!(stored, [[ledger.acknowledged.len().to_string()]]);
+    }
 }
 
 #[tokio::test]

@@ -9,7 +9,8 @@ use synod_types::ClusterId;
 
 use super::*;
 
-const REPORT: Report = Report { applied: Position(0), flushed: Position(0), needed: Position(1) };
+const REPORT: Report =
+    Report { applied: Position(0), flushed: Position(0), needed: Position(1), is_full: false };
 
 /// A cluster whose primary is A, A's seat, and the store's end of the connection.
 struct Story {
