@@ -100,6 +100,7 @@ Each was done by a read-only user, on real processes, on four cores of a busy ma
 Dropping a statement cancels only what is in this process. A message to cancel a lookup would be exact, but needs a table of
 open questions at the log node. Instead the client asks again, for twice as long each time, from 100 ms up to 2 s.
 
-**Still open.** A row is counted once it has been read, because its size is not known before. Up to 512 threads read at once,
-so 200 sessions that kept reading one 20 MiB row took the store to a peak of 5.2 GB, with a budget of 1 GiB. Fewer
-reads at once would bound that, but would also slow the payments of a store whose rows are mostly on disk.
+**Reads under way.** A row is counted once it has been read, because its size is not known before. Up to 512 threads read at
+once, so 200 sessions that kept reading one 20 MiB row took the store to a peak of 5.2 GB, with a budget of 1 GiB. A fixed
+limit on reads would slow the payments of every store whose rows are mostly on disk. So each read takes room for the largest
+row that the engine has ever held, out of 256 MiB. That costs nothing until a row exceeds 512 KiB. The peak is now 0.64 GB.

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::{Layer, Snapshot};
-use crate::engine::{Put, Reach, off_thread};
+use crate::engine::{Put, Reach};
 use crate::{Direction, Key, KeyRange, Result, Row};
 
 /// The first chunk is all that most scans need. Later ones grow, and are always read on another
@@ -65,9 +65,10 @@ impl Scan {
     pub async fn next(&mut self) -> Result<Option<(Key, Row)>> {
         while let Some(range) = self.wanted() {
             let (plan, rows) = (self.plan.clone(), self.chunk_rows);
-            let is_quick = rows == FIRST_CHUNK_ROWS && plan.snapshot.sources().engine.is_quick();
+            let engine = plan.snapshot.sources().engine.clone();
+            let is_quick = rows == FIRST_CHUNK_ROWS && engine.is_quick();
             let read = move || plan.read(range, rows);
-            self.accept(if is_quick { read()? } else { off_thread(read).await? });
+            self.accept(if is_quick { read()? } else { engine.gate().off_thread(read).await? });
         }
         Ok(self.ready.next())
     }

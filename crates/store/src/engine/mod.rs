@@ -3,6 +3,7 @@
 //! An engine keeps no log of its own. Each [`Update`] is atomic and carries the tip that it leads
 //! to, so after a crash the engine holds some whole prefix of the log and knows which.
 
+mod gate;
 mod latency;
 mod rocks;
 mod tuning;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use synod_types::{Position, Tip};
 use tokio::sync::watch;
 
+use gate::ReadGate;
 pub(crate) use rocks::Rocks;
 pub use rocks::scrub_checkpoint;
 
@@ -24,6 +26,9 @@ use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};
 pub(crate) trait Rows: Send + Sync + 'static {
     /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
     fn is_quick(&self) -> bool;
+
+    /// The way to read on another thread.
+    fn gate(&self) -> &ReadGate;
 
     /// Reads a row if that needs no file.
     fn get_cached(&self, key: &Key) -> Result<Option<Version>>;
@@ -55,18 +60,8 @@ pub(crate) async fn fetch(rows: &Arc<dyn Rows>, key: &Key) -> Result<Version> {
     if rows.is_quick() {
         return rows.get(key);
     }
-    let (rows, key) = (rows.clone(), key.clone());
-    off_thread(move || rows.get(&key)).await
-}
-
-pub(crate) async fn off_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_) => Err(Error::Closed),
-    }
+    let (reader, key) = (rows.clone(), key.clone());
+    rows.gate().off_thread(move || reader.get(&key)).await
 }
 
 /// Holds the rows. Every fault that it returns, it also reports to the [`Health`] it was given.

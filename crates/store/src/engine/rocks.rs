@@ -1,8 +1,8 @@
 //! The engine on RocksDB, with its write-ahead log off.
 //!
-//! A row is stored under its key as `varint(position) row`. The tip and the catalog are stored
-//! under keys that start with a zero byte, as no row's does. RocksDB checks each block that it
-//! reads, so damage becomes [`Fault::Corrupt`] and never a row.
+//! A row is stored under its key as `varint(position) row`. The tip, the catalog and the size of the
+//! largest row are stored under keys that start with a zero byte, as no row's does. RocksDB checks
+//! each block that it reads, so damage becomes [`Fault::Corrupt`] and never a row.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteO
 use synod_types::{Position, Tip};
 
 use super::latency::ReadLatency;
-use super::{Engine, Health, Reach, Rows, Update, Visit, tuning};
+use super::{Engine, Health, Reach, ReadGate, Rows, Update, Visit, tuning};
 use crate::data::{Version, varint};
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
@@ -23,6 +23,7 @@ use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Ro
 const FORMAT: u8 = 1;
 const TIP_KEY: &[u8] = b"\0tip";
 const CATALOG_KEY: &[u8] = b"\0catalog";
+const LARGEST_ROW_KEY: &[u8] = b"\0largest-row";
 
 /// A scrub links the files that it reads, which keeps compaction from freeing them. So it starts
 /// afresh after this many bytes.
@@ -43,6 +44,7 @@ struct Shared {
     open: RwLock<Option<Open>>,
     health: Health,
     latency: ReadLatency,
+    gate: ReadGate,
 }
 
 struct Open {
@@ -57,10 +59,12 @@ impl Rocks {
         std::fs::create_dir_all(dir).map_err(|error| Fault::Disk(format!("{}: {error}", dir.display())))?;
         let db = Box::new(DB::open(&tuning::for_store(options), dir).map_err(classify)?);
         remove_scrub_folders(dir);
+        let largest_row = db.get(LARGEST_ROW_KEY).map_err(classify)?.unwrap_or_default();
+        let gate = ReadGate::new(varint::take(&mut &largest_row[..]).unwrap_or(0) as usize);
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
         let open = RwLock::new(Some(Open { snapshots: Mutex::default(), cached_only, db }));
-        let shared = Arc::new(Shared { open, health, latency: ReadLatency::default() });
+        let shared = Arc::new(Shared { open, health, latency: ReadLatency::default(), gate });
         Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
     }
 }
@@ -115,6 +119,11 @@ impl Engine for Rocks {
             batch.put(CATALOG_KEY, catalog.encode());
         }
         let mut stored = Vec::new();
+        let largest_row = update.puts.iter().filter_map(|put| put.row).map(<[u8]>::len).max().unwrap_or(0);
+        if self.shared.gate.widen_for(largest_row) {
+            varint::put(&mut stored, largest_row as _);
+            batch.put(LARGEST_ROW_KEY, &stored);
+        }
         for put in &update.puts {
             let Some(row) = put.row else {
                 batch.delete(put.key);
@@ -210,6 +219,10 @@ struct Reader {
 impl Rows for Reader {
     fn is_quick(&self) -> bool {
         self.shared.latency.is_quick()
+    }
+
+    fn gate(&self) -> &ReadGate {
+        &self.shared.gate
     }
 
     fn get_cached(&self, key: &Key) -> Result<Option<Version>> {

@@ -1,0 +1,82 @@
+//! Bounding the memory of reads that are under way.
+//!
+//! A row can be counted against its session's budget only once it has been read, because its size is
+//! not known before. So each read that leaves its thread first takes room for the largest row that
+//! the engine has ever held. With ordinary rows there is room for more reads than there are threads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tokio::sync::Semaphore;
+
+use crate::{Error, Result};
+
+/// Room for four of the largest rows that a transaction can write. While a row is being read, it
+/// is in memory up to three times: compressed, in its block, and as the caller's copy.
+const ROOM_BYTES: usize = 256 << 20;
+
+pub(crate) struct ReadGate {
+    room: Arc<Semaphore>,
+    largest_row: AtomicUsize,
+}
+
+impl ReadGate {
+    pub fn new(largest_row: usize) -> Self {
+        Self { room: Arc::new(Semaphore::new(ROOM_BYTES)), largest_row: largest_row.into() }
+    }
+
+    /// Takes note of a row that is about to be written. True if it is the largest so far.
+    pub fn widen_for(&self, row_bytes: usize) -> bool {
+        self.largest_row.fetch_max(row_bytes, Relaxed) < row_bytes
+    }
+
+    /// Runs a read on a thread that may wait for the disk, once there is room for it.
+    pub async fn off_thread<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let bytes = self.largest_row.load(Relaxed).min(ROOM_BYTES) as u32;
+        let room = self.room.clone().acquire_many_owned(bytes).await.expect("it is never closed");
+        // The room goes with the work and its result, since the caller may be cancelled meanwhile.
+        match tokio::task::spawn_blocking(move || (read(), room)).await {
+            Ok((result, _room)) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => Err(Error::Closed),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::task::JoinSet;
+
+    use super::*;
+    use crate::Options;
+    use crate::engine::{Engine, Health, Put, Rocks, Update};
+
+    #[tokio::test]
+    async fn few_reads_run_at_once_in_an_engine_that_holds_a_large_row_even_after_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Rocks::open(dir.path(), &Options::default(), Health::default()).unwrap();
+        let (engine, row) = (open(), vec![0; ROOM_BYTES / 8]);
+        let puts = vec![Put { key: b"key", position: Default::default(), row: Some(&row) }];
+        engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();
+        engine.flush().unwrap();
+        engine.close();
+
+        let (rows, running, mut reads) = (open().newest(), Arc::new(AtomicUsize::new(0)), JoinSet::new());
+        for _ in 0..40 {
+            let (rows, running) = (rows.clone(), running.clone());
+            let read = move || {
+                let at_once = running.fetch_add(1, Relaxed) + 1;
+                std::thread::sleep(Duration::from_millis(20));
+                running.fetch_sub(1, Relaxed);
+                Ok(at_once)
+            };
+            reads.spawn(async move { rows.gate().off_thread(read).await.unwrap() });
+        }
+        assert!(reads.join_all().await.into_iter().all(|at_once| at_once <= 8));
+    }
+}
