@@ -33,6 +33,7 @@ struct Connection {
 /// A session's share of `store.max_connections`.
 struct Place {
     _among_all: OwnedSemaphorePermit,
+    _among_ordinary: Option<OwnedSemaphorePermit>,
     _among_read_only: Option<OwnedSemaphorePermit>,
 }
 
@@ -44,6 +45,9 @@ impl Place {
         let is_rationed = access == Access::ReadOnly && client.seat.primary().is_some();
         Ok(Self {
             _among_read_only: is_rationed.then(|| take(&client.shared.read_only_places)).transpose()?,
+            _among_ordinary: (access != Access::Admin)
+                .then(|| take(&client.shared.ordinary_places))
+                .transpose()?,
             _among_all: take(&client.shared.places)?,
         })
     }

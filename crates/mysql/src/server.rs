@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     pub places: Arc<Semaphore>,
     /// A read-only user's session on a primary needs one of these too, so that payments find places.
     pub read_only_places: Arc<Semaphore>,
+    /// Everybody but an administrator needs one of these, so that the others' sessions can be killed.
+    pub ordinary_places: Arc<Semaphore>,
     /// One permit for each ended session whose socket may wait for its client to close it.
     pub closing: Semaphore,
     pub denials: Denials,
@@ -97,6 +99,7 @@ impl Server {
             sessions: Sessions::new(limits(&config.store), metrics),
             places,
             read_only_places: Arc::new(Semaphore::new(limit.div_ceil(2))),
+            ordinary_places: Arc::new(Semaphore::new(limit - limit / 100)),
             closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
             denials: Denials::new(metrics),
         });

@@ -79,3 +79,14 @@ async fn read_only_users_leave_half_of_a_primarys_sessions_to_others() {
     assert_eq!((reports.len(), refusal.code()), (4, Some(1040)));
     log_in(&cluster, 1, "app").await.query("UPDATE t SET n = 1").await.unwrap();
 }
+
+#[tokio::test]
+async fn an_administrator_can_log_in_though_an_application_takes_all_it_can() {
+    let cluster = start(Cluster::of(1).set("store.max_connections=100")).await;
+    let (options, mut sessions) = (Options { user: "app".into(), ..cluster.options(1) }, Vec::new());
+    while let Ok(session) = Connection::open(&options).await {
+        sessions.push(session);
+    }
+    assert!(sessions.len() > 90);
+    Connection::open(&cluster.options(1)).await.unwrap().query("SHOW PROCESSLIST").await.unwrap();
+}
