@@ -9,13 +9,13 @@ file lists those changes.
 | `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | pending |
 | `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | pending |
 | `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | pending |
-| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | pending |
-| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | pending |
+| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after, and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter |
+| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | As strict: the properties and actions are the same. `--led --changes 2` has 4,672 states, against 6,146, since the core now refuses a removal before followers have reported; `--changes 1 --crashes 1` has 677 in both. Copies are not checked here |
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | pending |
 | `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
 | `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
 | `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
-| the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
+| the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | pending |
 | `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | pending |
 | `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | pending |
@@ -24,5 +24,6 @@ file lists those changes.
 | `force_ends_the_wait_of_members_that_have_rebooted`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | pending |
 | `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | pending |
 | `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | pending |
-| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
+| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
 | `filling_disks`: the leader's disk, and the primary store's | They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands. These two first kill the other stores, so that nobody can take over; their assertions are the same | pending |
+| `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | pending |

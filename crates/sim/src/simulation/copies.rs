@@ -4,7 +4,8 @@
 //! every chosen transaction from what is durable in their logs and stores. A member that has lost a
 //! disk counts as one of that minority until it has got everything back.
 //!
-//! Nothing that a node believes of itself is used here, and none of the core's arithmetic.
+//! None of the core's beliefs or arithmetic is used here. Which stretches are in a node's files is
+//! taken from the storage's own index, which the end of a run audits by reading every entry.
 
 use synod_segments::Seek;
 use synod_storage::Read;
@@ -74,9 +75,7 @@ impl World {
     pub(super) fn take_stock(&mut self, member: MemberId) {
         let machine = &mut self.machines[usize::from(member.get() - 1)];
         let Some(process) = &machine.process else { return };
-        let stretches = process.upkeep.history.positions(Position(u64::MAX));
-        self.must_count_copies |= stretches != machine.ledger.stretches;
-        machine.ledger.stretches = stretches;
+        machine.ledger.stretches = process.upkeep.history.positions(Position(u64::MAX));
     }
 
     /// That member's log or store is about to lose data.
@@ -103,8 +102,8 @@ impl World {
         self.rebuilt_by([member].into_iter()) >= position
     }
 
-    pub(super) fn count_copies(&mut self) -> Verdict {
-        if !std::mem::take(&mut self.must_count_copies) || self.plan.loses_majority_of_disks {
+    pub(super) fn count_copies(&self) -> Verdict {
+        if self.plan.loses_majority_of_disks {
             return Ok(());
         }
         let (membership, chosen) = (&self.oracle.base().membership, self.oracle.base().tip.position);

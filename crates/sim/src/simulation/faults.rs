@@ -142,7 +142,7 @@ impl World {
 
     /// The faults that are calls on a running core.
     fn operate(&mut self, member: MemberId, fault: Fault) -> Verdict {
-        let true_now = self.now;
+        let (true_now, fewest) = (self.now, self.plan.fewest_voters());
         let machine = self.machine(member);
         let Some(process) = machine.process.as_mut().filter(|_| true_now >= machine.paused_until) else {
             return Ok(());
@@ -158,7 +158,7 @@ impl World {
             Fault::Toggle(other) if core.membership().get(other).is_none() => {
                 core.change_membership(now, Change::Add(other, Default::default())).ok();
             }
-            Fault::Toggle(other) if core.membership().voters().count() > 3 => {
+            Fault::Toggle(other) if core.membership().voters().count() > fewest => {
                 core.change_membership(now, Change::Remove(other)).ok();
             }
             _ => {}
@@ -266,16 +266,11 @@ impl World {
             Kind::LoseDisk if self.plan.only_rollbacks && self.random.random() => {
                 return self.back_up_unseen(member);
             }
+            Kind::LoseDisk if self.machine(member).backup.is_none() => self.draw_backup(time),
+            Kind::LoseDisk if self.may_lose_a_disk() => return self.lose_disk(member),
             Kind::LoseDisk => {
-                let fault = self.draw_disk_fault(member, time);
-                // The log and the store may share a disk, or each have their own.
-                if matches!(fault, Fault::LoseDisk(..)) && self.random.random_bool(0.4) {
-                    self.inject(member, Fault::LoseStore(time))?;
-                    if self.random.random_bool(0.25) {
-                        return Ok(());
-                    }
-                }
-                fault
+                self.schedule(self.now + LEASE / 5, Step::LoseDisk(member));
+                self.draw_backup(time)
             }
             Kind::PowerCutEverywhere => {
                 return self.members().into_iter().try_for_each(|member| self.strike(member, Kind::PowerCut));
@@ -294,17 +289,43 @@ impl World {
         self.inject(member, fault)
     }
 
-    fn draw_disk_fault(&mut self, member: MemberId, time: Duration) -> Fault {
-        use DiskFault::*;
-        // The promises cover the loss of a minority of disks. Mostly the next goes once the last is
-        // mended. Rollbacks overlap where the members stay the same, since they may hide each other.
-        let has_spare = self.plan.only_rollbacks && self.plan.spares == 0 && self.may_lose_another_disk();
-        let may_lose = self.plan.loses_majority_of_disks
-            || has_spare
-            || (self.everyone_votes() && self.every_loss_is_mended());
-        if !may_lose || self.machine(member).backup.is_none() {
-            return if self.random.random_bool(0.25) { Fault::Move(time) } else { Fault::BackUp };
+    /// Loses that member's log disk, its store's, or both. If that is more than the cluster promises
+    /// to survive just now, it happens as soon as it is not.
+    pub(super) fn lose_disk(&mut self, member: MemberId) -> Verdict {
+        if !self.plan.kinds.contains(&Kind::LoseDisk) || self.machine(member).backup.is_none() {
+            return Ok(());
         }
+        if !self.may_lose_a_disk() {
+            self.schedule(self.now + LEASE / 50, Step::LoseDisk(member));
+            return Ok(());
+        }
+        let time = self.draw_duration();
+        let fault = self.draw_disk_fault(time);
+        // The log and the store may share a disk, or each have their own.
+        if matches!(fault, Fault::LoseDisk(..)) && self.random.random_bool(0.4) {
+            self.inject(member, Fault::LoseStore(time))?;
+            if self.random.random_bool(0.25) {
+                return Ok(());
+            }
+        }
+        self.inject(member, fault)
+    }
+
+    /// The promises cover the loss of a minority of disks. Mostly the next goes once the last is
+    /// mended. Rollbacks overlap where the members stay the same, since they may hide each other.
+    fn may_lose_a_disk(&self) -> bool {
+        let has_spare = self.plan.only_rollbacks && self.plan.spares == 0 && self.may_lose_another_disk();
+        self.plan.loses_majority_of_disks
+            || has_spare
+            || (self.everyone_votes() && self.every_loss_is_mended())
+    }
+
+    fn draw_backup(&mut self, time: Duration) -> Fault {
+        if self.random.random_bool(0.25) { Fault::Move(time) } else { Fault::BackUp }
+    }
+
+    fn draw_disk_fault(&mut self, time: Duration) -> Fault {
+        use DiskFault::*;
         let faults: &[_] = match (self.plan.loses_majority_of_disks, self.plan.only_rollbacks) {
             // When most disks go back and leave no trace, nothing is left that could tell.
             (true, _) => &[Empty, Copied, Copied, Damaged, Damaged],

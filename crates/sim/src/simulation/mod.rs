@@ -82,7 +82,7 @@ fn play(world: &mut World) -> Verdict {
         demand_progress(world, &majority)?;
     }
     heal_and_audit(world)?;
-    if weather.seed.is_multiple_of(3) && world.lose_majority_and_force(weather)? {
+    if weather.forces() && world.lose_majority_and_force(weather)? {
         heal_and_audit(world)?;
     }
     Ok(())

@@ -175,6 +175,17 @@ impl Plan {
         }
     }
 
+    /// Whether the run ends with a majority lost, and a forced recovery.
+    pub(super) fn forces(&self) -> bool {
+        self.seed.is_multiple_of(3)
+    }
+
+    /// How far the cluster may shrink. With fewer than three voters it survives the loss of no disk,
+    /// and a sole voter that force has given up would go on by itself when it came back.
+    pub(super) fn fewest_voters(&self) -> usize {
+        if self.kinds.contains(&Kind::LoseDisk) { 3 } else { 1 + usize::from(self.forces()) }
+    }
+
     /// Whether any majority of the founders is sure to be a quorum when the chaos ends.
     pub(super) fn a_majority_suffices(&self) -> bool {
         !self.kinds.iter().any(|kind| matches!(kind, Kind::LoseDisk | Kind::ChangeMembers))

@@ -88,6 +88,8 @@ pub(super) enum Step {
     Start(MemberId),
     Strike,
     RollBack(MemberId),
+    /// A loss that had to wait until the last one was mended.
+    LoseDisk(MemberId),
     /// A request of one node's history reaches another's, or its response comes back.
     Call(Call),
 }
@@ -107,8 +109,6 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     queue: BTreeMap<(Duration, u64), Step>,
     scheduled: u64,
-    /// What some member holds, or what is chosen, has changed since the copies were last counted.
-    pub(super) must_count_copies: bool,
 }
 
 impl World {
@@ -129,19 +129,8 @@ impl World {
         }
         let (now, counts, trace, network, queue, scheduled) = Default::default();
         let oracle = Oracle::new(founders);
-        let mut world = Self {
-            now,
-            oracle,
-            counts,
-            trace,
-            plan,
-            random,
-            network,
-            machines,
-            queue,
-            scheduled,
-            must_count_copies: false,
-        };
+        let mut world =
+            Self { now, oracle, counts, trace, plan, random, network, machines, queue, scheduled };
         world.members().into_iter().for_each(|member| world.schedule(now, Step::Start(member)));
         world.schedule(LEASE / 4, Step::Strike);
         world
@@ -232,6 +221,7 @@ impl World {
         self.counts.steps += 1;
         match step {
             Step::RollBack(member) => self.roll_back_unseen(member),
+            Step::LoseDisk(member) => self.lose_disk(member),
             Step::Strike => self.strike_at_random(),
             Step::Start(member) => self.start(member),
             Step::Call(call) => self.carry_call(call),
@@ -383,10 +373,7 @@ impl World {
             }
             Output::Write { id, write } => process.queued.push((id, write)),
             Output::Granted { epoch, tip } => process.database.get_or_insert_default().grant(epoch, tip),
-            Output::Chosen(entry) => {
-                process.upkeep.history.chosen(&entry);
-                self.must_count_copies = true;
-            }
+            Output::Chosen(entry) => process.upkeep.history.chosen(&entry),
             Output::Skipped { .. } => self.counts.skips += 1,
             Output::Confirmed { .. } => self.counts.reads += 1,
             Output::Event(Event::Leading { .. }) => self.counts.epochs += 1,
