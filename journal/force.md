@@ -2,7 +2,7 @@
 
 `synod member force` is the one place where a chosen entry can stop being chosen. Everything else in the code assumed
 that this never happens, and attacking the command on real processes showed how far that assumption had spread. Six
-cluster tests were written first, and all six failed.
+cluster tests were written first. Five failed for the reasons below. The sixth failed only on a wait of its own, which shows nothing.
 
 | what happened | cause |
 |---|---|
@@ -46,6 +46,18 @@ the dash. The gain, beyond uniqueness, is that any member can tell from two epoc
 with nothing new in the log. The leap first collided with the rule that ignores messages implausibly far ahead: four cluster
 tests failed, while the simulator passed because it retries for longer. That rule now counts epochs only beyond the clock's range.
 
+## An attempt that fails
+
+A forced `Prepare` used to end a member's survey at once, and for good. If the attempt then failed, the command said so,
+and the operator might bring the missing member back instead. But the kept members were free by then to elect a leader
+the ordinary way, on a disk that had been rolled back. A script lost an acknowledged commit like that. The simulator could not,
+because its operator never gives up.
+
+Now a member that is surveying promises a forced epoch and goes on surveying. It stops only when that epoch's leader speaks,
+which is after every kept member has promised. Waiting for the epoch's record instead would close the last gap, a leader that dies
+just then. But a member would have to follow a leader and adopt a survey's log at the same time, and an operator whose leader died at
+that point cannot know whether the recovery took effect anyway.
+
 ## Members that come back
 
 Moving the absent members' folders aside worked only where the command could reach them, and hid the best copies when
@@ -86,4 +98,6 @@ The simulated store has only positions, so the store's own check for lost rows i
 - If the only copy of the rows is a store that is ahead of every log, the command refuses. Going on from that store would
   need a base made up from its last transaction.
 - A running member whose own log has removed it is given up, even if that log is the highest. It keeps its files.
+- An attempt that fails leaves promises of a forced era behind, so the next ordinary election looks like a recovery. By reasoning, not
+  by a test: a member with a longer unchosen tail then sets its log aside and is rebuilt, where cutting the tail would have done.
 - The plan believes a log file until a read or the scrubber finds it damaged.

@@ -45,8 +45,11 @@ pub struct Core {
     pub(crate) me: Witness,
     /// Until this write is synced the node is deaf and mute: nobody may see an unsaved boot.
     pub(crate) identity_saved: WriteId,
-    /// False from a start with a disk that may be old, until the disk is told that the survey is over.
+    /// False from a start with a disk that may be old, until the survey is over. Meanwhile this node
+    /// votes in no election but a forced one.
     pub(crate) verified: bool,
+    /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
+    pub(crate) forced_epoch: Option<Epoch>,
     pub(crate) promised: Epoch,
     /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
     pub(crate) owed_promise: Option<(MemberId, u64)>,
@@ -83,6 +86,7 @@ impl Core {
             me: Witness { node: durable.node, boot, nonce, began, reached, old: false },
             identity_saved: WriteId::default(),
             verified,
+            forced_epoch: None,
             promised,
             owed_promise: None,
             owed_surveys: Vec::new(),
@@ -119,9 +123,7 @@ impl Core {
         let Envelope { from, message, .. } = envelope;
         self.turn.highest_seen = self.turn.highest_seen.max(from.reached.promised);
         let (peer, my_nonce) = (from.node.member, self.me.nonce);
-        if matches!(message, Message::Prepare { epoch, forced: true, .. } if epoch > self.promised) {
-            self.waive_survey();
-        }
+        self.notice_force(&message);
         match message {
             Message::Survey => self.handle_survey(now, from),
             Message::Fetch { epoch, held } => self.handle_fetch(from, epoch, held),
@@ -131,14 +133,15 @@ impl Core {
             Message::Fetched { epoch, nonce, piece } if nonce == my_nonce => {
                 self.handle_fetched(now, peer, epoch, piece);
             }
-            // Everything below is a vote of some kind, or leads to one.
-            _ if matches!(self.state, State::Surveying(_)) => self.survey_stranger(peer),
-            Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
-            Message::Willing { summary } => self.handle_willing(from, summary),
-            Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
+            Message::Prepare { epoch, vacant, forced: true } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
                 self.handle_promise(from, epoch, summary);
             }
+            // Everything below is a vote of some kind, or leads to one.
+            _ if !self.verified => self.survey_stranger(peer),
+            Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
+            Message::Willing { summary } => self.handle_willing(from, summary),
+            Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
             Message::Accept(accept) => self.handle_accept(now, peer, accept),
             Message::Beat(beat) => self.handle_beat(now, peer, beat),
             Message::Ack(ack) => self.handle_ack(now, from, ack),
@@ -237,7 +240,8 @@ impl Core {
     pub(crate) fn stand_down(&mut self, now: Time, reason: Reason) {
         match self.state {
             State::Leader(_) => self.resign(now, reason),
-            State::Candidate(_) => self.state = State::Follower,
+            State::Candidate(_) if self.verified => self.state = State::Follower,
+            State::Candidate(_) => self.state = State::Surveying(Survey::new(now)),
             State::Follower | State::Surveying(_) => {}
         }
     }

@@ -101,9 +101,9 @@ impl Core {
         let incarnation = Incarnation(old.incarnation.0.rotate_left(1) ^ self.me.nonce);
         self.me.node = NodeId { incarnation, ..old };
         self.owed_promise = None;
-        // With nothing to have forgotten, it needs no survey either.
-        self.state = State::Follower;
         self.identity_saved = self.save(now);
+        // With nothing to have forgotten, it needs no survey either.
+        self.end_survey();
         self.out.push(Output::Event(Event::Renounced { old, new: self.me.node }));
     }
 }

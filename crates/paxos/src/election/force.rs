@@ -10,8 +10,7 @@ use std::time::Duration;
 use synod_types::{Entry, NodeId, Position, Survivor};
 
 use super::Forced;
-use crate::driver::State;
-use crate::{Core, Halt, Piece, Time};
+use crate::{Accept, Beat, Core, Halt, Message, Piece, Time};
 
 impl Core {
     /// This node's account for [`Recovery::plan`](synod_types::Recovery::plan). `files` are the
@@ -22,7 +21,7 @@ impl Core {
         let txns = self.log.unchosen().filter_map(Entry::batch).flat_map(|batch| batch.txns());
         Survivor {
             node: self.me.node,
-            is_waiting: matches!(self.state, State::Surveying(_)),
+            is_waiting: !self.verified,
             log,
             chosen: self.log.chosen(),
             unchosen: txns.map(|txn| txn.id).collect(),
@@ -34,14 +33,23 @@ impl Core {
     /// Tries once to open an epoch with `voters` as the only voters, all of which must answer.
     /// `since_1970` is the time of day: see [`synod_types::Epoch::forced_for`].
     pub fn force(&mut self, now: Time, voters: Vec<NodeId>, since_1970: Duration) {
-        self.waive_survey();
         self.prepare(now, true, Some(Forced { voters, since_1970 }));
     }
 
-    /// A survey would wait for the very members that are being given up.
-    pub(crate) fn waive_survey(&mut self) {
-        if matches!(self.state, State::Surveying(_)) {
-            self.state = State::Follower;
+    /// A survey would wait for the very members that are being given up, so a forced epoch ends it.
+    /// That takes word from the epoch's leader. An attempt that fails must excuse no disk, because the
+    /// operator may then bring the missing members back, and expect to have lost nothing.
+    pub(crate) fn notice_force(&mut self, message: &Message) {
+        match *message {
+            Message::Prepare { epoch, forced: true, .. } if epoch > self.promised => {
+                self.forced_epoch = Some(epoch);
+            }
+            Message::Accept(Accept { epoch, .. }) | Message::Beat(Beat { epoch, .. })
+                if self.forced_epoch == Some(epoch) && epoch == self.promised =>
+            {
+                self.end_survey();
+            }
+            _ => {}
         }
     }
 

@@ -73,7 +73,8 @@ impl Core {
 
     pub(crate) fn poll_election(&mut self, now: Time) {
         if matches!(&self.state, State::Candidate(candidate) if now >= candidate.gives_up_at) {
-            self.state = State::Follower;
+            self.stand_down(now, Reason::Released);
+            self.poll_survey(now);
         }
         self.poll_turn(now);
         self.poll_preparing(now);
@@ -121,13 +122,12 @@ impl Core {
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
         let own = self.log.membership();
         let mut audience = match &self.state {
-            State::Surveying(_) => return,
             State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => {
                 willing.audience(own)
             }
             _ => Tally::default().audience(own),
         };
-        if !self.disk.has_synced(self.identity_saved) {
+        if !self.disk.has_synced(self.identity_saved) || !(self.verified || forced.is_some()) {
             return;
         }
         self.stand_down(now, Reason::Released);
@@ -181,6 +181,7 @@ impl Core {
         let has_primary =
             !vacant && self.store.progress(now).is_ready(self.log.base().tip.position, u64::MAX);
         self.open_epoch(now, has_primary, forced);
+        self.end_survey();
     }
 
     pub(crate) fn handle_willing(&mut self, from: Witness, summary: Summary) {

@@ -73,7 +73,7 @@ impl Core {
         let due: Vec<_> = self.owed_surveys.extract_if(.., |(_, id)| self.disk.has_synced(*id)).collect();
         for ((asker, nonce), _) in due {
             let (promised, summary) = (self.promised, self.log.summary());
-            let unverified = matches!(self.state, State::Surveying(_));
+            let unverified = !self.verified;
             self.send_with_witnesses(asker, Message::Surveyed { nonce, promised, summary, unverified });
         }
     }
@@ -120,11 +120,17 @@ impl Core {
         // No need to wait for the disk: every vote waits for all writes before it.
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.log))
         {
-            self.state = State::Follower;
+            self.end_survey();
             self.tell(Event::Rejoined);
         }
-        if !self.verified && !matches!(self.state, State::Surveying(_)) {
-            self.verified = true;
+    }
+
+    /// From now on this node votes, and its disk gets receipts.
+    pub(crate) fn end_survey(&mut self) {
+        if matches!(self.state, State::Surveying(_)) {
+            self.state = State::Follower;
+        }
+        if !std::mem::replace(&mut self.verified, true) {
             self.disk.write(Write::Verified);
         }
     }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use synod_paxos::{Halt, Output};
+use synod_paxos::{Core, Halt, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{MemberId, Position, Recovery};
+use synod_types::{MemberId, Position, Recovered, Recovery};
+
+const SINCE_1970: Duration = Duration::from_secs(2_000_000_000);
 
 /// A has an entry that B lacks, and B is forced to go on alone.
 fn forced_without_a(has_rebooted: bool) -> Cluster {
@@ -21,7 +23,7 @@ fn forced_without_a(has_rebooted: bool) -> Cluster {
     let recovery = Recovery::plan(std::slice::from_ref(&survivor)).unwrap();
     cluster.oracle.force(&survivor.log, &recovery);
     [A, C].into_iter().for_each(|member| cluster.oracle.expect_stale(member));
-    cluster.step(B, |core, now| core.force(now, recovery.keep, Duration::from_secs(2_000_000_000)));
+    cluster.step(B, |core, now| core.force(now, recovery.keep, SINCE_1970));
     assert!(cluster.core(B).has_joined_leader());
     cluster
 }
@@ -43,5 +45,37 @@ fn a_member_that_holds_more_than_was_kept_stops_and_cuts_nothing_and_the_others_
         assert_eq!([A, C].map(|member| is_given_up(&mut cluster, member)), [true, false]);
         assert_eq!([A, C].map(|member| cluster.core(member).has_joined_leader()), [false, true]);
         assert_eq!(cluster.core(A).survivor(Vec::new()).log.tip.position, Position(1));
+    }
+}
+
+/// Only A holds a payment: B has been rolled back across a reboot, and C never had it. The operator
+/// is told that forcing has failed, and may well bring A back instead.
+#[test]
+fn a_force_that_fails_does_not_excuse_a_disk_from_its_survey() {
+    for (source, other) in [(B, C), (C, B)] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        let backup = Recovered { verified: false, ..cluster.machine(B).disk.clone() };
+        let payment = cluster.append(A);
+        cluster.settle(&[A, B]);
+        cluster.start_on(B, backup);
+        cluster.now += LEASE;
+
+        let kept = [B, C].map(|member| cluster.core(member).node());
+        cluster.step(source, |core, now| core.force(now, kept.into(), SINCE_1970));
+        cluster.deliver(source, other);
+        cluster.run_for(3 * LEASE, &[source]);
+
+        for restarts in [false, true] {
+            if restarts {
+                cluster.restart(B);
+            }
+            cluster.step(C, Core::campaign);
+            cluster.run_for(2 * LEASE, &[B, C]);
+            assert_eq!(cluster.core(B).awaited(), Some(vec![A]));
+        }
+        cluster.sends_probes = true;
+        cluster.run_for(5 * LEASE, &[A, B, C]);
+        assert!(cluster.core(C).has_joined_leader());
+        assert_eq!(cluster.core(C).base().tip.position, payment);
     }
 }
