@@ -18,7 +18,7 @@ transactions committed.
 - A log's chosen prefix cannot be compared, but Paxos lets no two chosen prefixes differ. Only a forced recovery does, and that
   shows in the epoch numbers themselves. If one lies in the forgotten stretch, the returning log is set aside and rebuilt.
 
-**How it was checked.** No simulated run reaches 1,024 epochs, so the simulator was also built with three rows. It found three
+**How it was checked.** No simulated run reaches 1,024 epochs, so the simulator was also built with three rows. It found four
 bugs that the scripted tests had missed, and that would have waited years in production:
 
 1. Seed 3: a late piece from the very start of the log was taken for a contradiction. The founding slot's epoch is always known,
@@ -27,10 +27,14 @@ bugs that the scripted tests had missed, and that would have waited years in pro
 3. Seeds 454, 1485 and 2012, "too few copies": a returning member discards the entries that it does not know to be chosen, and
    one was a copy that the cluster counted on. I had thought of this, and wrongly judged that a thousand epochs would always be
    long enough to make another copy. Forgetting a row is trimming, and now waits for the same flush.
+4. Seeds 8373 and 10344: after a forced recovery, *new* commits read `forgotten`. Our first guess was that the forced epoch's row had
+   been dropped, and that the answer was merely cautious. It was the row in which a gap in the outcomes *began*. Without it the
+   recovery was not recognised, so the gap waited for the members that were given up, until trimming had spread it over new
+   commits. Any cluster that had seen 1,024 epochs could have met that.
 
-After that, seeds 0 to 8,372 passed with three rows. Seeds 8373 and 10344 do not, and the run was not taken further: after a forced recovery,
-an ID read `forgotten` where the simulator demands a verdict, most likely because the forced epoch's own row had been dropped. That is cautious and not false, and is left. The three-row build is
-made by hand, by changing `Base::EPOCHS_KEPT`; `make test` has scripts, and a real cluster that goes through a thousand switchovers.
+With all four mended, seeds 0 to 29,999 pass with three rows. The size of the table is now a setting of the core, and one seed in four
+draws three rows. A recovery is still not recognised once its own row is the oldest or gone, which takes a thousand elections
+before one round of questions to the peers. `make test` also has scripts, and a real cluster that goes through a thousand switchovers.
 
 **So the bound has a condition.** While a majority of the stores cannot flush, the table grows by a row an election, as the log does.
 

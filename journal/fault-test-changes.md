@@ -27,3 +27,4 @@ file lists those changes.
 | the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
 | `filling_disks`: the leader's disk, and the primary store's | They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands. These two first kill the other stores, so that nobody can take over; their assertions are the same | pending |
 | `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | pending |
+| `sim`, the size of the epoch table | One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same | pending |

@@ -167,9 +167,9 @@ async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool
 fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
     let (adoption, chosen) = (shared.outcomes.adoption(), shared.facts.borrow().chosen.clone());
     let next = Slot(adoption.after().index + 1);
-    let Some(epoch) = chosen.epoch_at(next) else { return false };
-    let forced = chosen.epochs.iter().find(|start| start.epoch.is_forced_since(epoch));
-    let Some(forced) = forced.filter(|_| hole.covers(Seek::Index(next.0))) else { return false };
+    let Some(forced) = chosen.first_forced_after(next).filter(|_| hole.covers(Seek::Index(next.0))) else {
+        return false;
+    };
     forget(
         adoption,
         &chosen,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use synod_types::Base;
+
 /// A reading of the node's monotonic clock, from any origin. Never compared between nodes.
 pub type Time = Duration;
 
@@ -20,6 +22,8 @@ pub struct Config {
     pub piece_bytes: usize,
     /// A store more transactions behind than this does not stand, and slows nobody.
     pub ready_lag: u64,
+    /// The rows of the epoch table that are kept. Only the simulator sets fewer than the default.
+    pub epochs_kept: usize,
 }
 
 impl Config {
@@ -35,6 +39,7 @@ impl Config {
             piece_bytes: 1 << 20,
             // A few tenths of a second of applying.
             ready_lag: 100_000,
+            epochs_kept: Base::EPOCHS_KEPT,
         }
     }
 

@@ -284,7 +284,7 @@ impl Core {
     }
 
     fn poll_saved(&mut self, now: Time) {
-        self.log.forget_epochs(self.retained.horizon());
+        self.log.forget_epochs(self.config.epochs_kept, self.retained.horizon());
         let mut window = self.config.window_bytes;
         if now >= self.saved.due || self.saved.bytes_since > window {
             if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {

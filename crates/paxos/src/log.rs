@@ -182,8 +182,8 @@ impl Log {
         entry
     }
 
-    pub fn forget_epochs(&mut self, flushed: Position) {
-        self.base.forget_epochs(flushed);
+    pub fn forget_epochs(&mut self, kept: usize, flushed: Position) {
+        self.base.forget_epochs(kept, flushed);
     }
 
     /// Shrinks the window to `bytes`, but keeps what the disk could not give back yet.

@@ -144,7 +144,8 @@ impl Oracle {
         } else if self.is_stale(member) {
             return Ok(());
         }
-        self.check_base(core.base()).map_err(|why| format!("member {member}: {why}"))
+        self.check_base(core.base(), core.config().epochs_kept)
+            .map_err(|why| format!("member {member}: {why}"))
     }
 
     fn observe_one(&mut self, member: MemberId, output: &Output) -> Verdict {
@@ -240,10 +241,10 @@ impl Oracle {
 
     /// The epoch table answers "which of my transactions were never agreed", so it must be the
     /// true one even on a node that skipped to a base or read it back from disk.
-    fn check_base(&self, base: &Base) -> Verdict {
+    fn check_base(&self, base: &Base, epochs_kept: usize) -> Verdict {
         let position = self.entry(base.slot).map(|entry| entry.position).unwrap_or_default();
         let epochs = &self.base.epochs[..self.base.epochs.partition_point(|start| start.slot <= base.slot)];
-        let kept = base.epochs.len().max(Base::EPOCHS_KEPT);
+        let kept = base.epochs.len().max(epochs_kept);
         let epochs = &epochs[epochs.len().saturating_sub(kept)..];
         ensure!(
             base.slot <= self.base.slot && base.tip.position == position && base.epochs == epochs,

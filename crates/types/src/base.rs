@@ -73,14 +73,14 @@ impl Base {
         }
     }
 
-    /// Drops the rows beyond [`EPOCHS_KEPT`](Self::EPOCHS_KEPT), as far as a majority's stores have
+    /// Drops the rows before the last `kept`, as far as a majority's stores have
     /// `flushed` their transactions.
     ///
     /// A member that returns from before the table must discard the entries that it has accepted and
     /// does not know to be chosen, since nothing can bear them out. For that member it is the same as
     /// trimming them, and so it is safe on the same condition.
-    pub fn forget_epochs(&mut self, flushed: Position) {
-        let spare = self.epochs.len().saturating_sub(Self::EPOCHS_KEPT);
+    pub fn forget_epochs(&mut self, kept: usize, flushed: Position) {
+        let spare = self.epochs.len().saturating_sub(kept);
         if spare > 0 {
             self.epochs.drain(..self.epochs[1..=spare].partition_point(|next| next.after <= flushed));
         }
@@ -135,6 +135,12 @@ impl Base {
         self.first_after(epoch).map_or(Closing::Open, |start| Closing::At(start.after))
     }
 
+    /// The first forced epoch in the table that began after `slot`, whose own epoch may be forgotten.
+    pub fn first_forced_after(&self, slot: Slot) -> Option<&EpochStart> {
+        let epoch = self.epoch_at(slot).or(self.horizon().map(|oldest| oldest.epoch))?;
+        self.epochs.iter().find(|start| start.epoch.is_forced_since(epoch))
+    }
+
     fn first_after(&self, epoch: Epoch) -> Option<&EpochStart> {
         self.epochs.get(self.epochs.partition_point(|start| start.epoch <= epoch))
     }
@@ -164,9 +170,9 @@ mod tests {
             }
         }
         let whole = base.clone();
-        base.forget_epochs(Position(0));
+        base.forget_epochs(Base::EPOCHS_KEPT, Position(0));
         assert_eq!(base, whole, "nothing is flushed yet");
-        base.forget_epochs(base.tip.position);
+        base.forget_epochs(Base::EPOCHS_KEPT, base.tip.position);
         base
     }
 
@@ -182,6 +188,14 @@ mod tests {
             [Some(Epoch(0)), None, None, Some(Epoch(3))]
         );
         assert!(base.last_chance(Epoch(1)) >= Some(Position(1)));
+    }
+
+    #[test]
+    fn a_recovery_is_found_from_a_slot_whose_epoch_is_forgotten() {
+        let forced = Epoch(1).forced_for(MemberId::new(1), Default::default());
+        let base = log_of((1..=2 * Base::EPOCHS_KEPT as u64).chain([forced.0]));
+        assert_eq!(base.first_forced_after(Slot(2)).map(|start| start.epoch), Some(forced));
+        assert_eq!(base.first_forced_after(base.slot), None);
     }
 
     #[test]

@@ -144,7 +144,7 @@ impl Plan {
             ready_lag: pick(random, &[5, 100_000]),
             ..Config::new(LEASE)
         };
-        Self {
+        let mut plan = Self {
             seed,
             founders: pick(random, &[3, 5]),
             spares: if kinds.contains(&ChangeMembers) { 2 } else { 0 },
@@ -172,7 +172,12 @@ impl Plan {
             },
             flush_every: millis(pick(random, &[50, 400, 2000])),
             rebuild: millis(pick(random, &[50, 1000, 3000])),
+        };
+        // No run has enough elections to fill an epoch table of the real size.
+        if random.random_bool(0.25) {
+            plan.config.epochs_kept = 3;
         }
+        plan
     }
 
     /// Whether the run ends with a majority lost, and a forced recovery.
