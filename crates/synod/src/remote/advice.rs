@@ -12,13 +12,19 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
             "No log node answers ({reason}). If the cluster is stopped, `synod up` starts it."
         )];
     }
-    let on_each =
-        members.iter().filter_map(|member| on_waiting(member, members).or_else(|| on_member(member)));
+    let has_majority = primary.is_some() || present(members) > votes / 2;
+    let on_each = members
+        .iter()
+        .filter_map(|member| on_waiting(member, members).or_else(|| on_member(member, has_majority)));
     on_the_whole(primary, votes, members).into_iter().chain(on_each).collect()
 }
 
+fn present(members: &[MemberReport]) -> usize {
+    members.iter().filter(|member| member.voter && member.log_error.is_none()).count()
+}
+
 fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport]) -> Option<String> {
-    let present = members.iter().filter(|member| member.voter && member.log_error.is_none()).count();
+    let present = present(members);
     let majority = votes / 2 + 1;
     let heard =
         present - members.iter().filter(|it| it.voter && it.obstacle == Some(Obstacle::CutOff)).count();
@@ -68,9 +74,12 @@ fn on_waiting(member: &MemberReport, members: &[MemberReport]) -> Option<String>
     Some(format!("{why} it has heard from {}. {remedy}", names.join(" and ")))
 }
 
-fn on_member(member: &MemberReport) -> Option<String> {
+fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
     let id = member.id;
-    let mend = format!("Start it again, or if its machine is lost, run `synod member replace {id}`.");
+    let mend = match has_majority {
+        true => format!("Start it again, or if its machine is lost, run `synod member replace {id}`."),
+        false => "Start it again: it takes a majority to replace a member.".into(),
+    };
     let has_leader = member.obstacle != Some(Obstacle::NoLeader);
     let obstacle = member.obstacle.filter(|_| member.store_error.is_none());
     if let Some(advice) = obstacle.and_then(|obstacle| obstacle.advice(id)) {
@@ -153,7 +162,7 @@ mod tests {
     }
 
     #[test]
-    fn force_is_mentioned_only_when_no_majority_can_form() {
+    fn force_is_mentioned_only_without_a_majority_and_replace_only_with_one() {
         let advice = |primary: bool, up: [bool; 3]| {
             let members = [member(1, up[0]), member(2, up[1]), member(3, up[2])];
             on(primary.then_some(MemberId::new(1)), 3, &members).join("\n")
@@ -162,6 +171,8 @@ mod tests {
         assert!(advice(true, [true, true, false]).starts_with("No vote to spare"));
         assert!(!advice(false, [true, true, false]).contains("force"));
         assert!(advice(false, [true, false, false]).contains("synod member force"));
+        assert!(advice(false, [true, true, false]).contains("synod member replace 3"));
+        assert!(!advice(false, [true, false, false]).contains("synod member replace"));
         assert!(!advice(false, [false; 3]).contains("force"));
     }
 }
