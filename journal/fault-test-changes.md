@@ -17,7 +17,7 @@ file lists those changes.
 | `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
 | the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | pending |
-| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | pending |
+| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass |
 | `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | pending |
 | `faults`, seeds that set `log.rejoin=strict` | The setting is gone. Those seeds delete the receipt at every stop, which has the same effect. A power cut deletes it too, and so does every other rollback | pending |
 | `every_crash_leaves_a_prefix_of_the_writes_and_the_vote` | Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write | pending |

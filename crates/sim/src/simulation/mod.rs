@@ -4,7 +4,7 @@
 //!
 //! 1. **Chaos**, with safety checked at every step.
 //! 2. **A bare majority** is healed, and must commit and confirm reads. If some of it has just
-//!    rebooted, the others are cut off only once it has heard from them.
+//!    rebooted, the others answer its survey first, and do nothing else.
 //! 3. **Everyone** is healed, and must end up voting, each with a copy of the data and with the
 //!    same outcomes.
 //! 4. In one run of three, **a majority is lost** in more chaos. The rest are forced to go on, the
@@ -75,8 +75,12 @@ fn play(world: &mut World) -> Verdict {
             |world: &World, member: MemberId| world.machines[usize::from(member.get() - 1)].is_verified;
         let may_vote = |world: &World| majority.iter().all(|&member| is_verified(world, member));
         if !may_vote(world) {
+            // The others run, but only to answer surveys. They must not help to elect or to repair.
             world.heal(&world.members());
+            world.heal(&majority);
+            world.network.spares_surveys = true;
             world.run_until("rebooted members to finish their surveys", PATIENCE * LEASE, may_vote)?;
+            world.network.spares_surveys = false;
         }
         world.heal(&majority);
         demand_progress(world, &majority)?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use synod_paxos::{Envelope, Message};
 use synod_types::MemberId;
 
 use super::plan::{LEASE, Plan, around};
@@ -13,6 +14,8 @@ const SIDE: usize = MemberId::MAX as usize + 1;
 #[derive(Default)]
 pub(super) struct Network {
     cut_until: [[Duration; SIDE]; SIDE],
+    /// While this is set, what a survey needs gets through every cut.
+    pub spares_surveys: bool,
 }
 
 impl Network {
@@ -22,6 +25,13 @@ impl Network {
 
     pub fn is_open(&self, now: Duration, from: MemberId, to: MemberId) -> bool {
         now >= self.cut_until[usize::from(from.get())][usize::from(to.get())]
+    }
+
+    pub fn carries(&self, now: Duration, envelope: &Envelope, to: MemberId) -> bool {
+        use Message::{Fetch, Fetched, Survey, Surveyed};
+        let is_of_survey =
+            matches!(envelope.message, Survey | Surveyed { .. } | Fetch { .. } | Fetched { .. });
+        self.is_open(now, envelope.from.node.member, to) || (self.spares_surveys && is_of_survey)
     }
 }
 

@@ -276,8 +276,7 @@ impl World {
                 return self.poll(member);
             }
             // A cut also takes what was on its way.
-            Input::Deliver(envelope)
-                if !self.network.is_open(self.now, envelope.from.node.member, member) => {}
+            Input::Deliver(envelope) if !self.network.carries(self.now, &envelope, member) => {}
             Input::Deliver(envelope) => core.handle_message(now, *envelope),
             Input::PeerDown(peer) => core.handle_peer_down(now, peer),
             Input::Append(batch) => drop(core.append(now, batch)),
@@ -363,7 +362,7 @@ impl World {
         let machine = &mut self.machines[usize::from(member.get() - 1)];
         let process = machine.process.as_mut().expect("it was just polled");
         match output {
-            Output::Send { to, envelope } if self.network.is_open(self.now, member, to) => {
+            Output::Send { to, envelope } if self.network.carries(self.now, &envelope, to) => {
                 for delay in delays(&self.plan, &mut self.random) {
                     self.schedule(
                         self.now + delay,
