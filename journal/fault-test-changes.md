@@ -25,6 +25,24 @@ file lists those changes.
 | `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | pending |
 | `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | pending |
 | the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
+| `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | As strict: it tests the purpose of the old assertion, that neither old disk can vote, and also that both keep their logs. The rest is unchanged |
+| `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | As strict: seeds, faults, byte limits and assertions are the same. The helper `transfer` now does nothing if the import is refused, but both logs hold the whole chain in the random test, so it never is |
+| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | pending |
+| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | pending |
+| the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who does |
+| `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
+| `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
+| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
+| the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
+| `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)) |
+| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass |
+| `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | Stricter: the story now has all four kinds of old disk, each with and without a reboot |
+| `faults`, seeds that set `log.rejoin=strict` | The setting is gone. Those seeds delete the receipt at every stop, which has the same effect. A power cut deletes it too, and so does every other rollback | As strict for the stops that the harness orders, and the draw is the same. A log node that exits by itself now keeps its receipt, where it used to survey; that is the new default's behaviour |
+| `every_crash_leaves_a_prefix_of_the_writes_and_the_vote` | Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write | Stricter: the assertion that no crash costs the vote now covers receipts too. Seeds and faults are the same |
+| `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | As strict: every restart that surveyed in the message being tested still does, and the assertions are the same, including the count of twenty kinds of message |
+| `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | As strict without a reboot: a copy that is the same as what it replaces has forgotten nothing. Across a reboot the survey takes over, which `files_restored_in_place_before_a_reboot_cost_no_commit` tests on real processes |
+| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
 | `filling_disks`: the leader's disk, and the primary store's | They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands. These two first kill the other stores, so that nobody can take over; their assertions are the same | pending |
 | `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | pending |
 | `sim`, the size of the epoch table | One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same | pending |
+| `a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote` | `force` now takes the time of day, and the script passes one in 2065 | Stricter: with a time of zero it missed that kept members ignored a real forced epoch as implausible. Its steps and assertions are the same |

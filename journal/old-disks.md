@@ -100,6 +100,7 @@ last slot with its epoch.
 | Remount, loop device, `dd`, `cp` over the files | The disk holds less than its receipt, and loses its vote. If it holds as much, it has forgotten nothing |
 | Restart in the middle of a survey | No receipt is written until the survey's result is durable |
 | A new container, a deleted receipt, no `/dev/shm` | No receipt, so a survey. It costs only time |
+| The sandbox of our systemd unit | Under systemd 252, `PrivateDevices` and `ProtectSystem=strict` leave the machine's `/dev/shm` writable. The receipt lasted through `systemctl restart` and a kill |
 | Another user plants a receipt | A file that others could have written is refused |
 | A receipt older than the disk: the disk ran on another machine, was rolled back, and returned | The receipt fits, wrongly. But the other machine's boot surveyed, so enough peers saved its number, and boots that survey are numbered above any run of boots that do not. Every quorum has a member that exposes the disk |
 
@@ -112,7 +113,9 @@ the loss takes four faults in the right order. Seeds now draw those four as one 
 To notice files copied in place, the state recorded the change time of a file that was never written. A `chown -R` moves
 that too, and cost all members their votes at the next restart. The two cannot be told apart by time stamps. A copy in place
 is just a rollback, so that file went (7f8c5c3). One thing is lost: if *most* folders are overwritten in place and their
-machines rebooted, nothing stops the cluster from going on from the backup.
+machines rebooted, nothing stops the cluster from going on from the backup. We looked again for a way to have that back. `cp -a`
+restores the modification time and extended attributes, and a file whose name counts the boots would miss every backup from the same boot.
+Most disks going back is beyond the promise, and block snapshots always did it unseen, so it stays lost.
 
 ## What no design reaches
 

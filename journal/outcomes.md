@@ -19,6 +19,10 @@ but never wrong". But a client that cannot look up its payment must guess, so fo
 The count is saved with the outcomes and stands still while no process runs, so it can only be slow. Outcomes are kept
 for the retention plus any downtime. An idle member that has pages writes the count once a minute.
 
+On real processes, with a retention of two minutes, one log node's time of day was moved 25 hours ahead and back, both while it ran
+and across restarts. 5b3795b forgot 160 of 240 outcomes, and this code none. libfaketime hangs the binary as it starts, so a preloaded
+`clock_gettime` did the moving.
+
 A page from a peer keeps its *age*: the peer sends its own count first. Treating such pages as new would have been simpler,
 but a cluster whose members are rebuilt in turn would then hand them round for ever.
 
