@@ -88,5 +88,5 @@ async fn an_administrator_can_log_in_though_an_application_takes_all_it_can() {
         sessions.push(session);
     }
     assert!(sessions.len() > 90);
-    Connection::open(&cluster.options(1)).await.unwrap().query("SHOW PROCESSLIST").await.unwrap();
+    log_in(&cluster, 1, "dba").await.query("SHOW PROCESSLIST").await.unwrap();
 }
