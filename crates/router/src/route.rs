@@ -3,7 +3,8 @@
 //! Every log node pushes its view on a connection of its own, and the highest epoch wins. Nothing
 //! waits for an answer, so a frozen member delays nobody.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::task::Poll;
 
@@ -39,10 +40,9 @@ impl Route {
 /// Keeps `publish` up to date, for ever.
 pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Sender<Route>) {
     let (mut directory, mut revoked) = (Directory::new(peers), Revocations::default());
-    let mut watches = BTreeMap::<MemberId, (String, watch::Receiver<Option<View>>)>::new();
+    let mut watches = Watches::new();
     loop {
-        let views = watches.values_mut().filter_map(|(_, view)| view.borrow_and_update().clone());
-        let views: Vec<View> = views.collect();
+        let views = newest_views(&mut watches);
         learn_revocations(&mut revoked, &views);
         credentials.set_revoked(&revoked);
         let route = directory.route(views);
@@ -50,20 +50,39 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
             publish.send_replace(route);
         }
-        for (&member, Addresses { log, .. }) in &directory.dialled {
-            if watches.get(&member).is_none_or(|(watched, _)| watched != log) {
-                let views = Client::of_member(credentials.clone(), log, member).watch();
-                watches.insert(member, (log.clone(), views));
-            }
+        // The file's addresses stay watched whatever a view says. Otherwise a removed member that
+        // answers first could move all the others away, and the router would never hear of its removal.
+        let learned = directory.dialled.iter().map(|(&member, addresses)| (member, addresses.log.clone()));
+        let wanted: BTreeSet<_> =
+            peers.iter().map(|peer| (peer.id, peer.log.clone())).chain(learned).collect();
+        watches.retain(|watched, _| wanted.contains(watched));
+        for watched in wanted {
+            let watch =
+                |(member, log): &(_, String)| Client::of_member(credentials.clone(), log, *member).watch();
+            watches.entry(watched).or_insert_with_key(watch);
         }
 
-        let mut changes: Vec<_> = watches.values_mut().map(|(_, view)| Box::pin(view.changed())).collect();
+        let mut changes: Vec<_> = watches.values_mut().map(|view| Box::pin(view.changed())).collect();
         poll_fn(|context| match changes.iter_mut().any(|change| change.as_mut().poll(context).is_ready()) {
             true => Poll::Ready(()),
             false => Poll::Pending,
         })
         .await;
     }
+}
+
+/// What each member's log node last said, by member and address.
+type Watches = BTreeMap<(MemberId, String), watch::Receiver<Option<View>>>;
+
+/// One view for each member, so that a member which answers at two addresses cannot second itself.
+fn newest_views(watches: &mut Watches) -> Vec<View> {
+    let heard = watches
+        .iter_mut()
+        .filter_map(|((member, _), view)| Some((*member, view.borrow_and_update().clone()?)));
+    let mut heard: Vec<_> = heard.collect();
+    heard.sort_by_key(|(member, view)| (*member, Reverse(view.epoch)));
+    heard.dedup_by_key(|(member, _)| *member);
+    heard.into_iter().map(|(_, view)| view).collect()
 }
 
 /// Adds the revocations that at least two log nodes report. A removed member could otherwise name

@@ -4,6 +4,7 @@ use synod_client::Client;
 use synod_net::{Error, Listener};
 use synod_telemetry::Metrics;
 use synod_types::{Epoch, MemberId};
+use synod_wire::client::Connection;
 
 use super::*;
 
@@ -76,4 +77,47 @@ async fn a_router_does_not_follow_a_removed_member_that_calls_itself_primary() {
         assert!(hung_up.is_ok(), "the router listens to a removed member");
     }
     assert!(!cluster.output(Process::Router).contains("epoch 1000003"));
+}
+
+/// A router that has just started knows of no revocation, and its file may still list the removed member.
+#[tokio::test]
+async fn a_removed_member_cannot_keep_a_new_router_from_the_others() {
+    let cluster = Cluster::start().await;
+    let (former, address) = (credentials_in(&cluster, THREE, "m3/tls"), cluster.config(3).log.listen);
+    let mut view = cluster.admin(1).status().await.unwrap().view;
+    let router_file = std::fs::read(cluster.folder.router_file()).unwrap();
+    cluster.synod("member remove 3").await.ok();
+    std::fs::write(cluster.folder.router_file(), router_file).unwrap();
+    cluster.kill(Process::Router);
+    [1, 2].into_iter().for_each(|member| cluster.freeze(log(member)));
+
+    // It names itself primary, and then says that everyone has moved: the others to nowhere, and
+    // itself to a second address, from which it seconds its own word that the others were removed.
+    let metrics = Metrics::new();
+    let mut impostor = Listener::<Call>::bind(&former, &address.to_string(), &metrics).await.unwrap();
+    let mut double = Listener::<Call>::bind(&former, "127.0.0.1:0", &metrics).await.unwrap();
+    cluster.restart(Process::Router).await;
+    let router = impostor.accept().await.0.into_connection();
+    (view.epoch, view.primary) = (Epoch(1_000_003), Some(MemberId::new(3)));
+    router.sender.post(&(&view, PATIENCE));
+    cluster.wait_for_output(Process::Router, "epoch 1000003").await;
+    for mut member in view.membership.members().to_vec() {
+        member.addresses.log = double.address().to_string();
+        if Identity::Member(member.id) != THREE {
+            member.addresses.log = "127.0.0.1:1".into();
+            view.membership = view.membership.removing(member.id);
+        }
+        view.membership = view.membership.with(member);
+    }
+    router.sender.post(&(&view, PATIENCE));
+    let again = double.accept().await.0.into_connection();
+    view.epoch = Epoch(1_000_013);
+    again.sender.post(&(&view, PATIENCE));
+    cluster.wait_for_output(Process::Router, "epoch 1000013").await;
+
+    [1, 2].into_iter().for_each(|member| cluster.wake(log(member)));
+    wait_until("the router to lead to the real primary", async || {
+        Connection::open(&cluster.router_options()).await.is_ok()
+    })
+    .await;
 }
