@@ -2,12 +2,14 @@
 //!
 //! - **Time.** Handshakes run on a thread of their own. Those of routers and of strangers are paced,
 //!   each in a [`Queue`] that a cheap [knock](crate::knock) chooses, and members never wait for either.
-//! - **Places.** When too many handshakes hang, the *oldest* is dropped, so a prompt caller gets in.
+//! - **Places.** When too many handshakes hang, the address that has most loses its *oldest*. So a
+//!   prompt caller gets in, and so does a distant one unless it shares its address with the crowd.
 //! - **Descriptors.** Each identity has its own quota of open connections, and all that routers and
 //!   strangers can hold stays well below the process's limit.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,30 +109,52 @@ fn within_descriptors(most: usize, one_in: u64) -> usize {
     getrlimit(Resource::Nofile).current.map_or(most, |limit| most.min((limit / one_in) as usize)).max(1)
 }
 
-/// Tasks that each hold a descriptor, oldest first.
+/// Tasks that each hold a descriptor.
 struct Handshakes {
-    tasks: VecDeque<JoinHandle<()>>,
+    /// Each address's tasks and when they began, oldest first.
+    by_caller: HashMap<IpAddr, VecDeque<(Instant, JoinHandle<()>)>>,
+    count: usize,
     limit: usize,
 }
 
 impl Handshakes {
     fn new() -> Self {
-        Self { tasks: VecDeque::new(), limit: within_descriptors(MAX_HANDSHAKES, 16) }
+        Self { by_caller: HashMap::new(), count: 0, limit: within_descriptors(MAX_HANDSHAKES, 16) }
     }
 
-    fn spawn(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
-        while self.tasks.pop_front_if(|task| task.is_finished()).is_some() {}
-        if self.tasks.len() >= self.limit {
-            self.tasks.retain(|task| !task.is_finished());
+    fn spawn(&mut self, from: IpAddr, handshake: impl Future<Output = ()> + Send + 'static) {
+        let own = self.by_caller.entry(from).or_default();
+        while own.pop_front_if(|(_, task)| task.is_finished()).is_some() {
+            self.count -= 1;
         }
-        if self.tasks.len() >= self.limit {
-            self.drop_oldest();
+        own.push_back((Instant::now(), tokio::spawn(handshake)));
+        self.count += 1;
+        if self.count > self.limit {
+            self.forget_finished();
         }
-        self.tasks.push_back(tokio::spawn(handshake));
+        if self.count > self.limit {
+            self.drop_one();
+        }
     }
 
-    fn drop_oldest(&mut self) {
-        self.tasks.pop_front().inspect(|oldest| oldest.abort());
+    fn forget_finished(&mut self) {
+        self.by_caller.retain(|_, tasks| {
+            tasks.retain(|(_, task)| !task.is_finished());
+            !tasks.is_empty()
+        });
+        self.count = self.by_caller.values().map(VecDeque::len).sum();
+    }
+
+    /// Drops the oldest task of the address that has most.
+    fn drop_one(&mut self) {
+        let rank = |tasks: &&mut VecDeque<(Instant, _)>| {
+            (tasks.len(), tasks.front().map(|(began, _)| Reverse(*began)))
+        };
+        if let Some((_, oldest)) = self.by_caller.values_mut().max_by_key(rank).and_then(VecDeque::pop_front)
+        {
+            oldest.abort();
+            self.count -= 1;
+        }
     }
 }
 
@@ -157,7 +181,7 @@ impl Pace {
 
     /// Runs `handshake` at the next free turn, unless that is too far off. Those that wait take half
     /// of the places at most, so that none is dropped as the oldest just before its turn.
-    fn schedule(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
+    fn schedule(&mut self, from: IpAddr, handshake: impl Future<Output = ()> + Send + 'static) {
         let now = Instant::now();
         let turn = self.next_turn.max(now);
         if turn - now > MAX_WAIT.min(self.every * (self.under_way.limit / 2) as u32) {
@@ -165,7 +189,7 @@ impl Pace {
         }
         self.next_turn = turn + self.every;
         self.begun.inc();
-        self.under_way.spawn(async move {
+        self.under_way.spawn(from, async move {
             if turn > now {
                 sleep_until(turn).await;
             }
@@ -201,10 +225,11 @@ impl<P: Purpose> Door<P> {
         let mut knocking = Handshakes::new();
         loop {
             match socket.accept().await {
-                Ok((stream, from)) => knocking.spawn(self.clone().greet(stream, from)),
+                Ok((stream, from)) => knocking.spawn(from.ip(), self.clone().greet(stream, from)),
                 Err(error) => {
                     // Most likely no file descriptor is left.
-                    knocking.drop_oldest();
+                    knocking.forget_finished();
+                    knocking.drop_one();
                     self.complain(format_args!("cannot accept a connection: {error}"));
                     sleep(Duration::from_millis(10)).await;
                 }
@@ -224,7 +249,7 @@ impl<P: Purpose> Door<P> {
             Queue::Routers => &self.routers,
             Queue::Strangers => &self.strangers,
         };
-        pace.lock().schedule(self.clone().examine(greeted, from, deadline));
+        pace.lock().schedule(from.ip(), self.clone().examine(greeted, from, deadline));
     }
 
     async fn examine(self: Arc<Self>, greeted: Greeted, from: SocketAddr, deadline: Instant) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use synod_net::{Authority, Connection, Credentials, Error, Identity, Listener, Purpose, Terms, dial};
 use synod_telemetry::Metrics;
 use synod_types::{ClusterId, MemberId};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 const CLUSTER: ClusterId = ClusterId(7);
 const ONE: Identity = Identity::Member(MemberId::new(1));
@@ -134,4 +134,26 @@ async fn connections_that_hang_before_logging_in_starve_nobody() {
     // Sooner than the hanging ones time out.
     let credentials = authority.credentials(TWO).unwrap();
     tokio::time::timeout(Duration::from_secs(4), call(&credentials, &address)).await.unwrap().unwrap();
+}
+
+/// A knock takes a round trip, in which a flood can open more connections than there are places.
+#[tokio::test]
+async fn a_flood_does_not_push_out_a_distant_member_before_it_has_knocked() {
+    let authority = Authority::generate(CLUSTER).unwrap();
+    let address = echo_server(authority.credentials(ONE).unwrap()).await;
+    let mut long_link = TcpStream::connect(&address).await.unwrap();
+    let mut flood = Vec::new();
+    for _ in 0..600 {
+        let stranger = TcpSocket::new_v4().unwrap();
+        stranger.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        flood.push(stranger.connect(address.parse().unwrap()).await.unwrap());
+    }
+    flood.last().unwrap().readable().await.unwrap();
+
+    let near_end = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let through = near_end.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        tokio::io::copy_bidirectional(&mut near_end.accept().await?.0, &mut long_link).await
+    });
+    call(&authority.credentials(TWO).unwrap(), &through).await.unwrap();
 }
