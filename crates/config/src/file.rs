@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
 /// The `version` of the files that this build reads and writes.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// A configuration that cannot be used, and how to mend it.
 #[derive(Debug, thiserror::Error)]

@@ -47,7 +47,7 @@ fn settings_need_no_quotes() {
 #[test]
 fn each_refusal_says_how_to_mend_it() {
     for (setting, advice) in [
-        ("version=2", "run the Synod that wrote the file"),
+        ("version=1", "run the Synod that wrote the file"),
         ("leese=1s", "expected one of `version`"),
         ("lease=1", "such as \"250ms\""),
         ("lease=1ms", "from 100ms to 60s"),

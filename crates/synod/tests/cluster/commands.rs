@@ -131,7 +131,7 @@ async fn every_server_names_a_bad_configuration_file_and_its_fault() {
         for (bad, complaint) in [
             (format!("{good}\n[unclosed"), "[unclosed"),
             (format!("leese = \"1s\"\n{good}"), "unknown field `leese`"),
-            (good.replace("version = 1", "version = 2"), "run the Synod that wrote the file"),
+            (good.replace("version = 2", "version = 1"), "run the Synod that wrote the file"),
         ] {
             std::fs::write(&path, bad).unwrap();
             synod(&format!("{server} --config {path}")).await.fails(1, &path).fails(1, complaint);
