@@ -6,7 +6,7 @@ file lists those changes.
 
 | test | what changed, and why | checked |
 |---|---|---|
-| `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | pending |
+| `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | Checked by a reviewer who did not write it, against 5b3795b. Three lines differ, each only in whose certificate it shows. The same nodes are asked, a follower among them, and faults, timing and assertions are unchanged. The first test's watcher now has the administrator's certificate too, which takes the same path as a member's. As strict |
 | `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | pending |
 | `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | pending |
 | simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after, and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter |
