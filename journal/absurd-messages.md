@@ -34,5 +34,24 @@ test now sends them. An administrator's order is vetted too: see [revocation](re
 It is not Byzantine fault tolerance. A present member can still lie *plausibly*. It can forge entries. It can also testify
 that other disks have been rolled back, and that has to be believed, because when it is true it is all that saves acknowledged
 commits. One accusation costs a vote for a moment. Accusing a majority in one message stops writes until `member force`.
-Telling such a lie from the truth needs witnesses signed by the accused, which is not built. The test's first story met
-this by accident: one real old disk and one altered nonce made two of three.
+The test's first story met this by accident: one real old disk and one altered nonce made two of three.
+
+We looked for a rule by which one message can condemn only a minority, and built none of these.
+
+| rule | what goes wrong |
+|---|---|
+| Drop a message that accuses a majority, or more than one disk | It is safe, since any message may be lost. But the recipient cannot count accusations. "B has got further than you knew" is ordinary gossip, and only B can tell that it is more than its disk holds. On real processes one message with two such reports, neither marked as old, took two votes of three |
+| Take news of one node from a message, and drop the rest of it | Honest messages bring news of their sender and of others at once, above all in elections, which would then wait for resends |
+| Pass on only what was seen at first hand | A member that joined later would not learn of a boot from those who saw it, so old disks would be missed |
+| Have each node sign its own accounts | It would work, but an accusation must then carry both accounts that conflict, and every message a signature |
+
+All but the last would also be defeated by a second message. `member force` mends the harm, and loses nothing if every
+member answers.
+
+## Epochs that look forced
+
+A forced recovery takes its epoch from the time of day, and must be heard at once. So epochs up to `Epoch::LAST_FROM_CLOCK`
+are exempt from the limit, and one message can make the next election look forced. We sent four such epochs, up to just
+beyond that bound, to three real members under load. Each cost a failover, and lost no payment. A member with unchosen entries
+beyond the new leader's log would take itself for given up, set its log aside and catch up. That is always a minority,
+since the leader adopts the highest log of a majority.

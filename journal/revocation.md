@@ -44,7 +44,9 @@ Three cases needed more.
 - **A store learns of revocations from its log node.** Started alone it knows of none, and would answer a removed
   member. So it gives no rows until it has seen a membership.
 - **A router believes the highest epoch**, so a removed member could have named itself primary. If the router took any one
-  node's revocations, that member could instead declare the others removed. It takes those that two nodes report.
+  node's revocations, that member could instead declare the others removed. It takes those that two members report.
+  At first that was not enough for a router that had just started. A removed member that answered before the others could
+  say that they had all moved, and kept that router's clients for good. Now the addresses in the file are always watched.
 
 An order cannot lock out whom the cluster needs, either: the leader asks a member which certificate it uses before
 revoking older ones, and an administrator cannot revoke the one in hand.
@@ -56,7 +58,14 @@ clock set back stops a running cluster. A clock more than a year *ahead* does ke
 
 ## What is left
 
-- A node that is cut off, or has an empty disk, does not know of a revocation until it has caught up.
+- A node that is cut off, or has an empty disk, does not know of a revocation until it has caught up. Until then a
+  removed member can [lie to it](absurd-messages.md#what-this-is-not) as a present one can. We tried it on real processes:
+  one false accusation, given to an empty disk, was passed on and stopped writes until `member force`.
+- A router that has just started follows a removed member in its file until two others have answered. Two removed members
+  in its file can tell it that the others were removed.
+- Both gaps exist because the log must be heard first. The list of trusted authorities is in a file, so the runbook says to
+  replace the authority after removing a machine that may be in hostile hands.
 - `synod status` believes any member in its file. Removing with `--dir` deletes the entry; with `--config` you must.
-- `member force` can undo a revocation, as it can any recent record. `synod cert status` lists those in force.
+- `member force` can undo a revocation, as it can any recent record. `synod cert status` lists those in force. If it
+  undoes a removal whose number was used again, removing that number once more does not revoke the newer holder.
 - Without TLS nothing is proved, and so nothing is revoked.
