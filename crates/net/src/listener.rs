@@ -169,7 +169,7 @@ struct Pace {
 
 impl Pace {
     fn new(callers: &str, every: Duration, metrics: &Metrics) -> Mutex<Self> {
-        let counter = |name, help| metrics.counter(&format!("{name}{{callers=\"{callers}\"}}"), help);
+        let counter = |name, help| metrics.labelled("callers", callers).counter(name, help);
         Mutex::new(Self {
             every,
             next_turn: Instant::now(),

@@ -23,8 +23,8 @@ pub struct Meters {
 impl Meters {
     pub fn new(metrics: &Metrics) -> Self {
         let refusals = |reason| {
-            let name = format!("synod_log_refusals_total{{reason=\"{reason}\"}}");
-            metrics.counter(&name, "Transactions whose append was turned away, or held back by overload")
+            let help = "Transactions whose append was turned away, or held back by overload";
+            metrics.labelled("reason", reason).counter("synod_log_refusals_total", help)
         };
         Self {
             fsync: metrics.durations("synod_log_fsync_seconds", "Time to write and sync what was queued"),

@@ -80,8 +80,9 @@ impl Router {
             current.borrow().primary.is_some().into()
         });
         let refused = |reason| {
-            let name = format!("synod_router_refusals_total{{reason=\"{reason}\"}}");
-            metrics.counter(&name, "Connections turned away")
+            metrics
+                .labelled("reason", reason)
+                .counter("synod_router_refusals_total", "Connections turned away")
         };
         Arc::new(Self {
             route,

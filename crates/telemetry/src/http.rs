@@ -150,7 +150,7 @@ mod tests {
             ("GET /health?from=balancer", 200, "up\n"),
             ("HEAD /health", 200, "\r\n\r\n"),
             ("GET /health/primary", 503, "a replica\n"),
-            ("GET /metrics", 200, "synod_log_lines_dropped_total 0\n"),
+            ("GET /metrics", 200, "synod_log_lines_dropped_total 0.0\n"),
             ("GET /", 404, "try /metrics, /health, /health/primary\n"),
             ("\0\u{1}garbage", 405, "use GET\n"),
         ] {

@@ -16,12 +16,12 @@
 //! # Ok(()) }
 //! ```
 
-mod handles;
+mod histogram;
 mod http;
 pub mod logging;
 mod metrics;
 mod process;
 
-pub use handles::{Counter, Gauge, Histogram};
+pub use histogram::Histogram;
 pub use http::{Endpoints, Health, HttpServer};
-pub use metrics::Metrics;
+pub use metrics::{Counter, Gauge, Metrics};

@@ -1,13 +1,20 @@
-//! A process's metrics, and their rendering in Prometheus's text format.
+//! A process's metrics, by name and labels. `prometheus-client` supplies the counters and gauges,
+//! and writes the text that Prometheus scrapes.
 
+use std::any::Any;
 use std::collections::BTreeMap;
-use std::fmt::{self, Write};
+use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, prometheus_text};
+use prometheus_client::metrics::{MetricType, counter, gauge};
+use prometheus_client::registry::Registry;
 
-use crate::{Counter, Gauge, Histogram, process};
+use crate::{Histogram, process};
 
 /// 50 µs to 10 s. The bounds at 10, 20 and 50 ms are the ones that latency targets name.
 const MICROSECONDS: &[u64] = &[
@@ -34,67 +41,95 @@ const SIZES: &[u64] = &[
     1 << 26,
 ];
 
+/// A count that only rises. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct Counter(counter::Counter);
+
+impl Counter {
+    /// Counts one.
+    pub fn inc(&self) {
+        self.add(1);
+    }
+
+    /// Counts several.
+    pub fn add(&self, count: u64) {
+        self.0.inc_by(count);
+    }
+
+    /// The count so far.
+    pub fn get(&self) -> u64 {
+        self.0.get()
+    }
+}
+
+/// A level that rises and falls. Clones share it.
+pub type Gauge = gauge::Gauge<u64, AtomicU64>;
+
 /// A set of named metrics; clones share it. Register once at start, and keep the handles.
 ///
-/// A name may carry labels, as in `synod_refusals_total{reason="overloaded"}`. Asking for a name
-/// twice gives the same metric.
+/// Asking twice for the same name and labels gives the same metric.
 #[derive(Clone)]
-pub struct Metrics(Arc<Mutex<BTreeMap<String, Family>>>);
+pub struct Metrics {
+    families: Arc<Mutex<BTreeMap<String, Family>>>,
+    /// Given to each metric that is registered through this clone.
+    labels: Labels,
+}
 
+type Labels = Vec<(&'static str, String)>;
+
+/// The metrics that share a name.
 #[derive(Clone)]
 struct Family {
     help: String,
-    by_labels: BTreeMap<String, Series>,
+    kind: MetricType,
+    by_labels: BTreeMap<Labels, Arc<dyn Series>>,
 }
 
-#[derive(Clone)]
-enum Series {
-    Counter(Counter),
-    Gauge(Gauge),
-    Computed { kind: &'static str, value: Arc<dyn Fn() -> f64 + Send + Sync> },
-    Histogram { histogram: Histogram, per_unit: f64 },
-}
+trait Series: EncodeMetric + Any + Send + Sync {}
+
+impl<M: EncodeMetric + Any + Send + Sync> Series for M {}
 
 impl Metrics {
     /// A set that starts with the process's own memory, CPU time and open files.
     pub fn new() -> Self {
-        let metrics = Self(Arc::default());
+        let metrics = Self { families: Arc::default(), labels: Labels::new() };
         process::register(&metrics);
+        metrics
+    }
+
+    /// The same set, except that what is registered through the result carries this label.
+    pub fn labelled(&self, label: &'static str, value: &str) -> Self {
+        let mut metrics = self.clone();
+        metrics.labels.push((label, value.into()));
         metrics
     }
 
     /// A counter. Its name should end in `_total`.
     pub fn counter(&self, name: &str, help: &str) -> Counter {
-        match self.register(name, help, Series::Counter(Counter::default())) {
-            Series::Counter(counter) => counter,
-            _ => panic!("{name} is not a counter"),
-        }
+        Counter(self.register(name, help, counter::Counter::default()))
     }
 
     /// A gauge.
     pub fn gauge(&self, name: &str, help: &str) -> Gauge {
-        match self.register(name, help, Series::Gauge(Gauge::default())) {
-            Series::Gauge(gauge) => gauge,
-            _ => panic!("{name} is not a gauge"),
-        }
+        self.register(name, help, Gauge::default())
     }
 
     /// A value that is worked out at each scrape, and costs nothing in between. `value` may block.
     ///
     /// It is shown as a counter if its name ends in `_total`, and otherwise as a gauge.
     pub fn computed(&self, name: &str, help: &str, value: impl Fn() -> f64 + Send + Sync + 'static) {
-        let kind = if split_labels(name).0.ends_with("_total") { "counter" } else { "gauge" };
-        self.register(name, help, Series::Computed { kind, value: Arc::new(value) });
+        let kind = if name.ends_with("_total") { MetricType::Counter } else { MetricType::Gauge };
+        self.register(name, help, Computed { kind, value: Arc::new(value) });
     }
 
     /// A histogram of durations. Its name should end in `_seconds`.
     pub fn durations(&self, name: &str, help: &str) -> Histogram {
-        self.histogram(name, help, MICROSECONDS, 1e6)
+        self.register(name, help, Histogram::new(MICROSECONDS, 1e6))
     }
 
     /// A histogram of counts or bytes.
     pub fn sizes(&self, name: &str, help: &str) -> Histogram {
-        self.histogram(name, help, SIZES, 1.0)
+        self.register(name, help, Histogram::new(SIZES, 1.0))
     }
 
     /// Shows what `folder` takes up, and how large and how free its file system is.
@@ -104,28 +139,19 @@ impl Metrics {
 
     /// Everything, in Prometheus's text format. May block on [`computed`](Self::computed) values.
     pub fn render(&self) -> String {
-        // A copy, so that a slow computed value never holds the lock.
-        let families = self.0.lock().clone();
-        let mut text = String::new();
-        for (name, family) in &families {
-            family.render(name, &mut text).expect("writing to a string cannot fail");
-        }
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(self.clone()));
+        prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
     }
 
-    fn histogram(&self, name: &str, help: &str, bounds: &'static [u64], per_unit: f64) -> Histogram {
-        match self.register(name, help, Series::Histogram { histogram: Histogram::new(bounds), per_unit }) {
-            Series::Histogram { histogram, .. } => histogram,
-            _ => panic!("{name} is not a histogram"),
-        }
-    }
-
-    fn register(&self, name: &str, help: &str, series: Series) -> Series {
-        let (name, labels) = split_labels(name);
-        let mut families = self.0.lock();
-        let new_family = || Family { help: help.into(), by_labels: BTreeMap::new() };
+    fn register<M: Series + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        let mut families = self.families.lock();
+        let new_family =
+            || Family { help: help.into(), kind: metric.metric_type(), by_labels: BTreeMap::new() };
         let family = families.entry(name.into()).or_insert_with(new_family);
-        family.by_labels.entry(labels.into()).or_insert(series).clone()
+        let series: &dyn Any = &**family.by_labels.entry(self.labels.clone()).or_insert(Arc::new(metric));
+        series.downcast_ref::<M>().unwrap_or_else(|| panic!("{name} is a metric of another kind")).clone()
     }
 }
 
@@ -137,50 +163,40 @@ impl Default for Metrics {
 
 impl fmt::Debug for Metrics {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_set().entries(self.0.lock().keys()).finish()
+        f.debug_set().entries(self.families.lock().keys()).finish()
     }
 }
 
-/// Parts a name from its labels, which keep their braces.
-fn split_labels(name: &str) -> (&str, &str) {
-    name.split_at(name.find('{').unwrap_or(name.len()))
-}
-
-impl Family {
-    fn render(&self, name: &str, out: &mut String) -> fmt::Result {
-        let kind = self.by_labels.values().next().map_or("untyped", Series::kind);
-        writeln!(out, "# HELP {name} {}\n# TYPE {name} {kind}", self.help)?;
-        self.by_labels.iter().try_for_each(|(labels, series)| series.render(name, labels, out))
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        // A copy, so that a slow computed value never holds the lock.
+        let families = self.families.lock().clone();
+        for (name, Family { help, kind, by_labels }) in &families {
+            // The library adds this suffix to counters. We spell names in full, so that a search finds them.
+            let name = name.strip_suffix("_total").unwrap_or(name);
+            let mut family = encoder.encode_descriptor(name, help, None, *kind)?;
+            by_labels.iter().try_for_each(|(labels, series)| series.encode(family.encode_family(labels)?))?;
+        }
+        Ok(())
     }
 }
 
-impl Series {
-    fn kind(&self) -> &'static str {
-        match self {
-            Self::Counter(_) => "counter",
-            Self::Gauge(_) => "gauge",
-            Self::Computed { kind, .. } => kind,
-            Self::Histogram { .. } => "histogram",
+#[derive(Clone)]
+struct Computed {
+    kind: MetricType,
+    value: Arc<dyn Fn() -> f64 + Send + Sync>,
+}
+
+impl EncodeMetric for Computed {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        match self.kind {
+            MetricType::Counter => counter::ConstCounter::new((self.value)()).encode(encoder),
+            _ => encoder.encode_gauge(&(self.value)()),
         }
     }
 
-    fn render(&self, name: &str, labels: &str, out: &mut String) -> fmt::Result {
-        match self {
-            Self::Counter(counter) => writeln!(out, "{name}{labels} {}", counter.get()),
-            Self::Gauge(gauge) => writeln!(out, "{name}{labels} {}", gauge.get()),
-            Self::Computed { value, .. } => writeln!(out, "{name}{labels} {}", value()),
-            Self::Histogram { histogram, per_unit } => {
-                let opening = labels.strip_suffix('}').map_or("{".into(), |open| format!("{open},"));
-                let mut total = 0;
-                for (bound, count) in histogram.cumulative() {
-                    let bound = bound.map_or("+Inf".into(), |bound| (bound as f64 / per_unit).to_string());
-                    writeln!(out, "{name}_bucket{opening}le=\"{bound}\"}} {count}")?;
-                    total = count;
-                }
-                writeln!(out, "{name}_sum{labels} {}", histogram.sum() as f64 / per_unit)?;
-                writeln!(out, "{name}_count{labels} {total}")
-            }
-        }
+    fn metric_type(&self) -> MetricType {
+        self.kind
     }
 }
 
@@ -199,21 +215,30 @@ mod tests {
     #[test]
     fn labelled_series_share_one_heading() {
         let metrics = Metrics::new();
-        metrics.counter("no_total{why=\"a\"}", "Refusals").inc();
-        metrics.counter("no_total{why=\"b\"}", "Refusals").add(5);
-        metrics.counter("no_total{why=\"a\"}", "Refusals").inc();
+        metrics.labelled("why", "a").counter("no_total", "Refusals").inc();
+        metrics.labelled("why", "b").counter("no_total", "Refusals").add(5);
+        metrics.labelled("why", "a").counter("no_total", "Refusals").inc();
         assert_shows(&metrics, "# TYPE no_total counter\nno_total{why=\"a\"} 2\nno_total{why=\"b\"} 5\n");
     }
 
     #[test]
     fn histograms_are_cumulative_and_in_seconds() {
         let metrics = Metrics::new();
-        let waits = metrics.durations("wait_seconds{on=\"disk\"}", "Waits");
+        let waits = metrics.labelled("on", "disk").durations("wait_seconds", "Waits");
         waits.observe_durations(Duration::from_millis(10), 3);
         waits.observe_duration(Duration::from_secs(60));
         assert_shows(&metrics, "le=\"0.005\"} 0\nwait_seconds_bucket{on=\"disk\",le=\"0.01\"} 3\n");
         assert_shows(&metrics, "le=\"+Inf\"} 4\nwait_seconds_sum{on=\"disk\"} 60.03\n");
         assert_shows(&metrics, "wait_seconds_count{on=\"disk\"} 4\n");
+    }
+
+    #[test]
+    fn a_computed_total_is_a_counter() {
+        let metrics = Metrics::new();
+        metrics.computed("spent_total", "Spent", || 2.5);
+        metrics.computed("left", "Left", || f64::NAN);
+        assert_shows(&metrics, "# TYPE spent_total counter\nspent_total 2.5\n");
+        assert_shows(&metrics, "# TYPE left gauge\nleft NaN\n");
     }
 
     #[test]
@@ -223,6 +248,6 @@ mod tests {
         std::fs::write(folder.path().join("inner/file"), [1; 5000]).unwrap();
         let metrics = Metrics::new();
         metrics.watch_disk(folder.path());
-        assert_shows(&metrics, "\nsynod_disk_used_bytes 5000\n");
+        assert_shows(&metrics, "\nsynod_disk_used_bytes 5000.0\n");
     }
 }

@@ -69,8 +69,8 @@ impl Sessions {
     /// None so far. Their deadlines hold only while [`watch`](Self::watch) runs.
     pub fn new(limits: Limits, metrics: &Metrics) -> Self {
         let interrupts = |why: Interrupt| {
-            let name = format!("synod_sql_interrupts_total{{cause=\"{}\"}}", why.name());
-            metrics.counter(&name, "Statements and sessions that were told to stop")
+            let help = "Statements and sessions that were told to stop";
+            metrics.labelled("cause", why.name()).counter("synod_sql_interrupts_total", help)
         };
         let common = Arc::new(Common {
             drawn_bytes: AtomicUsize::new(0),
