@@ -1,13 +1,26 @@
-//! Just enough HTTP for Prometheus and load balancers: one request a connection, nothing changed.
+//! The HTTP port, for Prometheus and load balancers. No request changes anything.
+//!
+//! `axum` routes and `hyper` speaks the protocol. The accept loop is ours, because anyone can reach
+//! this port, and `axum::serve` bounds neither how many connections are open nor for how long.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use axum::Router;
+use axum::extract::State;
+use axum::handler::Handler;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use prometheus_client::encoding::prometheus_text;
+use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::Metrics;
@@ -15,7 +28,8 @@ use crate::Metrics;
 /// Scrapers and health checks are few. A newcomer beyond this many evicts the oldest connection,
 /// so that idle sockets cannot make a healthy primary look dead to its load balancer.
 const MAX_CONNECTIONS: usize = 64;
-const MAX_REQUEST_BYTES: u64 = 8192;
+const MAX_REQUEST_BYTES: usize = 8192;
+/// A connection carries one request, and is closed after this long however far it has got.
 const REQUEST_TIME: Duration = Duration::from_secs(10);
 /// Accepting fails when the process is out of files; trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -26,24 +40,35 @@ pub type Health = Result<String, String>;
 /// What a process serves over HTTP: `/metrics`, and its health checks.
 pub struct Endpoints {
     metrics: Metrics,
-    checks: BTreeMap<&'static str, Box<dyn Fn() -> Health + Send + Sync>>,
+    routes: Router<Metrics>,
+    paths: Vec<&'static str>,
 }
 
 /// [`Endpoints`] with a port.
 pub struct HttpServer {
     listener: TcpListener,
-    endpoints: Arc<Endpoints>,
+    routes: Router,
 }
 
 impl Endpoints {
     /// Serves `metrics` at `/metrics`.
     pub fn new(metrics: Metrics) -> Self {
-        Self { metrics, checks: BTreeMap::new() }
+        Self { metrics, routes: Router::new(), paths: Vec::new() }.route("/metrics", scrape)
     }
 
     /// Answers requests for `path` with `check`, which must not block.
-    pub fn check(mut self, path: &'static str, check: impl Fn() -> Health + Send + Sync + 'static) -> Self {
-        self.checks.insert(path, Box::new(check));
+    pub fn check(self, path: &'static str, check: impl Fn() -> Health + Send + Sync + 'static) -> Self {
+        let check = Arc::new(check);
+        self.route(path, async move || match check() {
+            Ok(why) => (StatusCode::OK, why + "\n"),
+            Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
+        })
+    }
+
+    fn route<T: 'static>(mut self, path: &'static str, handler: impl Handler<T, Metrics>) -> Self {
+        // OPTIONS is what HAProxy's health checks send unless told otherwise.
+        self.routes = self.routes.route(path, get(handler.clone()).options(handler));
+        self.paths.push(path);
         self
     }
 
@@ -54,45 +79,16 @@ impl Endpoints {
             io::Error::new(error.kind(), format!("cannot serve metrics on {address}: {error}; {advice}"))
         })?;
         listener.set_nonblocking(true)?;
-        Ok(HttpServer { listener: TcpListener::from_std(listener)?, endpoints: Arc::new(self) })
+        let not_found = (StatusCode::NOT_FOUND, format!("try {}\n", self.paths.join(", ")));
+        let routes = self.routes.fallback(not_found).with_state(self.metrics);
+        Ok(HttpServer { listener: TcpListener::from_std(listener)?, routes })
     }
+}
 
-    async fn converse(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
-        let mut lines = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
-        let request = lines.next_line().await?.unwrap_or_default();
-        // Closing with headers unread would reset the connection, and lose the answer.
-        while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-
-        let mut words = request.split([' ', '?']);
-        let (method, path) = (words.next().unwrap_or_default(), words.next().unwrap_or_default());
-        let (status, body) = self.answer(method, path).await?;
-        let reply = format!(
-            "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n\
-             Content-Length: {}\r\nConnection: close\r\n\r\n{}",
-            body.len(),
-            if method == "HEAD" { "" } else { &body }
-        );
-        stream.write_all(reply.as_bytes()).await
-    }
-
-    async fn answer(&self, method: &str, path: &str) -> io::Result<(&'static str, String)> {
-        // OPTIONS is what HAProxy's health checks send unless told otherwise.
-        if !matches!(method, "GET" | "HEAD" | "OPTIONS") {
-            return Ok(("405 Method Not Allowed", "use GET\n".into()));
-        }
-        if path == "/metrics" {
-            let metrics = self.metrics.clone();
-            return Ok(("200 OK", tokio::task::spawn_blocking(move || metrics.render()).await?));
-        }
-        Ok(match self.checks.get(path).map(|check| check()) {
-            Some(Ok(why)) => ("200 OK", why + "\n"),
-            Some(Err(why)) => ("503 Service Unavailable", why + "\n"),
-            None => {
-                let known = self.checks.keys().fold("/metrics".into(), |all, path| format!("{all}, {path}"));
-                ("404 Not Found", format!("try {known}\n"))
-            }
-        })
-    }
+async fn scrape(State(metrics): State<Metrics>) -> Result<impl IntoResponse, StatusCode> {
+    let text = tokio::task::spawn_blocking(move || metrics.render()).await;
+    let text = text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text))
 }
 
 impl HttpServer {
@@ -103,26 +99,37 @@ impl HttpServer {
 
     /// Answers requests until dropped.
     pub async fn serve(self) {
-        let mut conversations = JoinSet::new();
+        self.serve_within(REQUEST_TIME).await
+    }
+
+    async fn serve_within(self, request_time: Duration) {
+        let mut http = http1::Builder::new();
+        // A script may shut down its sending half as soon as it has written its request.
+        http.keep_alive(false).half_close(true).max_buf_size(MAX_REQUEST_BYTES);
+        let mut connections = JoinSet::new();
         let mut by_age = VecDeque::<AbortHandle>::new();
         loop {
             let Ok((stream, _)) = self.listener.accept().await else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            while conversations.try_join_next().is_some() {}
-            by_age.retain(|conversation| !conversation.is_finished());
+            while connections.try_join_next().is_some() {}
+            by_age.retain(|connection| !connection.is_finished());
             if by_age.len() == MAX_CONNECTIONS {
                 by_age.pop_front().inspect(AbortHandle::abort);
             }
-            let conversation = self.endpoints.clone().converse(stream);
-            by_age.push_back(conversations.spawn(tokio::time::timeout(REQUEST_TIME, conversation)));
+            let connection =
+                http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.routes.clone()));
+            by_age.push_back(connections.spawn(tokio::time::timeout(request_time, connection)));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
     use super::*;
 
     fn start() -> SocketAddr {
@@ -152,7 +159,9 @@ mod tests {
             ("GET /health/primary", 503, "a replica\n"),
             ("GET /metrics", 200, "synod_log_lines_dropped_total 0.0\n"),
             ("GET /", 404, "try /metrics, /health, /health/primary\n"),
-            ("\0\u{1}garbage", 405, "use GET\n"),
+            ("OPTIONS /health/primary", 503, "a replica\n"),
+            ("POST /health", 405, "\r\n\r\n"),
+            ("\0\u{1}garbage", 400, "\r\n\r\n"),
         ] {
             let reply = ask(address, request).await;
             assert!(reply.starts_with(&format!("HTTP/1.1 {status}")) && reply.ends_with(ending), "{reply}");
@@ -169,5 +178,39 @@ mod tests {
         assert!(ask(address, "GET /health").await.ends_with("up\n"));
         let evicted = tokio::time::timeout(REQUEST_TIME / 2, silent[0].read_u8()).await;
         assert!(evicted.expect("the oldest connection is still open").is_err());
+    }
+
+    #[tokio::test]
+    async fn a_client_that_has_stopped_sending_still_gets_its_answer() {
+        let mut stream = TcpStream::connect(start()).await.unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.contains("text/plain; version=0.0.4") && reply.contains("process_open_fds"), "{reply}");
+    }
+
+    #[tokio::test]
+    async fn an_endless_request_is_cut_off_at_once() {
+        let mut stream = TcpStream::connect(start()).await.unwrap();
+        stream.write_all(&[b'A'; 2 * MAX_REQUEST_BYTES]).await.unwrap();
+        let ended = tokio::time::timeout(REQUEST_TIME / 2, stream.read_to_end(&mut Vec::new())).await;
+        assert!(ended.is_ok(), "the server is still reading");
+    }
+
+    #[tokio::test]
+    async fn a_slow_request_runs_out_of_time() {
+        let server = Endpoints::new(Metrics::new()).bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut stream = TcpStream::connect(server.local_addr().unwrap()).await.unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n").await.unwrap();
+        tokio::spawn(server.serve_within(Duration::from_millis(100)));
+        // Too few headers for any limit on size to end the request.
+        for _ in 0..90 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            if stream.write_all(b"Slow: yes\r\n").await.is_err() {
+                return;
+            }
+        }
+        panic!("the connection is still open");
     }
 }
