@@ -78,7 +78,7 @@ pub fn publish(history: &History, title: &str, dir: &Path) -> Result<Summary> {
     let summary = Summary::of(history);
     fs::write(dir.join("verdicts.txt"), summary.to_string())?;
     fs::write(dir.join(SUMMARY_FILE), serde_json::to_string_pretty(&summary)?)?;
-    fs::write(dir.join("plot.svg"), plot::draw(history, title))?;
+    plot::draw(history, title, &dir.join("plot.svg"))?;
     Ok(summary)
 }
 

@@ -1,141 +1,131 @@
 //! Rate and latency of the recorded commits over time, with each fault as a band behind them, as SVG.
 
+use std::path::Path;
+
+use anyhow::Result;
+use plotters::coord::ranged1d::ValueFormatter;
+use plotters::coord::types::RangedCoordf64;
+use plotters::prelude::*;
+
 use crate::history::{History, Injection, Micros};
 
-const WIDTH: f64 = 1400.0;
-const LEFT: f64 = 70.0;
-const RIGHT: f64 = WIDTH - 20.0;
-const PANEL_HEIGHT: f64 = 170.0;
-/// Room above it for the faults' names.
-const RATE_TOP: f64 = 150.0;
-const LATENCY_TOP: f64 = RATE_TOP + PANEL_HEIGHT + 35.0;
-const BOTTOM: f64 = LATENCY_TOP + PANEL_HEIGHT;
-/// Latency runs from 0.1 ms over this many powers of ten.
-const DECADES: f64 = 5.0;
 const BUCKETS: u64 = 600;
+/// In milliseconds. A latency outside this range is drawn at its edge.
+const LATENCIES: std::ops::Range<f64> = 0.1..10_000.0;
+const FAULT_COLOUR: RGBColor = RGBColor(200, 70, 10);
 
-pub fn draw(history: &History, title: &str) -> String {
-    let acknowledged = history.acknowledged();
+/// Seconds across, and `Y` upward.
+type Panel<'a, 'b, Y> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, Y>>;
+
+pub fn draw(history: &History, title: &str, file: &Path) -> Result<()> {
     let end = history.transactions.iter().map(|t| t.span.ended).max().unwrap_or(0).max(1_000_000);
-    let bucket = (end / BUCKETS).max(100_000);
-    let mut latencies = vec![Vec::new(); (end / bucket + 1) as usize];
-    for span in acknowledged {
-        latencies[(span.ended / bucket) as usize].push(span.ended - span.began);
+    let width = (end / BUCKETS).max(100_000);
+    let mut buckets = vec![Vec::new(); (end / width + 1) as usize];
+    for span in history.acknowledged() {
+        buckets[(span.ended / width) as usize].push(span.ended - span.began);
     }
-    latencies.iter_mut().for_each(|bucket| bucket.sort_unstable());
+    buckets.iter_mut().for_each(|latencies| latencies.sort_unstable());
+    let buckets: Vec<_> = (0..).map(|index| seconds(index * width + width / 2)).zip(buckets).collect();
+    let rates = buckets.iter().map(|(at, latencies)| (*at, latencies.len() as f64 / seconds(width)));
+    let peak = rates.clone().map(|(_, rate)| rate).fold(1.0, f64::max);
 
-    let axis = TimeAxis { end, bucket };
-    let bands = axis.bands(&history.injections);
-    let height = BOTTOM + 35.0;
-    format!(
-        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {WIDTH} {height}' font-family='sans-serif' \
-         font-size='11'>\n<rect width='100%' height='100%' fill='white'/>\n\
-         <text x='{LEFT}' y='22' font-size='15'>{title}</text>\n{bands}{}{}{}</svg>\n",
-        axis.rate_panel(&latencies),
-        axis.latency_panel(&latencies),
-        axis.ticks(),
-    )
-}
+    let page = SVGBackend::new(file, (1400, 620)).into_drawing_area();
+    page.fill(&WHITE)?;
+    let (upper, lower) = page.titled(title, ("sans-serif", 20))?.split_vertically(360);
+    let layout = |area| {
+        let mut builder = ChartBuilder::on(area);
+        builder.margin_left(10).margin_right(20).x_label_area_size(30).y_label_area_size(70);
+        builder
+    };
 
-struct TimeAxis {
-    end: Micros,
-    bucket: Micros,
-}
+    let mut rate = layout(&upper).margin_top(120).build_cartesian_2d(0.0..seconds(end), 0.0..peak * 1.05)?;
+    draw_background(&mut rate, "recorded commits a second", &history.injections)?;
+    rate.draw_series(LineSeries::new(rates, BLUE))?;
+    name_faults(&rate, &history.injections)?;
 
-impl TimeAxis {
-    fn x(&self, time: Micros) -> f64 {
-        LEFT + (RIGHT - LEFT) * (time as f64 / self.end as f64).min(1.0)
-    }
-
-    /// Names that would overlap are pushed to the right.
-    fn bands(&self, injections: &[Injection]) -> String {
-        let mut injections = Vec::from_iter(injections);
-        injections.sort_by_key(|injection| injection.span.began);
-        let (mut name_x, name_y, height) = (0.0_f64, RATE_TOP - 18.0, BOTTOM - RATE_TOP);
-        let band = |Injection { span, kind, detail }: &Injection| {
-            let x = self.x(span.began);
-            let width = (self.x(span.ended) - x).max(1.0);
-            name_x = (x + 4.0).max(name_x + 10.0);
-            let (kind, detail) = (escape(kind), escape(detail));
-            format!(
-                "<rect x='{x:.1}' y='{RATE_TOP}' width='{width:.1}' height='{height}' fill='#e8590c' opacity='0.15'>\
-                 <title>{kind} {detail}</title></rect>\n\
-                 <text transform='translate({name_x:.1} {name_y}) rotate(-75)' font-size='10' fill='#a33'>{kind}</text>\n"
-            )
+    let mut latency = layout(&lower).build_cartesian_2d(0.0..seconds(end), LATENCIES.log_scale())?;
+    draw_background(&mut latency, "latency in ms", &history.injections)?;
+    for (name, percent, colour) in
+        [("p99", 99, RGBColor(156, 54, 181)), ("median", 50, RGBColor(47, 158, 68))]
+    {
+        let point = |(at, latencies): &(f64, Vec<Micros>)| {
+            (*at, latencies[latencies.len() * percent / 100] as f64 / 1e3)
         };
-        injections.into_iter().map(band).collect()
+        // The line breaks where nothing was committed.
+        let stretches = buckets.split(|(_, latencies)| latencies.is_empty()).filter(|run| !run.is_empty());
+        let lines = stretches.map(|run| PathElement::new(Vec::from_iter(run.iter().map(point)), colour));
+        latency
+            .draw_series(lines)?
+            .label(name)
+            .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], colour));
     }
-
-    fn rate_panel(&self, latencies: &[Vec<Micros>]) -> String {
-        let rate = |bucket: &Vec<Micros>| bucket.len() as f64 * 1e6 / self.bucket as f64;
-        let top = (latencies.iter().map(rate).fold(1.0, f64::max) / 400.0).ceil() * 400.0;
-        let grid = (0..=4)
-            .map(|step| grid_line(RATE_TOP, step as f64 / 4.0, &format!("{}", top * step as f64 / 4.0)));
-        let line = self.line(RATE_TOP, "#1971c2", latencies.iter().map(|bucket| Some(rate(bucket) / top)));
-        grid.collect::<String>() + &line + &caption(RATE_TOP, "recorded commits a second")
-    }
-
-    fn latency_panel(&self, latencies: &[Vec<Micros>]) -> String {
-        let labels = ["0.1 ms", "1 ms", "10 ms", "100 ms", "1 s", "10 s"].into_iter().enumerate();
-        let grid: String =
-            labels.map(|(step, label)| grid_line(LATENCY_TOP, step as f64 / DECADES, label)).collect();
-        let percentile = |percent: usize, colour| {
-            let level = |bucket: &Vec<Micros>| {
-                Some((*bucket.get(bucket.len() * percent / 100)? as f64 / 100.0).log10() / DECADES)
-            };
-            self.line(LATENCY_TOP, colour, latencies.iter().map(level))
-        };
-        let legend = "latency: <tspan fill='#2f9e44'>median</tspan> and <tspan fill='#9c36b5'>p99</tspan>";
-        grid + &percentile(99, "#9c36b5") + &percentile(50, "#2f9e44") + &caption(LATENCY_TOP, legend)
-    }
-
-    /// A line through each bucket's level, from 0 to 1, broken where there is none.
-    fn line(&self, top: f64, colour: &str, levels: impl Iterator<Item = Option<f64>>) -> String {
-        let (mut path, mut pen) = (String::new(), 'M');
-        for (index, level) in levels.enumerate() {
-            if let Some(level) = level {
-                path += &format!(
-                    "{pen}{:.1} {:.1}",
-                    self.x(index as u64 * self.bucket + self.bucket / 2),
-                    y(top, level)
-                );
-            }
-            pen = if level.is_some() { 'L' } else { 'M' };
-        }
-        format!("<path d='{path}' fill='none' stroke='{colour}'/>\n")
-    }
-
-    fn ticks(&self) -> String {
-        let seconds = self.end / 1_000_000;
-        let step = [1, 5, 10, 30, 60, 300].into_iter().find(|step| seconds / step <= 20).unwrap_or(1800);
-        let tick = |second| {
-            format!(
-                "<text x='{:.1}' y='{}' text-anchor='middle'>{second} s</text>\n",
-                self.x(second * 1_000_000),
-                BOTTOM + 18.0
-            )
-        };
-        (0..=seconds).step_by(step as usize).map(tick).collect()
-    }
+    latency.configure_series_labels().position(SeriesLabelPosition::UpperRight).draw()?;
+    Ok(page.present()?)
 }
 
-fn y(top: f64, level: f64) -> f64 {
-    top + PANEL_HEIGHT * (1.0 - level.clamp(0.0, 1.0))
+/// Draws the axes, and a band for each fault.
+fn draw_background<Y>(panel: &mut Panel<Y>, caption: &str, faults: &[Injection]) -> Result<()>
+where
+    Y: Ranged<ValueType = f64> + ValueFormatter<f64>,
+{
+    let (time, level) = (|at: &f64| format!("{at} s"), |level: &f64| format!("{}", *level as f32));
+    let mut mesh = panel.configure_mesh();
+    mesh.disable_x_mesh().max_light_lines(0).y_labels(6).y_desc(caption);
+    mesh.x_label_formatter(&time).y_label_formatter(&level).draw()?;
+    let levels = panel.y_range();
+    panel.draw_series(faults.iter().map(|Injection { span, .. }| {
+        let corners = [(seconds(span.began), levels.start), (seconds(span.ended), levels.end)];
+        Rectangle::new(corners, FAULT_COLOUR.mix(0.15).filled())
+    }))?;
+    Ok(())
 }
 
-fn grid_line(top: f64, level: f64, label: &str) -> String {
-    let y = y(top, level);
-    format!(
-        "<path d='M{LEFT} {y:.1}H{RIGHT}' stroke='#ddd'/><text x='{}' y='{:.1}' text-anchor='end'>{label}</text>\n",
-        LEFT - 6.0,
-        y + 4.0,
-    )
+/// Writes each fault's kind above its band. Names that would overlap are pushed to the right.
+fn name_faults(panel: &Panel<RangedCoordf64>, faults: &[Injection]) -> Result<()> {
+    let mut faults = Vec::from_iter(faults);
+    faults.sort_by_key(|fault| fault.span.began);
+    let style = ("sans-serif", 12).into_font().transform(FontTransform::Rotate270).color(&FAULT_COLOUR);
+    let (top, mut free) = (panel.y_range().end, 0);
+    for fault in faults {
+        let corner = (seconds(fault.span.began), top);
+        let x = panel.backend_coord(&corner).0;
+        let shift = (free - x).max(0);
+        free = x + shift + 10;
+        let name = Text::new(fault.kind.clone(), (shift, -4), &style);
+        panel.plotting_area().draw(&(EmptyElement::at(corner) + name))?;
+    }
+    Ok(())
 }
 
-fn caption(top: f64, text: &str) -> String {
-    format!("<text x='{LEFT}' y='{}' font-weight='bold'>{text}</text>\n", top - 5.0)
+fn seconds(time: Micros) -> f64 {
+    time as f64 / 1e6
 }
 
-fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;")
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::{Answer, Span, Transaction};
+
+    /// A run that went badly is the one whose plot is wanted, so no history may fail to be drawn.
+    #[test]
+    fn an_empty_history_and_one_off_the_scale_are_drawn() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("plot.svg");
+        let mut history = History::default();
+        draw(&history, "nothing", &file).unwrap();
+
+        history.transactions = Vec::from([(5, 5), (0, 90_000_000)].map(|(began, ended)| Transaction {
+            mark: ended,
+            member: None,
+            span: Span { began, ended },
+            id: None,
+            findings: Vec::new(),
+            writes: Vec::new(),
+            answer: Answer::Committed(None),
+        }));
+        let span = Span { began: 95_000_000, ended: 99_000_000 };
+        history.injections.push(Injection { span, kind: "<late>".into(), detail: String::new() });
+        draw(&history, "extremes", &file).unwrap();
+        assert!(std::fs::read_to_string(file).unwrap().contains("&lt;late&gt;"));
+    }
 }
