@@ -2,6 +2,7 @@
 
 import json
 
+from cluster import Cluster
 from shell import ROOT, Failure, run, wait_until
 
 HOST, LOGIN = "127.0.0.1", "bench"
@@ -48,35 +49,32 @@ class Synod(System):
         "uniform-interactive": [128, 192, 256],
     }
 
-    def synod(self, *words):
-        return run(self.options.binary, *words, "--dir", self.folder)
-
-    def status(self):
-        return json.loads(self.synod("status", "--json"))
+    def __init__(self, folder, options):
+        super().__init__(folder, options)
+        self.cluster = Cluster(options.binary, folder, options.port)
 
     def start(self):
         login = ["--user", LOGIN, "--password", LOGIN, "--database", LOGIN]
-        self.synod("up", "--port", self.options.port, *login, *self.options.up)
-        self.epoch = self.status()["epoch"]
+        self.cluster.create(*login, *self.options.up)
+        self.epoch = self.cluster.status()["epoch"]
 
     def stop(self):
-        if self.folder.exists():
-            self.synod("down")
+        self.cluster.down()
 
     def pids(self):
         router = [self.folder / "router.pid"] if self.options.router else []
         return [int(file.read_text()) for file in [*self.folder.glob("m*/*.pid"), *router]]
 
     def writer(self):
-        return ROUTER if self.options.router else self.status()["primary"]
+        return ROUTER if self.options.router else self.cluster.status()["primary"]
 
     def is_settled(self):
-        members = self.status()["members"]
+        members = self.cluster.status()["members"]
         return len({member[position] for member in members for position in ("chosen", "applied")}) == 1
 
     def check(self):
-        self.synod("verify")
-        if self.status()["epoch"] != self.epoch:
+        self.cluster.synod("verify")
+        if self.cluster.status()["epoch"] != self.epoch:
             raise Failure("the cluster failed over under the load")
 
 

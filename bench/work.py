@@ -152,7 +152,7 @@ def measure_open_loop(system, options):
     timing = ["--warmup=1s", f"--duration={trial_seconds(options)}s"]
     trials = []
     for rate in OPEN_LOOP_RATES:
-        result = json.loads(system.synod("load", *work, *timing, f"--rate={rate}", "--drop", "--json", "--quiet"))
+        result = system.cluster.load(*work, *timing, f"--rate={rate}", "--drop")
         trials.append({key: result[key] for key in ("offered", "rate", "p50_ms", "p99_ms", "p999_ms")})
         show("open-loop", f"{rate} due", result)
         settle(system)

@@ -21,7 +21,7 @@ reader is level with the filler, the same bytes cross the network twice.
 
 ## 20 GB behind
 
-`scripts/catch-up`, at a129c43, on one shared 32-core machine with a load average of 110 to 200. The lag was 256 KB
+`bench/catch-up`, at a129c43, on one shared 32-core machine with a load average of 110 to 200. The lag was 256 KB
 transactions, and 5,000 payments/s went on throughout.
 
 | | |

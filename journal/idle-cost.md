@@ -1,7 +1,7 @@
 # What an idle member costs, and how 200 clusters fit on one machine
 
 **The target:** an idle member takes at most 1% of a core and 64 MB, and `fleet status` answers within 2 s.
-Unless it says otherwise, a figure is from `scripts/fleet-cost` on one 32-core VM that others kept busy (load average 50 to 160), with TLS,
+Unless it says otherwise, a figure is from `bench/fleet-cost` on one 32-core VM that others kept busy (load average 50 to 160), with TLS,
 and clusters of 3, 4 and 5 in turn.
 
 ## CPU is wake-ups

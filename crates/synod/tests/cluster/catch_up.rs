@@ -1,6 +1,6 @@
 //! A member that is far behind catches up from the log, and holds nobody up meanwhile.
 //!
-//! `scripts/catch-up` does the same with tens of gigabytes, and measures it.
+//! `bench/catch-up` does the same with tens of gigabytes, and measures it.
 
 use crate::support::*;
 

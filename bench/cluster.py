@@ -1,0 +1,68 @@
+"""The one way in which a benchmark starts, asks and harms a Synod cluster on this machine."""
+
+import json
+import os
+import signal
+import urllib.request
+from pathlib import Path
+
+from shell import run
+
+BOTH = ("store", "log")
+STORE_METRICS_OFFSET = 40
+
+
+class Cluster:
+    """A folder for `synod up`. Leaving a `with` block stops whatever runs in it."""
+
+    def __init__(self, binary, folder, port):
+        self.binary, self.folder, self.port = binary, Path(folder), port
+        self.frozen = set()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.down()
+
+    def synod(self, *words):
+        return run(self.binary, *words, "--dir", self.folder)
+
+    def create(self, *flags):
+        self.synod("up", "--port", self.port, *flags)
+
+    def down(self):
+        for member in list(self.frozen):
+            self.wake(member)
+        if (self.folder / "m1").exists():
+            self.synod("down")
+
+    def status(self):
+        return json.loads(self.synod("status", "--json"))
+
+    def load(self, *flags):
+        """Returns the report of `synod load`, which fails unless every acknowledged payment is there."""
+        return json.loads(self.synod("load", "--json", "--quiet", *flags))
+
+    def metric(self, member, name):
+        """A metric of the member's store."""
+        with urllib.request.urlopen(f"http://127.0.0.1:{self.port + STORE_METRICS_OFFSET + member}/metrics") as page:
+            return next(float(line.split()[1]) for line in page if line.startswith(f"{name} ".encode()))
+
+    def pids(self, member, processes=BOTH):
+        return [int((self.folder / f"m{member}/{process}.pid").read_text()) for process in processes]
+
+    def signal(self, member, number, processes=BOTH):
+        for pid in self.pids(member, processes):
+            os.kill(pid, number)
+
+    def kill(self, member, processes=BOTH):
+        self.signal(member, signal.SIGKILL, processes)
+
+    def freeze(self, member):
+        self.frozen.add(member)
+        self.signal(member, signal.SIGSTOP)
+
+    def wake(self, member):
+        self.signal(member, signal.SIGCONT)
+        self.frozen.discard(member)
