@@ -57,8 +57,9 @@ fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SE
 	@scripts/fuzz $(or $(FUZZ_SECONDS),600)
 
 .PHONY: lint
-lint: ## Check the format, and run clippy with warnings denied
-	@scripts/packages build
+lint: ## Check the format, and run clippy, ruff and shellcheck with warnings denied
+	@scripts/packages build lint
+	scripts/lint-scripts
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 

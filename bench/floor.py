@@ -23,7 +23,9 @@ def sync_us(folder):
     with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
         file.write(bytes(BLOCK * BLOCKS))
         os.fsync(file.fileno())
-        return median_us(lambda index: (os.pwrite(file.fileno(), b"x" * BLOCK, index * BLOCK), os.fdatasync(file.fileno())))
+        return median_us(
+            lambda index: (os.pwrite(file.fileno(), b"x" * BLOCK, index * BLOCK), os.fdatasync(file.fileno()))
+        )
 
 
 def round_trip_us():

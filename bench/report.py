@@ -70,7 +70,9 @@ def comparisons(systems):
 def markdown_table(header, rows):
     """A heading that starts with `>` is aligned to the right."""
     rule = ["--:" if title.startswith(">") else "---" for title in header]
-    return "\n".join("| " + " | ".join(map(str, row)) + " |" for row in [[title.lstrip(">") for title in header], rule, *rows])
+    return "\n".join(
+        "| " + " | ".join(map(str, row)) + " |" for row in [[title.lstrip(">") for title in header], rule, *rows]
+    )
 
 
 def ratio_table(systems):
@@ -86,9 +88,22 @@ def ratio_table(systems):
 
 def detail_table(systems):
     columns = {"threads": ",", "rate": ",.0f", "p50_ms": ".2f", "p99_ms": ".2f", "cpu_us": ",.0f", "catch_up_s": ".1f"}
-    header = ["System", "Row", ">Threads", ">Commits/s", ">p50, ms", ">p99, ms", ">CPU, µs/commit", ">Replicas' catch-up, s"]
+    header = [
+        "System",
+        "Row",
+        ">Threads",
+        ">Commits/s",
+        ">p50, ms",
+        ">p99, ms",
+        ">CPU, µs/commit",
+        ">Replicas' catch-up, s",
+    ]
     lines = [
-        [SYSTEMS[name].title, row, *(format(result[key], form) if key in result else "" for key, form in columns.items())]
+        [
+            SYSTEMS[name].title,
+            row,
+            *(format(result[key], form) if key in result else "" for key, form in columns.items()),
+        ]
         for name, rows in systems.items()
         for row, result in rows.items()
     ]
@@ -108,9 +123,13 @@ def plot(systems, file):
             closed.plot(*zip(*[(trial["rate"], trial["p99_ms"]) for trial in trials]), "o-", label=SYSTEMS[name].title)
     trials = systems.get("synod", {}).get("open-loop", {}).get("trials", [])
     for key, label, style in [("p999_ms", "p99.9", "o:"), ("p99_ms", "p99", "o-"), ("p50_ms", "p50", "o--")]:
-        opened.plot([trial["rate"] for trial in trials], [trial[key] for trial in trials], style, color="C0", label=label)
+        opened.plot(
+            [trial["rate"] for trial in trials], [trial[key] for trial in trials], style, color="C0", label=label
+        )
 
-    closed.set(title="Zipf transfers, sysbench: p99 as threads are added", xscale="log", yscale="log", ylabel="latency, ms")
+    closed.set(
+        title="Zipf transfers, sysbench: p99 as threads are added", xscale="log", yscale="log", ylabel="latency, ms"
+    )
     opened.set(title="Synod: Zipf double-entry payments, open loop", xlim=0)
     for axis in (closed.xaxis, closed.yaxis):
         axis.set_major_locator(ticker.LogLocator(subs=(1, 3)))
@@ -139,7 +158,9 @@ def write(results, folder):
         "Every run, trials included, is in [benchmarks.json](benchmarks.json)."
     ).format(**results["setting"])
     figure = "![Latency against load](benchmarks.png)"
-    section = "\n\n".join([BEGIN, setting, ratio_table(results["systems"]), figure, detail_table(results["systems"]), END])
+    section = "\n\n".join(
+        [BEGIN, setting, ratio_table(results["systems"]), figure, detail_table(results["systems"]), END]
+    )
     page = folder / "benchmarks.md"
     text = page.read_text() if page.exists() else f"{BEGIN}{END}\n"
     page.write_text(text.partition(BEGIN)[0] + section + text.partition(END)[2])

@@ -25,7 +25,12 @@ def run(*command, **environment):
     command = [str(word) for word in command]
     try:
         done = subprocess.run(
-            command, env={**os.environ, **environment}, capture_output=True, text=True, timeout=PATIENCE_SECONDS
+            command,
+            env={**os.environ, **environment},
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_SECONDS,
+            check=False,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise Failure(f"{error}; `make bench` builds and installs what is needed") from None

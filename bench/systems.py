@@ -83,7 +83,14 @@ class Peer(System):
     environment = {}
 
     def start(self):
-        run(ROOT / "bench/peers/peer", "up", self.kind, self.folder, PEER_PORT=str(self.options.port), **self.environment)
+        run(
+            ROOT / "bench/peers/peer",
+            "up",
+            self.kind,
+            self.folder,
+            PEER_PORT=str(self.options.port),
+            **self.environment,
+        )
 
     def stop(self):
         if (self.folder / "kind").exists():

@@ -137,7 +137,7 @@ def measure_transfers(system, rows, options):
 def parse_sysbench(output):
     committed = int(re.search(r"total number of events:\s+(\d+)", output)[1])
     seconds = float(re.search(r"total time:\s+([\d.]+)s", output)[1])
-    buckets = [(float(ms), int(count)) for ms, count in re.findall(r"^\s*([\d.]+) \|[* ]*(\d+)$", output, re.M)]
+    buckets = [(float(ms), int(count)) for ms, count in re.findall(r"^\s*([\d.]+) \|[* ]*(\d+)$", output, re.MULTILINE)]
 
     def percentile(share):
         running = accumulate(count for _, count in buckets)

@@ -49,8 +49,15 @@ class Session:
     def __init__(self, cluster, member, flags=0):
         self.record, self.member = cluster.record, member
         self.connection = pymysql.connect(
-            host="127.0.0.1", port=cluster.port + member, user="synod", password=PASSWORD, database="synod",
-            autocommit=None, read_timeout=20, client_flag=CLIENT.MULTI_STATEMENTS | flags)
+            host="127.0.0.1",
+            port=cluster.port + member,
+            user="synod",
+            password=PASSWORD,
+            database="synod",
+            autocommit=None,
+            read_timeout=20,
+            client_flag=CLIENT.MULTI_STATEMENTS | flags,
+        )
 
     def ask(self, sql):
         began, rows, error, text = time.monotonic(), (), None, ""
@@ -93,7 +100,7 @@ class Cluster:
         return [self.synod, *map(str, words), "--dir", self.folder]
 
     def run(self, *words):
-        done = subprocess.run(self.command(*words), capture_output=True, text=True, timeout=120)
+        done = subprocess.run(self.command(*words), capture_output=True, text=True, timeout=120, check=False)
         self.record.note(command=words, status=done.returncode, said=done.stdout + done.stderr)
         return done
 

@@ -170,7 +170,7 @@ def majority_lost(cluster, rng):
 
 def tracked_position(packet):
     text = packet.partition(b"synod_position")[2]
-    return int(text[1:1 + text[0]]) if text else None
+    return int(text[1 : 1 + text[0]]) if text else None
 
 
 def watch_positions(cluster, member, stop):
@@ -181,9 +181,11 @@ def watch_positions(cluster, member, stop):
             session = Session(cluster, member, CLIENT.SESSION_TRACK | DEPRECATE_EOF)
             while not stop.wait(0.02):
                 *_, row, end = session.packets("SELECT synod_position(), COUNT(*) FROM marks")
-                shown, tracked = int(row[1:1 + row[0]]), tracked_position(end)
+                shown, tracked = int(row[1 : 1 + row[0]]), tracked_position(end)
                 held = tracked == shown >= highest
-                cluster.record.require("each read reports its position, never a lower", held, (member, highest, row, end))
+                cluster.record.require(
+                    "each read reports its position, never a lower", held, (member, highest, row, end)
+                )
                 highest = shown
         except pymysql.Error:
             pass

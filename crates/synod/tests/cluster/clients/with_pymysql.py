@@ -69,7 +69,9 @@ def options_change_the_conversation():
 
 def a_large_result_streams(connection):
     count = 20_000
-    connection.cursor().executemany("INSERT INTO t (id, raw) VALUES (%s, %s)", [(10 + n, EVERY_BYTE) for n in range(count)])
+    connection.cursor().executemany(
+        "INSERT INTO t (id, raw) VALUES (%s, %s)", [(10 + n, EVERY_BYTE) for n in range(count)]
+    )
     connection.commit()
     cursor = connection.cursor(pymysql.cursors.SSCursor)
     cursor.execute("SELECT raw FROM t WHERE id >= 10")

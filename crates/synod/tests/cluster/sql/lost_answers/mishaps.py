@@ -36,8 +36,15 @@ def primary_dies(connection):
 
 
 def connect():
-    return Unlucky(host="127.0.0.1", port=int(port), user=user, password=password, database=database,
-                   autocommit=True, read_timeout=30)
+    return Unlucky(
+        host="127.0.0.1",
+        port=int(port),
+        user=user,
+        password=password,
+        database=database,
+        autocommit=True,
+        read_timeout=30,
+    )
 
 
 def pay(cursor):
@@ -61,5 +68,5 @@ for mishap in (answer_lost, request_lost, request_delayed, primary_dies):
 while True:
     with contextlib.suppress(pymysql.OperationalError), connect() as check, check.cursor() as cursor:
         cursor.execute("SELECT balance FROM accounts")
-        print(f"{len(ids)} payments, balances {tuple(balance for balance, in cursor)}")
+        print(f"{len(ids)} payments, balances {tuple(balance for (balance,) in cursor)}")
         break

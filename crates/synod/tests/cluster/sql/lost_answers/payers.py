@@ -12,8 +12,15 @@ stop = threading.Event()
 
 
 def connect():
-    return pymysql.connect(host="127.0.0.1", port=int(port), user=user, password=password, database=database,
-                           read_timeout=30, client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS)
+    return pymysql.connect(
+        host="127.0.0.1",
+        port=int(port),
+        user=user,
+        password=password,
+        database=database,
+        read_timeout=30,
+        client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
+    )
 
 
 def asking(payments):
@@ -30,8 +37,11 @@ def one_round_trip(payments):
 
 def by_key(payments):
     for payment in payments:
-        commit_by_key(connect, lambda cursor: cursor.execute("INSERT INTO payment_keys VALUES (%s, %s)", payment),
-                      lambda cursor: cursor.execute(PAY, payment))
+        commit_by_key(
+            connect,
+            lambda cursor: cursor.execute("INSERT INTO payment_keys VALUES (%s, %s)", payment),
+            lambda cursor: cursor.execute(PAY, payment),
+        )
         time.sleep(0.02)
 
 
