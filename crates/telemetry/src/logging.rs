@@ -1,23 +1,23 @@
-//! Sends `tracing` events to standard error, through `tracing-appender`'s queue and thread.
+//! Sends `tracing` events to standard error, through a thread of their own.
 //!
 //! A reader that stops reading must not cost the lease, so callers never wait: when the queue is
 //! full, lines are dropped, and a later line says how many.
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicUsize;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tracing::level_filters::LevelFilter;
-use tracing_appender::non_blocking::{ErrorCounter, NonBlocking, NonBlockingBuilder};
 
 /// A failover takes a few lines, so this covers a long stall in about 200 KiB.
 const QUEUED_LINES: usize = 1024;
-/// How long [`flush`] waits for a reader that may never come.
+/// How long a process that is ending waits for a reader that may never come.
 const FLUSH_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Names the file that standard error is appended to, where no service manager keeps that small.
@@ -30,90 +30,80 @@ static QUEUE: OnceLock<Queue> = OnceLock::new();
 /// Starts logging at the level that `SYNOD_LOG` names, `info` by default. Later calls do nothing.
 pub fn init() {
     let level = std::env::var("SYNOD_LOG").ok().and_then(|name| name.parse().ok());
-    let queue =
-        QUEUE.get_or_init(|| Queue::start(io::stderr(), std::env::var_os(ROTATE_VARIABLE).map(Into::into)));
+    let queue = QUEUE.get_or_init(|| match std::env::var_os(ROTATE_VARIABLE) {
+        Some(path) => Queue::start(Rotating { out: io::stderr(), path: path.into(), limit: ROTATE_AT_BYTES }),
+        None => Queue::start(io::stderr()),
+    });
     let subscriber = tracing_subscriber::fmt().with_max_level(level.unwrap_or(LevelFilter::INFO));
-    subscriber.with_target(false).with_writer(|| queue.writer_for_one_line()).try_init().ok();
+    subscriber.with_target(false).with_writer(move || queue).try_init().ok();
 }
 
-/// Waits briefly for queued lines to be written. Call it before the process exits or aborts, and
-/// after a line that a crash should not lose.
+/// Waits briefly for queued lines to be written. Call it before the process exits or aborts.
 pub fn flush() {
-    QUEUE.get().inspect(|queue| queue.flush());
+    let deadline = Instant::now() + FLUSH_PATIENCE;
+    while QUEUE.get().is_some_and(|queue| queue.counts.unwritten.load(Relaxed) > 0)
+        && Instant::now() < deadline
+    {
+        thread::sleep(Duration::from_millis(1));
+    }
 }
 
-pub(crate) fn dropped() -> usize {
-    QUEUE.get().map_or(0, |queue| queue.counts.dropped())
+pub(crate) fn dropped() -> u64 {
+    QUEUE.get().map_or(0, |queue| queue.counts.dropped.load(Relaxed))
 }
 
 struct Queue {
-    lines: NonBlocking,
+    lines: SyncSender<Vec<u8>>,
     counts: Arc<Counts>,
 }
 
 #[derive(Default)]
 struct Counts {
-    offered: AtomicUsize,
-    written: AtomicUsize,
-    dropped: OnceLock<ErrorCounter>,
-}
-
-impl Counts {
-    fn dropped(&self) -> usize {
-        self.dropped.get().map_or(0, ErrorCounter::dropped_lines)
-    }
+    unwritten: AtomicU64,
+    dropped: AtomicU64,
 }
 
 impl Queue {
-    fn start(out: impl Write + Send + 'static, rotated: Option<PathBuf>) -> Self {
+    fn start(out: impl Write + Send + 'static) -> Self {
+        let (lines, queued) = mpsc::sync_channel(QUEUED_LINES);
         let counts = Arc::new(Counts::default());
-        let sink = Sink { out, rotated, counts: counts.clone(), reported_drops: 0 };
-        let builder = NonBlockingBuilder::default().lossy(true).buffered_lines_limit(QUEUED_LINES);
-        let (lines, guard) = builder.thread_name("logging").finish(sink);
-        // Dropping the guard is the library's way to flush. But that ends logging for good, and if
-        // the queue is full it prints to standard output, which may be the same blocked pipe.
-        std::mem::forget(guard);
-        counts.dropped.get_or_init(|| lines.error_counter());
+        let shared = counts.clone();
+        let writer = thread::Builder::new().name("logging".into());
+        writer.spawn(move || drain(queued, out, &shared)).expect("cannot start the logging thread");
         Self { lines, counts }
     }
+}
 
-    /// The formatter asks for a writer for each event, and hands it the whole event in one write.
-    fn writer_for_one_line(&self) -> NonBlocking {
-        self.counts.offered.fetch_add(1, Relaxed);
-        self.lines.clone()
-    }
-
-    fn flush(&self) {
-        let (counts, deadline) = (&self.counts, Instant::now() + FLUSH_PATIENCE);
-        while counts.written.load(Relaxed) + counts.dropped() < counts.offered.load(Relaxed)
-            && Instant::now() < deadline
-        {
-            thread::sleep(Duration::from_millis(1));
+/// Write errors are ignored: there is nowhere left to report them.
+fn drain(queued: Receiver<Vec<u8>>, mut out: impl Write, counts: &Counts) {
+    let mut reported = 0;
+    for line in queued {
+        out.write_all(&line).ok();
+        let dropped = counts.dropped.load(Relaxed);
+        if dropped > reported {
+            writeln!(out, "{} log lines were dropped: their reader is too slow", dropped - reported).ok();
+            reported = dropped;
         }
+        counts.unwritten.fetch_sub(1, Relaxed);
     }
 }
 
-/// What the logging thread writes each line to.
-struct Sink<W> {
+/// Appends to a file, and moves what it holds to `FILE.1` whenever it reaches a limit.
+struct Rotating<W> {
+    /// Opened for appending, so it follows the file when that is emptied.
     out: W,
-    /// The file behind `out`, if it is ours to keep small.
-    rotated: Option<PathBuf>,
-    counts: Arc<Counts>,
-    reported_drops: usize,
+    path: PathBuf,
+    limit: u64,
 }
 
-impl<W: Write> Write for Sink<W> {
-    /// Errors are ignored, since there is nowhere left to report them.
+impl<W: Write> Write for Rotating<W> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.rotated.as_deref().inspect(|file| rotate_if_full(file));
-        self.out.write_all(line).ok();
-        let unreported = self.counts.dropped() - self.reported_drops;
-        if unreported > 0 {
-            writeln!(self.out, "{unreported} log lines were dropped: their reader is too slow").ok();
-            self.reported_drops += unreported;
+        if fs::metadata(&self.path).is_ok_and(|file| file.len() >= self.limit) {
+            // It is emptied even if the copy fails, as it will on a full disk.
+            fs::copy(&self.path, self.path.with_added_extension("1")).ok();
+            fs::File::create(&self.path).ok();
         }
-        self.counts.written.fetch_add(1, Relaxed);
-        Ok(line.len())
+        self.out.write(line)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -121,13 +111,19 @@ impl<W: Write> Write for Sink<W> {
     }
 }
 
-/// Moves what a full file holds to `FILE.1`. Standard error was opened for appending, so it follows
-/// the file when that is emptied.
-fn rotate_if_full(file: &Path) {
-    if fs::metadata(file).is_ok_and(|file| file.len() >= ROTATE_AT_BYTES) {
-        // It is emptied even if the copy fails, as it will on a full disk.
-        fs::copy(file, file.with_added_extension("1")).ok();
-        fs::File::create(file).ok();
+/// The formatter hands over each event whole, in one write.
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.counts.unwritten.fetch_add(1, Relaxed);
+        if self.lines.try_send(line.to_vec()).is_err() {
+            self.counts.unwritten.fetch_sub(1, Relaxed);
+            self.counts.dropped.fetch_add(1, Relaxed);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -138,18 +134,15 @@ mod tests {
     #[test]
     fn a_blocked_pipe_costs_lines_but_stalls_nobody() {
         let (reader, writer) = io::pipe().unwrap();
-        let queue = Queue::start(writer, None);
+        let queue = Queue::start(writer);
         for _ in 0..100_000 {
-            queue.writer_for_one_line().write_all(b"a line that nobody reads\n").unwrap();
+            (&queue).write_all(b"a line that nobody reads\n").unwrap();
         }
-        let dropped = queue.counts.dropped();
+        let dropped = queue.counts.dropped.load(Relaxed);
+        drop(queue);
 
-        // The logging thread never ends, so there is no end of file to wait for.
-        let mut lines = io::BufRead::lines(io::BufReader::new(reader)).map(Result::unwrap);
-        let mut notices = 0;
-        for _ in dropped..100_000 {
-            notices += lines.by_ref().take_while(|line| line.contains("log lines were dropped")).count();
-        }
-        assert!(notices > 0);
+        let text = io::read_to_string(reader).unwrap();
+        assert!(text.contains("log lines were dropped"));
+        assert_eq!(text.matches("nobody reads").count() as u64 + dropped, 100_000);
     }
 }
