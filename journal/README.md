@@ -60,6 +60,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [idle-cost](idle-cost.md): what an idle member costs
 - [fleet-across-zones](fleet-across-zones.md): two hundred clusters
 - [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry
+- [libraries](libraries.md): HTTP, metrics, logs and plots, by hand or not
 
 ## Checking
 

@@ -27,7 +27,8 @@ aside, which was [a mistake](force.md).
 cannot record a batch at once; ours is two atomic additions, in about 250 lines that `promtool` checks in a test.
 Log lines go through a bounded queue and are dropped, and counted, when it is full, because a blocked pipe on the
 renewal path would cost the lease. The HTTP port evicts its oldest connection rather than refuse the newest, so that
-idle sockets cannot make a primary look dead to a load balancer.
+idle sockets cannot make a primary look dead to a load balancer. Libraries were [tried later](libraries.md), and
+most were kept.
 
 **`status` looks twice.** Its 2 s are spent as one survey of 1 s and, if anyone was silent or behind, a second of
 0.6 s. Time left needs two samples, and a frozen primary has usually been replaced while we waited for it.
