@@ -113,6 +113,7 @@ mod tests {
         let status = HistoryStatus { profile: policy(0, 0, 0).profile(Position(0)), ..Default::default() };
         let lags = [0, 25, 100, 101].map(|applied| status.bytes_after(Position(applied)));
         assert_eq!(lags, [1000, 750, 0, 0].map(Some));
+        assert_eq!((policy(0, 0, 0).bytes(), status.profile[31]), (1000, (Position(100), 0)));
     }
 
     #[test]
