@@ -102,6 +102,7 @@ fn is_sound_piece(piece: &Piece, epoch: Epoch) -> bool {
         Record::Epoch { .. } | Record::Batch(_) => true,
     };
     piece.after_epoch <= epoch
+        && piece.forks.iter().all(|fork| fork.epoch <= epoch)
         && piece.base.as_ref().is_none_or(|base| is_sound_base(base) && follows(base))
         && piece.entries.iter().all(is_sound_entry)
 }

@@ -11,6 +11,7 @@ mod disks;
 mod elections;
 mod forcing;
 mod forgotten_epochs;
+mod implausible;
 mod leases;
 mod members;
 mod reads;

@@ -1,0 +1,94 @@
+//! Messages that no sound peer can have sent are dropped whole, and reported.
+
+use synod_paxos::{Accept, Envelope, Event, Fork, Message, Output, Piece};
+use synod_sim::script::{A, B, C, Cluster, LEASE};
+use synod_types::{Base, Epoch, EpochStart, MemberId, Membership, Position, Record, Slot};
+
+fn is_refused(cluster: &Cluster, to: MemberId, envelope: Envelope) -> bool {
+    // The core is driven directly, since the oracle would object to a forgery that gets through.
+    let (mut core, mut outputs) = (cluster.core(to).clone(), Vec::new());
+    core.handle_message(cluster.now, envelope);
+    core.poll(cluster.now, &mut outputs);
+    outputs.iter().any(|output| matches!(output, Output::Event(Event::Implausible { .. })))
+}
+
+/// What A sends to C, which has missed all that was chosen: a base with two epochs, and one more entry.
+fn piece_for_c() -> (Cluster, Envelope, Accept) {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.elect(A, &[A, B]);
+    cluster.run_for(LEASE / 10, &[A, B]);
+    cluster.append(A);
+    let envelope = cluster.intercept(A, B).pop().unwrap();
+    let Message::Accept(mut accept) = envelope.message.clone() else { panic!("{envelope:?}") };
+    accept.piece.base = Some(Box::new(cluster.core(A).base().clone()));
+    (cluster, envelope, accept)
+}
+
+fn base(piece: &mut Piece) -> &mut Base {
+    piece.base.as_mut().unwrap()
+}
+
+fn first_row(piece: &mut Piece) -> &mut EpochStart {
+    &mut base(piece).epochs[0]
+}
+
+fn listing_a_twice() -> Membership {
+    let founders = Membership::founding([A, B].map(|member| (member, Default::default())));
+    let mut forged = serde_json::to_value(founders).unwrap();
+    forged["members"][1] = forged["members"][0].clone();
+    serde_json::from_value(forged).unwrap()
+}
+
+#[test]
+fn a_piece_that_no_log_could_hold_is_refused_from_a_leader_and_from_a_voter() {
+    type Flaw = (&'static str, fn(&mut Piece));
+    let flaws: [Flaw; 12] = [
+        ("an epoch above the sender's", |piece| (piece.base, piece.after_epoch) = (None, Epoch(91))),
+        ("a recovery forced in such an epoch", |piece| {
+            piece.forks.push(Fork { epoch: Epoch(9_000_001), from: (Epoch(0), Slot(1)) });
+        }),
+        ("entries that do not follow the base", |piece| piece.after = piece.after.next()),
+        ("a record of no voters", |piece| {
+            piece.entries[0].record = Record::Membership(Membership::default())
+        }),
+        ("a base of no voters", |piece| base(piece).membership = Membership::default()),
+        ("a member listed twice", |piece| base(piece).membership = listing_a_twice()),
+        ("an epoch opened twice", |piece| first_row(piece).epoch = piece.after_epoch),
+        ("two epochs opened in one slot", |piece| first_row(piece).slot = piece.after),
+        ("positions that go back", |piece| first_row(piece).after = Position(2)),
+        ("an epoch beyond the last slot", |piece| base(piece).epochs[1].slot = Slot(9)),
+        ("an epoch beyond the last position", |piece| base(piece).epochs[1].after = Position(2)),
+        ("a transaction of an epoch to come", |piece| base(piece).tip.id.epoch = Epoch(91)),
+    ];
+    let (cluster, envelope, accept) = piece_for_c();
+    let verdicts = |alter: fn(&mut Piece)| {
+        let mut accept = accept.clone();
+        alter(&mut accept.piece);
+        let fetched = Message::Fetched { epoch: accept.epoch, nonce: 0, piece: accept.piece.clone() };
+        [Message::Accept(accept), fetched]
+            .map(|message| is_refused(&cluster, C, Envelope { message, ..envelope.clone() }))
+    };
+    assert_eq!(verdicts(|_| ()), [false; 2]);
+    for (flaw, alter) in flaws {
+        assert_eq!(verdicts(alter), [true; 2], "{flaw}");
+    }
+}
+
+#[test]
+fn a_message_with_more_witnesses_than_a_node_keeps_is_refused() {
+    let (cluster, envelope, _) = piece_for_c();
+    let with = |count| Envelope { witnesses: vec![envelope.from; count], ..envelope.clone() };
+    assert_eq!([32, 33].map(|count| is_refused(&cluster, C, with(count))), [false, true]);
+}
+
+#[test]
+fn a_position_is_plausible_one_year_ahead_but_not_two() {
+    let (cluster, envelope, accept) = piece_for_c();
+    let is_refused_after = |years: u64| {
+        let mut accept = accept.clone();
+        base(&mut accept.piece).tip.position = Position(years * 365 * 86_400 * 30_000);
+        is_refused(&cluster, C, Envelope { message: Message::Accept(accept), ..envelope.clone() })
+    };
+    assert_eq!([1, 2].map(is_refused_after), [false, true]);
+}
