@@ -207,3 +207,24 @@ impl Log {
 fn fork(epoch: Epoch, slot: Slot, previous: Epoch) -> Option<Fork> {
     epoch.is_forced_since(previous).then_some(Fork { epoch, from: (previous, slot.previous()) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_drops_the_forks_that_it_removes_and_keeps_the_chosen_ones() {
+        let mut log = Log::new(Base::founding(Membership::default()));
+        let (chosen, cut) = (Epoch(5_000_001), Epoch(9_000_001));
+        for epoch in [chosen, cut] {
+            let record = Record::Epoch { previous: log.last_epoch(), primary: None };
+            log.push(Entry { slot: log.end().next(), epoch, position: Position(0), record });
+        }
+        log.choose_next();
+        log.cut(log.chosen());
+        assert_eq!(
+            log.marker(log.end()).forks,
+            [Fork { epoch: chosen, from: (Epoch(0), Base::FOUNDING_SLOT) }]
+        );
+    }
+}

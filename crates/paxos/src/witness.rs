@@ -107,3 +107,24 @@ impl Core {
         self.out.push(Output::Event(Event::Renounced { old, new: self.me.node }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use synod_types::{Epoch, Mark, Slot};
+
+    use super::*;
+
+    #[test]
+    fn an_account_from_after_a_forced_recovery_prevails_whichever_is_heard_first() {
+        let node = NodeId { member: MemberId::new(1), incarnation: Incarnation::FOUNDING };
+        let account = |boot, promised| {
+            let (began, reached) = (Mark::default(), Mark { promised, slot: Slot(9) });
+            Witness { node, boot, nonce: boot, began, reached, old: false }
+        };
+        let (before, after) =
+            (account(5, Epoch(11)), account(2, Epoch(11).forced_for(node.member, Duration::ZERO)));
+        assert_eq!([merge(before, after), merge(after, before)], [after; 2]);
+    }
+}

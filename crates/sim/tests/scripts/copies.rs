@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use synod_paxos::{Change, ChangeRefused, StoreReport};
+use synod_paxos::{Change, ChangeRefused, Retention, StoreReport};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
 use synod_types::{MemberId, Position};
 
@@ -210,4 +210,52 @@ fn a_new_leader_allows_no_trimming_until_its_epoch_record_is_chosen() {
     cluster.stall_disk(C, false);
     cluster.run_for(LEASE / 4, &[B, C]);
     assert_eq!(cluster.core(B).retention().flushed, Position(3));
+}
+
+#[test]
+fn a_follower_can_do_without_what_a_majority_of_stores_or_its_own_has_flushed() {
+    let mut cluster = with_three_commits(3);
+    flush(&mut cluster, &[A], 1);
+    flush(&mut cluster, &[B], 2);
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert_eq!([B, C].map(|member| cluster.core(member).retention().flushed.0), [1, 1]);
+    assert_eq!([B, C].map(|member| cluster.core(member).in_stores().0), [2, 1]);
+}
+
+#[test]
+fn the_log_is_needed_from_where_the_slowest_member_needs_it() {
+    for slowest in [A, B, C] {
+        let mut cluster = with_three_commits(3);
+        flush(&mut cluster, &[A, B, C], 3);
+        flush(&mut cluster, &[slowest], 1);
+        cluster.run_for(LEASE / 2, &[A, B, C]);
+        assert_eq!(cluster.core(A).retention(), Retention { flushed: Position(3), needed: Position(1) });
+    }
+}
+
+/// The rebuilding may take hours, and the disks would fill meanwhile.
+#[test]
+fn trimming_does_not_wait_for_a_store_that_is_being_rebuilt() {
+    let mut cluster = with_three_commits(3);
+    flush(&mut cluster, &[A, B], 3);
+    cluster.machine(C).store = Some(StoreReport::default());
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert_eq!(remove(&mut cluster, B), Err(ChangeRefused::TooFewCopies));
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert_eq!(cluster.core(A).retention().flushed, Position(3));
+}
+
+#[test]
+fn a_learner_is_removed_without_waiting_for_copies() {
+    let mut cluster = with_three_commits(3);
+    let add = Change::Add(D, Default::default());
+    assert!(!add.is_made_in(cluster.core(A).membership()));
+    cluster.step(A, |core, now| core.change_membership(now, add.clone())).unwrap();
+    for member in [B, C] {
+        cluster.machine(member).log_after = Some(Position(2));
+    }
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    assert!(add.is_made_in(&cluster.core(A).base().membership));
+    assert_eq!(remove(&mut cluster, D), Ok(()));
+    assert!(Change::Remove(D).is_made_in(cluster.core(A).membership()));
 }

@@ -1,6 +1,6 @@
 //! Members that come back with an empty or an old disk.
 
-use synod_paxos::{Core, Output, Role};
+use synod_paxos::{Core, Envelope, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
 use synod_types::Write;
 
@@ -171,4 +171,27 @@ fn a_disk_that_has_forgotten_a_boot_is_not_listened_to() {
     cluster.campaign(B);
     cluster.deliver(B, C);
     assert_eq!(cluster.core(C).promised(), promised);
+}
+
+/// Otherwise it could restart, forget the new boot, and vote without cancelling a vote that B has forgotten.
+#[test]
+fn a_survey_is_answered_only_once_the_new_boot_is_durably_witnessed() {
+    for is_being_saved_already in [false, true] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        cluster.run_for(LEASE, &[A, B, C]);
+        cluster.stall_disk(C, true);
+        cluster.machine(B).disk.verified = false;
+        cluster.restart(B);
+        let survey = cluster.intercept(B, C).remove(0);
+        if is_being_saved_already {
+            cluster.receive(C, [Envelope { message: Message::Testimony, ..survey.clone() }]);
+            cluster.run_for(LEASE, &[C]);
+        }
+        cluster.receive(C, [survey.clone()]);
+        assert_eq!(cluster.intercept(C, B), []);
+
+        cluster.stall_disk(C, false);
+        assert!(matches!(cluster.intercept(C, B)[..], [Envelope { message: Message::Surveyed { .. }, .. }]));
+        assert!(cluster.machine(C).disk.durable.witnesses.iter().any(|seen| seen.nonce == survey.from.nonce));
+    }
 }

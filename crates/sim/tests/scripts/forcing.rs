@@ -17,15 +17,18 @@ fn forced_without_a(has_rebooted: bool) -> Cluster {
     cluster.append(A);
     cluster.in_flight.clear();
     cluster.restart(B);
-    cluster.now += LEASE;
+    force_b_alone(&mut cluster);
+    cluster
+}
 
+fn force_b_alone(cluster: &mut Cluster) {
+    cluster.now += LEASE;
     let survivor = cluster.core(B).survivor(Vec::new());
     let recovery = Recovery::plan(std::slice::from_ref(&survivor)).unwrap();
     cluster.oracle.force(&survivor.log, &recovery);
     [A, C].into_iter().for_each(|member| cluster.oracle.expect_stale(member));
     cluster.step(B, |core, now| core.force(now, recovery.keep, SINCE_1970));
     assert!(cluster.core(B).has_joined_leader());
-    cluster
 }
 
 fn is_given_up(cluster: &mut Cluster, member: MemberId) -> bool {
@@ -78,4 +81,25 @@ fn a_force_that_fails_does_not_excuse_a_disk_from_its_survey() {
         assert!(cluster.core(C).has_joined_leader());
         assert_eq!(cluster.core(C).base().tip.position, payment);
     }
+}
+
+/// The operator took B's disk as it was. If C could still expose it, the only voter would give up its vote.
+#[test]
+fn what_a_member_remembers_from_before_the_recovery_does_not_expose_a_disk_that_was_kept() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let (backup, identity) = (cluster.machine(B).disk.clone(), cluster.core(B).node());
+    cluster.append(A);
+    cluster.settle(&[A, B]);
+
+    // C lacks the payment, but a heartbeat tells it how far B has got.
+    cluster.now += LEASE / 10;
+    cluster.poll(A);
+    cluster.deliver(A, C);
+    cluster.in_flight.clear();
+
+    cluster.start_on(B, backup);
+    force_b_alone(&mut cluster);
+    cluster.run_for(LEASE / 2, &[B, C]);
+    assert_eq!(cluster.core(B).node(), identity);
+    assert!(cluster.core(C).has_joined_leader());
 }
