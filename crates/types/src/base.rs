@@ -188,6 +188,11 @@ mod tests {
             [Some(Epoch(0)), None, None, Some(Epoch(3))]
         );
         assert!(base.last_chance(Epoch(1)) >= Some(Position(1)));
+        assert_eq!(
+            log_of([5, 6]).closing(Epoch(1)),
+            Closing::At(Position(0)),
+            "a whole table forgets nothing"
+        );
     }
 
     #[test]
@@ -207,6 +212,8 @@ mod tests {
             assert_eq!(base.shares_chosen(old.slot, old.epoch()), is_trusted);
             assert_eq!(base.includes(old.tip), is_trusted);
             assert!(base.shares_chosen(Base::FOUNDING_SLOT, Epoch(0)), "an empty log agrees with any");
+            assert!(base.includes(Tip::default()), "and so does an empty store");
+            assert!(!base.shares_chosen(old.slot, base.epochs[0].epoch), "that epoch began later");
         }
     }
 }

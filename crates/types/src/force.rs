@@ -211,6 +211,15 @@ mod tests {
     }
 
     #[test]
+    fn unchosen_transactions_that_will_be_cut_bridge_no_hole() {
+        let mut best = survivor(1, 20, 20, &[(0, 10), (15, 20)], None);
+        let next = EpochStart { epoch: Epoch(21), slot: Slot(15), after: Position(12), primary: None };
+        best.log.epochs.push(next);
+        let refusal = ForceRefused::Incomplete { held: Position(12), needed: Position(20) };
+        assert_eq!(Recovery::plan(&[best, survivor(2, 10, 15, &[], None)]), Err(refusal));
+    }
+
+    #[test]
     fn a_member_whose_own_log_has_removed_it_is_not_kept() {
         let mut removed = survivor(2, 5, 9, &[(0, 5)], None);
         removed.log.membership = removed.log.membership.without(MemberId::new(2));

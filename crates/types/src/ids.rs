@@ -246,6 +246,13 @@ mod tests {
         assert!(last_of_era.forced_for(member, Duration::ZERO).is_forced_since(last_of_era));
     }
 
+    /// The members that the second one gives up may have been kept by the first.
+    #[test]
+    fn of_two_recoveries_that_know_nothing_of_each_other_the_later_has_the_higher_epoch() {
+        let forced_at = |seconds| Epoch(11).forced_for(MemberId::new(1), Duration::from_secs(seconds));
+        assert!(forced_at(4_000_000_002).is_forced_since(forced_at(4_000_000_000)));
+    }
+
     #[test]
     fn ids_parse_what_they_print_and_nothing_else() {
         let id = TxnId { epoch: Epoch(21), number: 4711 };

@@ -102,3 +102,8 @@ fn the_last_few_blocks_beyond_the_reserve_are_no_room() {
     assert_eq!([0, (1 << 30) + 4096].map(room), [(0, true); 2]);
     assert_eq!(room((1 << 30) + (1 << 20) + 4096), (1 << 20, false));
 }
+
+#[test]
+fn catching_up_may_use_half_of_the_reserve() {
+    assert_eq!([49, 50].map(|free| DiskSpace { free, reserve: 100 }.allows_catching_up()), [false, true]);
+}

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use synod_segments::{RealFolder, Seek, Span};
 use synod_storage::{FOUNDING, Read, Storage, span_of};
@@ -155,4 +156,30 @@ fn one_filler_fills_several_holes_from_the_first_slot_on_and_takes_nothing_uncho
         3,
         "the second is full"
     );
+}
+
+/// History keeps an epoch table of its own, so that its readers never wait for the core.
+#[test]
+fn entries_from_before_the_epoch_table_are_still_read_but_vouched_for_only_as_the_base_would() {
+    for last in [Epoch(33), Epoch(22).forced_for(MEMBER, Duration::ZERO)] {
+        let mut chain = Chain::through(5);
+        for epoch in [Epoch(22), last] {
+            chain.0.push(epoch_record(&chain.base_at(chain.end()), epoch));
+        }
+        let mut storage = open(&chain.on_disk(7)).storage;
+        let mut durable = chain.durable_at(7);
+        durable.base.forget_epochs(1, durable.base.tip.position);
+        storage.write(&Write::Save(durable.clone())).unwrap();
+
+        let history = storage.history();
+        assert_eq!(missing(&history, &chain), []);
+        for slot in (1..=8).map(Slot) {
+            for epoch in [Epoch(0), Epoch(11), Epoch(22), last, last.next_for(MEMBER)] {
+                let expected = durable.base.shares_chosen(slot, epoch);
+                assert_eq!(history.includes(slot, epoch), expected, "slot {slot}, epoch {epoch}");
+            }
+        }
+        assert!(!history.includes(Slot(6), last));
+        assert!(history.filler().push(&Entry { epoch: last, ..chain.between(5, 6)[0].clone() }).is_err());
+    }
 }

@@ -167,6 +167,27 @@ fn a_receipt_exposes_the_loss_of_any_synced_write() {
     }
 }
 
+/// The receipt cannot know what it has said on the other machine. A disk with fewer cold boots is simply old.
+#[test]
+fn a_disk_that_has_booted_cold_since_its_receipt_keeps_its_vote_but_is_not_verified() {
+    let chain = Chain::through(20);
+    let disk = chain.on_disk(10);
+    let (moved, backup) = (disk.snapshot(), disk.snapshot());
+    let mut durable = chain.durable_at(10);
+    durable.boots = durable.next_boot(false);
+    let mut storage = open(&moved).storage;
+    for write in [Write::Save(durable), Write::Verified] {
+        storage.write(&write).unwrap();
+    }
+    moved.kill();
+
+    backup.take_place_of(&moved);
+    assert_eq!(open(&backup).renewal, Some(Renewal::RolledBack));
+    moved.take_place_of(&disk);
+    let opened = open(&moved);
+    assert_eq!((opened.renewal, opened.recovered.verified), (None, false));
+}
+
 #[test]
 fn losing_the_last_accepted_entry_costs_the_vote_and_keeps_the_others() {
     let chain = Chain::through(40);
