@@ -117,19 +117,14 @@ impl<H> Clone for History<H> {
 }
 
 impl<H: Host> History<H> {
-    /// Opens the outcomes that lie beside `files`. `chosen` is the base that was found there.
-    pub fn open(
-        host: H,
-        settings: Settings,
-        files: synod_storage::History,
-        chosen: Base,
-    ) -> io::Result<Self> {
+    /// Opens the outcomes that lie beside `files`.
+    pub fn open(host: H, settings: Settings, files: synod_storage::History) -> io::Result<Self> {
         let shared = Shared {
             host,
             settings,
             outcomes: Arc::new(files.open_outcomes()?),
             files,
-            facts: watch::Sender::new(Facts { chosen, ..Facts::default() }),
+            facts: watch::Sender::default(),
             state: watch::Sender::default(),
             unobtainable: Mutex::default(),
             outcomes_are_unobtainable: false.into(),

@@ -10,7 +10,7 @@ use synod_history::{Request, Response, Settings};
 use synod_net::{Connection, Credentials};
 use synod_storage::Error;
 use synod_telemetry::{Counter, Metrics};
-use synod_types::{Base, MemberId, Outcome, Position, TxnId};
+use synod_types::{MemberId, Outcome, Position, TxnId};
 use tokio::sync::Semaphore;
 
 /// Each takes a thread, and after a failover every session of a store may ask at once.
@@ -38,7 +38,6 @@ impl History {
     pub fn open(
         config: &Config,
         files: synod_storage::History,
-        chosen: Base,
         credentials: Credentials,
         metrics: &Metrics,
     ) -> Result<Self, Error> {
@@ -55,7 +54,7 @@ impl History {
             outcome_retention: config.log.outcome_retention,
             scrub_interval: config.log.scrub_interval,
         };
-        let inner = synod_history::History::open(host, settings, files, chosen)?;
+        let inner = synod_history::History::open(host, settings, files)?;
         let watched = inner.clone();
         metrics.computed("synod_log_missing_transactions", "History still to be fetched", move || {
             watched.status().missing as f64

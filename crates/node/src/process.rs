@@ -58,8 +58,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     metrics.watch_disk(&config.log.dir);
     let meters = Meters::new(&metrics);
 
-    let chosen = recovered.durable.base.clone();
-    let history = History::open(&config, storage.history(), chosen, credentials.clone(), &metrics)?;
+    let history = History::open(&config, storage.history(), credentials.clone(), &metrics)?;
     let upkeep = history.clone().run();
     let listener = Listener::bind(&credentials, &config.log.listen.to_string(), &metrics).await?;
     let http = serve_metrics(&config, metrics, &meters);

@@ -228,12 +228,12 @@ impl Cluster {
         let members = founding.membership.members().iter().map(|member| member.id);
         let peers = members.filter(|&id| id != member).map(|id| (id, String::new())).collect();
         let machine = Machine { member, world: self.world.clone() };
-        let history = History::open(machine, self.settings, storage.history(), founding).unwrap();
+        let history = History::open(machine, self.settings, storage.history()).unwrap();
         history.0.has_joined.store(true, Relaxed);
         self.world.lock().reachable.insert(member, history.clone());
 
         let mut node = Node { history, disk, storage };
-        node.tell(|facts| (facts.leader, facts.peers) = (Some(B), peers));
+        node.tell(|facts| *facts = Facts { chosen: founding, leader: Some(B), peers, ..Facts::default() });
         holds.iter().for_each(|&stretch| node.extend(&self.log, stretch));
         node
     }

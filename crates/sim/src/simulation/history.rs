@@ -37,8 +37,7 @@ impl Upkeep {
     pub fn start(plan: &Plan, opened: &Opened, now: Time) -> io::Result<Self> {
         let host = Host { notes: Arc::default(), disk_delay: plan.fsync };
         host.notes.lock().now = now;
-        let base = opened.recovered.durable.base.clone();
-        let history = History::open(host.clone(), plan.history, opened.storage.history(), base)?;
+        let history = History::open(host.clone(), plan.history, opened.storage.history())?;
         let work = Box::pin(history.clone().run());
         Ok(Self { history, reading: None, host, work, exchange_at: now, wakes_at: Duration::MAX })
     }
