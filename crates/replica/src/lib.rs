@@ -21,7 +21,6 @@ mod checkpoint;
 mod error;
 mod folder;
 mod handle;
-mod life;
 mod metrics;
 mod port;
 mod pressure;
@@ -31,6 +30,7 @@ mod scrub;
 #[cfg(feature = "solo")]
 mod solo;
 mod state;
+mod supervisor;
 mod verify;
 
 pub use error::Error;

@@ -13,9 +13,9 @@ use crate::checkpoint::Lender;
 use crate::error::blocking;
 use crate::folder::Folder;
 use crate::handle::Log;
-use crate::life::{Life, Rows};
 use crate::metrics::{Counts, endpoints};
 use crate::state::State;
+use crate::supervisor::{Life, Rows};
 use crate::{Error, Replica, port};
 
 /// The binlog is read whole at each rejoin, and two or three files of this size take milliseconds.

@@ -6,8 +6,8 @@
 //! and the whole is scrubbed before it is used.
 //! Both ends report the checkpoint's position as needed, so the log after it is kept meanwhile.
 
-mod borrow;
-mod lend;
+mod donor;
+mod recipient;
 
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use synod_types::Position;
 use xxhash_rust::xxh3::Xxh3;
 
-pub(crate) use self::borrow::Borrower;
-pub(crate) use self::lend::Lender;
+pub(crate) use self::donor::Lender;
+pub(crate) use self::recipient::Borrower;
 use crate::folder;
 
 /// The version of a stored manifest. One of another version is ignored, which costs a fresh start.

@@ -5,12 +5,12 @@
 //! releases any lease, and no event of an earlier epoch can reach a later round.
 
 mod follow;
-mod lead;
 mod pacing;
+mod primary;
 mod rejoin;
+mod repair;
 mod report;
-mod rows;
-mod vitals;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-pub(crate) use self::rows::Rows;
+pub(crate) use self::repair::Rows;
 use crate::binlog::Binlog;
 use crate::checkpoint::{Borrower, Lender};
 use crate::error::blocking;
@@ -148,7 +148,7 @@ impl Life {
         }
         let lease = self.unless_upset(follow::until_granted(self, memory, &mut attachment)).await??;
         memory.has_rejoined = false;
-        Err(lead::tenure(self, memory, attachment, lease).await)
+        Err(primary::tenure(self, memory, attachment, lease).await)
     }
 
     /// Runs `step`, unless the rows fail or the process is told to stop first.

@@ -14,7 +14,7 @@ use synod_types::{Batch, Epoch, Headroom, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::pacing::Pacer;
-use super::vitals::{Ailment, Pulse, Vitals};
+use super::watchdog::{Ailment, Pulse, Vitals};
 use super::{Life, Memory, Setback, rejoin};
 
 /// Batches on their way at once: one for each `BATCH_SPACING` of the quickest round seen, within
