@@ -42,7 +42,7 @@ impl Place {
         let take = |places: &Arc<Semaphore>| {
             places.clone().try_acquire_owned().map_err(|_| errors::too_many_connections())
         };
-        let is_rationed = access == Access::ReadOnly && client.seat.primary().is_some();
+        let is_rationed = access == Access::ReadOnly && client.admission.primary().is_some();
         Ok(Self {
             _among_read_only: is_rationed.then(|| take(&client.shared.read_only_places)).transpose()?,
             _among_ordinary: (access != Access::Admin)
@@ -78,11 +78,11 @@ pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, 
 
 async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> Option<Connection> {
     let mut link = new_link(socket);
-    let Ok(seat) = shared.replica.admit() else {
+    let Ok(admission) = shared.replica.admit() else {
         link.outbox.packet(|out| errors::recovering().encode(out));
         return link.close(End::Answered).await;
     };
-    let client = Client { shared, seat, host, id, challenge: Challenge::random() };
+    let client = Client { shared, admission, host, id, challenge: Challenge::random() };
     let (mut link, login) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login).await.and_then(|session| {

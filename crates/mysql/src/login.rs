@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use synod_config::Access;
-use synod_replica::Seat;
+use synod_replica::Admission;
 use synod_sql::{SERVER_VERSION, Session};
 use synod_wire::{
     AuthSwitch, Challenge, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Stream, capability,
@@ -24,7 +24,7 @@ const MAX_LOGIN_BYTES: usize = 16 << 10;
 /// Who is connected, and on what terms. It outlasts a change of user.
 pub struct Client {
     pub shared: Arc<Shared>,
-    pub seat: Seat,
+    pub admission: Admission,
     pub host: IpAddr,
     pub id: u32,
     pub challenge: Challenge,
@@ -38,7 +38,7 @@ impl Client {
     /// Greets the client and reads its login. Gives nothing if the connection ended instead.
     pub async fn greet(&self, mut link: Link) -> Option<(Link, Login)> {
         let offered = self.offered_capabilities();
-        let role = if self.seat.primary().is_some() { Greeting::PRIMARY } else { "" };
+        let role = if self.admission.primary().is_some() { Greeting::PRIMARY } else { "" };
         let version = format!("{SERVER_VERSION}{role}");
         let greeting =
             Greeting { version, connection_id: self.id, capabilities: offered, challenge: self.challenge };
@@ -88,7 +88,7 @@ impl Client {
         let (user, host) = (login.user.into(), self.host.to_string());
         let who = synod_sql::Login { user, access, host, connection_id: self.id };
         let mut session =
-            Session::open(self.shared.replica.clone(), self.seat.clone(), who, &self.shared.sessions);
+            Session::open(self.shared.replica.clone(), self.admission.clone(), who, &self.shared.sessions);
         link.attach(&session);
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;
@@ -96,7 +96,7 @@ impl Client {
             // The default need not exist yet: someone has to log in to create it.
             let _ = session.use_database(database.as_bytes()).await;
         }
-        if self.seat.is_over() {
+        if self.admission.is_over() {
             return Err(errors::recovering().into());
         }
         Ok(session)

@@ -10,7 +10,7 @@
 //! diverged-T/   rows that the log contradicts; kept for the operator
 //! ```
 //!
-//! Rows are replaced by renaming folders. A crash between two renames leaves no `engine/`, which
+//! EngineFiles are replaced by renaming folders. A crash between two renames leaves no `engine/`, which
 //! is an empty store and is rebuilt like any other.
 
 use std::fs;

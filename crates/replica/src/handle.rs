@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::State;
-use crate::{Error, Role, Seat};
+use crate::{Admission, Error, Role};
 
 /// The pause before a log node that could not be reached is called again.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(25);
@@ -35,7 +35,7 @@ pub(crate) enum Log {
 
 /// Who is primary, and where clients find it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Whereabouts {
+pub struct PrimaryAddress {
     /// Its number.
     pub member: MemberId,
     /// Its MySQL address.
@@ -53,7 +53,7 @@ pub enum WaitError {
     /// The wait ran out.
     #[error("the wait for a log position ran out")]
     TimedOut,
-    /// The store is stopping or being rebuilt, and the session's seat is over.
+    /// The store is stopping or being rebuilt, and the session's admission is over.
     #[error("the store has stopped serving")]
     Stopped,
 }
@@ -84,16 +84,16 @@ impl Replica {
     }
 
     /// The primary as the local log node knows it: a hint for clients, which proves nothing.
-    pub fn primary(&self) -> Option<Whereabouts> {
+    pub fn primary(&self) -> Option<PrimaryAddress> {
         let view = self.state.view.borrow();
         let view = view.as_ref()?;
         let member = view.primary.filter(|&member| member != self.member || self.role() == Role::Primary)?;
-        Some(Whereabouts { member, sql: view.primary_addresses()?.sql.clone() })
+        Some(PrimaryAddress { member, sql: view.primary_addresses()?.sql.clone() })
     }
 
     /// Lets a session in.
-    pub fn admit(&self) -> Result<Seat, Recovering> {
-        self.state.seat().ok_or(Recovering)
+    pub fn admit(&self) -> Result<Admission, Recovering> {
+        self.state.admission().ok_or(Recovering)
     }
 
     /// Waits until this store shows every commit that was acknowledged, anywhere, before the call.

@@ -11,9 +11,9 @@
 //! - A store serves nothing until it has discarded its unagreed transactions and applied up to a
 //!   confirmed position, so the positions that it reports never go backward, whatever its disk lost.
 //! - Only chosen transactions reach the rows: they come from the log, or from a peer's checkpoint.
-//! - A session holds a [`Seat`], which belongs to one spell in one role and ends with it.
+//! - A session holds a [`Admission`], which belongs to one state in one role and ends with it.
 //!
-//! [`Replica`] is the handle for the layers above. `life` is the role machine, `port` is what peers
+//! [`Replica`] is the handle for the layers above. `supervisor` is the role machine, `port` is what peers
 //! and operators call, and [`verify()`] compares the rows of all stores.
 
 mod binlog;
@@ -34,9 +34,9 @@ mod supervisor;
 mod verify;
 
 pub use error::Error;
-pub use handle::{Recovering, Replica, WaitError, Whereabouts};
+pub use handle::{PrimaryAddress, Recovering, Replica, WaitError};
 pub use port::admin;
 pub use pressure::Throttling;
 pub use progress::Progress;
-pub use state::{Role, Seat};
-pub use verify::{Difference, Verdict, VerifyError, verify};
+pub use state::{Admission, Role};
+pub use verify::{Comparison, Difference, VerifyError, verify};

@@ -9,7 +9,7 @@ use crate::state::State;
 
 /// What is counted as it happens.
 #[derive(Clone)]
-pub(crate) struct Counts {
+pub(crate) struct Counters {
     pub commit_time: Histogram,
     pub batch_size: Histogram,
     pub promotions: Counter,
@@ -21,7 +21,7 @@ pub(crate) struct Counts {
     pub scrubs: Counter,
 }
 
-impl Counts {
+impl Counters {
     pub fn new(metrics: &Metrics) -> Self {
         let counter = |name, help| metrics.counter(&format!("synod_store_{name}_total"), help);
         Self {

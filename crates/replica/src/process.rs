@@ -9,13 +9,13 @@ use synod_segments::RealFolder;
 use synod_telemetry::Metrics;
 
 use crate::binlog::{Binlog, Files};
-use crate::checkpoint::Lender;
+use crate::checkpoint::Donor;
 use crate::error::blocking;
 use crate::folder::Folder;
 use crate::handle::Log;
-use crate::metrics::{Counts, endpoints};
+use crate::metrics::{Counters, endpoints};
 use crate::state::State;
-use crate::supervisor::{Life, Rows};
+use crate::supervisor::{EngineFiles, Supervisor};
 use crate::{Error, Replica, port};
 
 /// The binlog is read whole at each rejoin, and two or three files of this size take milliseconds.
@@ -26,34 +26,44 @@ impl Replica {
     /// [recovering](crate::Role::Recovering), and needs no log node yet. Call it on the runtime
     /// that will serve SQL: a primary gives up its lease if that gets stuck.
     pub async fn start(config: &Config, metrics: Metrics) -> Result<Self, Error> {
-        let (config, counts) = (Arc::new(config.clone()), Counts::new(&metrics));
+        let (config, counters) = (Arc::new(config.clone()), Counters::new(&metrics));
         let credentials = credentials(&config)?;
         credentials.maintain(&metrics)?;
         let folder = Arc::new(Folder::take(&config.store.dir, config.cluster)?);
         let listener = Listener::bind(&credentials, &config.store.listen.to_string(), &metrics).await?;
-        let rows = Rows::new(folder.clone(), &config, counts.clone());
-        let store = rows.open().await?;
+        let files = EngineFiles::new(folder.clone(), &config, counters.clone());
+        let store = files.open().await?;
 
         let log = || Client::of_member(credentials.clone(), &config.store.log, config.member);
         let views = log().watch();
         let state = Arc::new(State::new(store, views.clone()));
-        let binlog = start_binlog(&folder, &config, &counts, state.clone())?;
-        let lender = Arc::new(blocking(move || Lender::open(folder.outgoing())).await?);
+        let binlog = start_binlog(&folder, &config, &counters, state.clone())?;
+        let donor = Arc::new(blocking(move || Donor::open(folder.outgoing())).await?);
 
         metrics.watch_disk(&config.store.dir);
         let endpoints = endpoints(metrics, &state);
         if let Some(address) = config.store.metrics {
             let cannot = |error| Error::Setup(format!("cannot serve metrics on {address}: {error}"));
-            spawn_for_life(&state, endpoints.bind(address).map_err(cannot)?.serve());
+            spawn_until_finished(&state, endpoints.bind(address).map_err(cannot)?.serve());
         }
-        spawn_for_life(
+        spawn_until_finished(
             &state,
-            port::serve(listener, credentials.clone(), views, state.clone(), lender.clone()),
+            port::serve(listener, credentials.clone(), views, state.clone(), donor.clone()),
         );
 
         let replica = Self { member: config.member, state: state.clone(), log: Log::Node(log()) };
         let (log, sessions) = (log(), tokio::runtime::Handle::current());
-        run_on_own_thread(Life { config, credentials, log, state, rows, binlog, lender, counts, sessions })?;
+        run_on_own_thread(Supervisor {
+            config,
+            credentials,
+            log,
+            state,
+            files,
+            binlog,
+            donor,
+            counters,
+            sessions,
+        })?;
         Ok(replica)
     }
 }
@@ -69,16 +79,16 @@ fn credentials(config: &Config) -> Result<Credentials, synod_net::Error> {
 fn start_binlog(
     folder: &Folder,
     config: &Config,
-    counts: &Counts,
+    counters: &Counters,
     state: Arc<State>,
 ) -> Result<Binlog, Error> {
     let segment_bytes = config.log.segment_size.min(MAX_BINLOG_FILE_BYTES);
     let options = synod_segments::Options { owner: config.cluster.0, segment_bytes };
-    let files = Files::open(Arc::new(RealFolder::open(folder.binlog())?), options, counts.damage.clone())?;
+    let files = Files::open(Arc::new(RealFolder::open(folder.binlog())?), options, counters.damage.clone())?;
     Ok(Binlog::start(files, move |error| state.finish(Err(error.into())))?)
 }
 
-fn spawn_for_life(state: &Arc<State>, task: impl Future<Output = ()> + Send + 'static) {
+fn spawn_until_finished(state: &Arc<State>, task: impl Future<Output = ()> + Send + 'static) {
     let state = state.clone();
     tokio::spawn(async move {
         tokio::select! { () = task => {}, _ = state.finished() => {} }
@@ -86,18 +96,18 @@ fn spawn_for_life(state: &Arc<State>, task: impl Future<Output = ()> + Send + 's
 }
 
 /// The role machine shares no thread with SQL, so no load on that can delay a renewal.
-fn run_on_own_thread(life: Life) -> Result<(), Error> {
-    let state = life.state.clone();
+fn run_on_own_thread(supervisor: Supervisor) -> Result<(), Error> {
+    let state = supervisor.state.clone();
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let end = runtime.map_err(cannot_start).and_then(|runtime| {
-            let end = runtime.block_on(life.run());
+            let end = runtime.block_on(supervisor.run());
             runtime.shutdown_background();
             end
         });
         state.finish(end);
     };
-    std::thread::Builder::new().name("life".into()).spawn(run).map(drop).map_err(cannot_start)
+    std::thread::Builder::new().name("supervisor".into()).spawn(run).map(drop).map_err(cannot_start)
 }
 
 fn cannot_start(error: std::io::Error) -> Error {

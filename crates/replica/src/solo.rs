@@ -43,7 +43,7 @@ impl Replica {
                 }
                 Ok(())
             };
-            let end = tokio::select! { end = choose => end, () = state.told_to_stop() => Ok(()) };
+            let end = tokio::select! { end = choose => end, () = state.stop_requested() => Ok(()) };
             let end = end.and_then(|()| tenure.settle(state.store().position()));
             state.withdraw();
             state.finish(end.map(drop).map_err(|error: synod_store::Error| error.into()));

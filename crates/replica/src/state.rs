@@ -42,17 +42,17 @@ impl fmt::Display for Role {
 /// Once it is over, answer the requests already received, and close the session. That way a session
 /// on a primary never turns silently into one on a replica, nor the other way round.
 #[derive(Clone)]
-pub struct Seat(Arc<Spell>);
+pub struct Admission(Arc<RoleState>);
 
-struct Spell {
+struct RoleState {
     store: Store,
     primary: Option<Primary>,
     over: AtomicBool,
     ended: Notify,
 }
 
-impl Seat {
-    /// The rows. A rebuild replaces the store, and ends the seat.
+impl Admission {
+    /// The rows. A rebuild replaces the store, and ends the admission.
     pub fn store(&self) -> &Store {
         &self.0.store
     }
@@ -83,7 +83,7 @@ pub(crate) struct Lag {
     /// Transactions chosen and not yet applied.
     pub meter: Meter,
     /// The bytes applied since it was last fresh.
-    pub regained: u64,
+    pub catch_up_bytes: u64,
     /// What the log node had chosen at the look before last: at least a period ago.
     pub due: Position,
     /// The log node hears from a primary, and what is due is applied.
@@ -99,7 +99,7 @@ pub(crate) struct Rebuild {
 
 pub(crate) struct State {
     store: RwLock<Store>,
-    seat: Mutex<Option<Seat>>,
+    admission: Mutex<Option<Admission>>,
     role: watch::Sender<Role>,
     /// The local log node's view; `None` while it is silent.
     pub view: watch::Receiver<Option<View>>,
@@ -107,7 +107,7 @@ pub(crate) struct State {
     pub pressure: Mutex<Pressure>,
     pub rebuild: Mutex<Option<Rebuild>>,
     /// Where the rows stood when every peer was last asked for a checkpoint in vain.
-    pub unlent_at: Mutex<Option<Position>>,
+    pub no_donor_at: Mutex<Option<Position>>,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
     /// Set once: `Ok` after a clean stop.
@@ -118,13 +118,13 @@ impl State {
     pub fn new(store: Store, view: watch::Receiver<Option<View>>) -> Self {
         Self {
             store: RwLock::new(store),
-            seat: Mutex::default(),
+            admission: Mutex::default(),
             role: watch::Sender::new(Role::Recovering),
             view,
             lag: Mutex::default(),
             pressure: Mutex::default(),
             rebuild: Mutex::default(),
-            unlent_at: Mutex::default(),
+            no_donor_at: Mutex::default(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),
         }
@@ -147,15 +147,15 @@ impl State {
         self.role.subscribe()
     }
 
-    pub fn seat(&self) -> Option<Seat> {
-        self.seat.lock().clone()
+    pub fn admission(&self) -> Option<Admission> {
+        self.admission.lock().clone()
     }
 
     /// Lets sessions in: as the primary, or else as a replica.
     pub fn serve(&self, primary: Option<Primary>) {
         let role = if primary.is_some() { Role::Primary } else { Role::Replica };
-        let spell = Spell { store: self.store(), primary, over: false.into(), ended: Notify::new() };
-        self.change(role, Some(Seat(Arc::new(spell))));
+        let state = RoleState { store: self.store(), primary, over: false.into(), ended: Notify::new() };
+        self.change(role, Some(Admission(Arc::new(state))));
     }
 
     /// Lets no session in.
@@ -163,16 +163,16 @@ impl State {
         self.change(Role::Recovering, None);
     }
 
-    fn change(&self, role: Role, seat: Option<Seat>) {
-        let former = std::mem::replace(&mut *self.seat.lock(), seat);
+    fn change(&self, role: Role, admission: Option<Admission>) {
+        let former = std::mem::replace(&mut *self.admission.lock(), admission);
         self.role.send_if_modified(|known| std::mem::replace(known, role) != role);
-        if let Some(Seat(spell)) = former {
-            spell.over.store(true, Release);
-            spell.ended.notify_waiters();
+        if let Some(Admission(state)) = former {
+            state.over.store(true, Release);
+            state.ended.notify_waiters();
         }
     }
 
-    /// Ends the store's life. The first word counts.
+    /// Ends the store's life. The first word counters.
     pub fn finish(&self, end: Result<(), Error>) {
         self.end.send_if_modified(|known| known.is_none() && known.replace(end).is_none());
     }
@@ -183,7 +183,7 @@ impl State {
         end.clone().expect("waited for")
     }
 
-    pub async fn told_to_stop(&self) {
+    pub async fn stop_requested(&self) {
         let _ = self.stopping.subscribe().wait_for(|stopping| *stopping).await;
     }
 }

@@ -27,11 +27,11 @@ const SYNC_EVERY: Duration = Duration::from_millis(100);
 /// waking, which saves the commit path a system call a batch.
 const WRITE_EVERY: Duration = Duration::from_millis(2);
 
-type Errand = Box<dyn FnOnce(&mut Files) -> io::Result<()> + Send>;
+type Job = Box<dyn FnOnce(&mut Files) -> io::Result<()> + Send>;
 
 enum Command {
     Append { batch: Batch, chosen: Position },
-    Run(Errand),
+    Run(Job),
 }
 
 /// The way to the binlog's thread. Commands take effect in order.
@@ -86,10 +86,10 @@ impl Binlog {
     /// Never returns if the disk fails: the process is stopping then.
     async fn ask<T: Send + 'static>(
         &self,
-        errand: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
+        job: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
     ) -> T {
         let (reply, answer) = oneshot::channel();
-        self.send(Command::Run(Box::new(|files| errand(files).map(|done| drop(reply.send(done))))));
+        self.send(Command::Run(Box::new(|files| job(files).map(|done| drop(reply.send(done))))));
         match answer.await {
             Ok(done) => done,
             Err(_) => std::future::pending().await,
@@ -120,7 +120,7 @@ impl Writer {
                 return self.files.sync();
             }
             for command in first.into_iter().chain(self.inbox.try_iter()).collect::<Vec<_>>() {
-                self.obey(command)?;
+                self.execute(command)?;
             }
             self.files.flush()?;
             match self.unsynced_since.take_if(|since| since.elapsed() >= SYNC_EVERY) {
@@ -131,14 +131,14 @@ impl Writer {
         }
     }
 
-    fn obey(&mut self, command: Command) -> io::Result<()> {
+    fn execute(&mut self, command: Command) -> io::Result<()> {
         match command {
             Command::Append { batch, chosen } => {
                 self.unsynced_since.get_or_insert_with(Instant::now);
                 self.queued_bytes.fetch_sub(batch.body().len(), Relaxed);
                 self.files.append(&batch, chosen)
             }
-            Command::Run(errand) => errand(&mut self.files),
+            Command::Run(job) => job(&mut self.files),
         }
     }
 }

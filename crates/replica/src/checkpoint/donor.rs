@@ -1,4 +1,4 @@
-//! The lending end. Each other member can have one checkpoint on loan.
+//! The lending end. Each other member can have one checkpoint on transfer.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,110 +12,111 @@ use synod_net::{Connection, Sender};
 use synod_store::Store;
 use synod_types::{MemberId, Position};
 
-use super::{CHUNK_BYTES, Manifest, Piece, Request, Shelf, hash_prefix};
+use super::{CHUNK_BYTES, CheckpointDir, Manifest, Piece, Request, hash_prefix};
 use crate::Role;
 use crate::error::blocking;
 use crate::state::State;
 
-/// A loan outlasts a borrower's reboot. After this long unused it is dropped, since it keeps both
+/// A transfer outlasts a recipient's reboot. After this long unused it is dropped, since it keeps both
 /// the log and superseded engine files on disk.
 const KEEP_UNUSED: Duration = Duration::from_secs(10 * 60);
 
-pub(crate) struct Lender {
+pub(crate) struct Donor {
     outgoing: PathBuf,
-    loans: Mutex<BTreeMap<MemberId, Loan>>,
-    /// Held while shelves are filled or cleared: a restarted borrower's calls can overlap.
-    shelving: tokio::sync::Mutex<()>,
+    transfers: Mutex<BTreeMap<MemberId, Transfer>>,
+    /// Held while shelves are filled or cleared: a restarted recipient's calls can overlap.
+    changing_dirs: tokio::sync::Mutex<()>,
 }
 
-struct Loan {
+struct Transfer {
     manifest: Arc<Manifest>,
     used: Instant,
 }
 
-impl Lender {
-    /// Takes up the loans that an earlier run left in `outgoing`.
+impl Donor {
+    /// Takes up the transfers that an earlier run left in `outgoing`.
     pub fn open(outgoing: PathBuf) -> io::Result<Self> {
-        let lender = Self { outgoing, loans: Mutex::default(), shelving: Default::default() };
-        for borrower in (1..=MemberId::MAX).map(MemberId::new) {
-            let shelf = lender.shelf(borrower);
-            match shelf.manifest()? {
-                Some(manifest) => lender.note(borrower, manifest.into()),
-                None => shelf.clear()?,
+        let donor = Self { outgoing, transfers: Mutex::default(), changing_dirs: Default::default() };
+        for recipient in (1..=MemberId::MAX).map(MemberId::new) {
+            let dir = donor.dir(recipient);
+            match dir.manifest()? {
+                Some(manifest) => donor.note(recipient, manifest.into()),
+                None => dir.clear()?,
             }
         }
-        Ok(lender)
+        Ok(donor)
     }
 
-    /// The position of the oldest checkpoint on loan.
+    /// The position of the oldest checkpoint on transfer.
     pub fn oldest(&self) -> Option<Position> {
-        self.loans.lock().values().map(|loan| loan.manifest.position).min()
+        self.transfers.lock().values().map(|transfer| transfer.manifest.position).min()
     }
 
-    /// Drops the loans that have gone unused for too long.
+    /// Drops the transfers that have gone unused for too long.
     pub async fn expire(&self) {
-        let is_stale = |(id, loan): (&MemberId, &Loan)| (loan.used.elapsed() > KEEP_UNUSED).then_some(*id);
-        let stale: Vec<_> = self.loans.lock().iter().filter_map(is_stale).collect();
-        for borrower in stale {
-            self.end_loan(borrower).await;
+        let is_stale =
+            |(id, transfer): (&MemberId, &Transfer)| (transfer.used.elapsed() > KEEP_UNUSED).then_some(*id);
+        let stale: Vec<_> = self.transfers.lock().iter().filter_map(is_stale).collect();
+        for recipient in stale {
+            self.end_transfer(recipient).await;
         }
     }
 
-    /// Answers one borrower's requests.
+    /// Answers one recipient's requests.
     pub async fn serve(
         &self,
         Connection { mut receiver, sender, .. }: Connection,
-        borrower: MemberId,
+        recipient: MemberId,
         state: &State,
     ) -> Result<(), synod_net::Error> {
         let Request::Open { resume } = receiver.recv().await? else { return Ok(()) };
-        let opened = self.lend(borrower, resume, state).await;
+        let opened = self.open_transfer(recipient, resume, state).await;
         sender.send(&opened).await?;
         let Ok(manifest) = opened else { return Ok(()) };
         while let Request::Read { index, offset } = receiver.recv().await? {
             let Some((name, _)) = manifest.files.get(index) else { return Ok(()) };
-            if let Err(error) = self.send_file(&sender, borrower, manifest.id, name, offset).await {
+            if let Err(error) = self.send_file(&sender, recipient, manifest.id, name, offset).await {
                 sender.send(&Err::<Piece, _>(format!("cannot send {name}: {error}"))).await?;
                 break;
             }
         }
-        if self.touch(borrower, manifest.id).is_some() {
-            self.end_loan(borrower).await;
+        if self.touch(recipient, manifest.id).is_some() {
+            self.end_transfer(recipient).await;
         }
         Ok(())
     }
 
-    async fn lend(
+    async fn open_transfer(
         &self,
-        borrower: MemberId,
+        recipient: MemberId,
         resume: Option<u64>,
         state: &State,
     ) -> Result<Arc<Manifest>, String> {
-        let _shelving = self.shelving.lock().await;
-        if let Some(manifest) = resume.and_then(|id| self.touch(borrower, id)) {
+        let _changing_dirs = self.changing_dirs.lock().await;
+        if let Some(manifest) = resume.and_then(|id| self.touch(recipient, id)) {
             return Ok(manifest);
         }
         if state.role() == Role::Recovering {
             return Err("it is recovering itself".into());
         }
-        self.loans.lock().remove(&borrower);
-        let (shelf, store) = (self.shelf(borrower), state.store());
-        let made = blocking(move || make(&shelf, &store)).await;
+        self.transfers.lock().remove(&recipient);
+        let (dir, store) = (self.dir(recipient), state.store());
+        let made = blocking(move || make(&dir, &store)).await;
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
-        tracing::info!("lending member {borrower} a checkpoint at position {}", manifest.position);
-        self.note(borrower, manifest.clone());
+        tracing::info!("lending member {recipient} a checkpoint at position {}", manifest.position);
+        self.note(recipient, manifest.clone());
         Ok(manifest)
     }
 
     async fn send_file(
         &self,
         to: &Sender,
-        borrower: MemberId,
+        recipient: MemberId,
         id: u64,
         name: &str,
         offset: u64,
     ) -> io::Result<()> {
-        let path = self.shelf(borrower).files().join(name);
+        let path = self.dir(recipient).files().join(name);
         let (mut file, mut hash) = blocking(move || {
             let file = File::open(path)?;
             hash_prefix(&file, offset).map(|hash| (file, hash))
@@ -123,7 +124,7 @@ impl Lender {
         .await?;
         loop {
             // Checked after the file was opened, so it cannot be a later checkpoint's of that name.
-            self.touch(borrower, id).ok_or_else(|| io::Error::other("the loan has ended"))?;
+            self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"))?;
             let chunk;
             (file, chunk) = blocking(move || {
                 let mut chunk = Vec::with_capacity(CHUNK_BYTES);
@@ -140,42 +141,42 @@ impl Lender {
         }
     }
 
-    async fn end_loan(&self, borrower: MemberId) {
-        let _shelving = self.shelving.lock().await;
-        self.loans.lock().remove(&borrower);
-        let shelf = self.shelf(borrower);
-        if let Err(error) = blocking(move || shelf.clear()).await {
-            tracing::warn!("cannot remove the checkpoint lent to member {borrower}: {error}");
+    async fn end_transfer(&self, recipient: MemberId) {
+        let _changing_dirs = self.changing_dirs.lock().await;
+        self.transfers.lock().remove(&recipient);
+        let dir = self.dir(recipient);
+        if let Err(error) = blocking(move || dir.clear()).await {
+            tracing::warn!("cannot remove the checkpoint lent to member {recipient}: {error}");
         }
     }
 
-    fn shelf(&self, borrower: MemberId) -> Shelf {
-        Shelf(self.outgoing.join(borrower.to_string()))
+    fn dir(&self, recipient: MemberId) -> CheckpointDir {
+        CheckpointDir(self.outgoing.join(recipient.to_string()))
     }
 
-    fn note(&self, borrower: MemberId, manifest: Arc<Manifest>) {
-        self.loans.lock().insert(borrower, Loan { manifest, used: Instant::now() });
+    fn note(&self, recipient: MemberId, manifest: Arc<Manifest>) {
+        self.transfers.lock().insert(recipient, Transfer { manifest, used: Instant::now() });
     }
 
-    /// Notes a use of checkpoint `id`, if that is still the one on loan.
-    fn touch(&self, borrower: MemberId, id: u64) -> Option<Arc<Manifest>> {
-        let mut loans = self.loans.lock();
-        let loan = loans.get_mut(&borrower).filter(|loan| loan.manifest.id == id)?;
-        loan.used = Instant::now();
-        Some(loan.manifest.clone())
+    /// Notes a use of checkpoint `id`, if that is still the one on transfer.
+    fn touch(&self, recipient: MemberId, id: u64) -> Option<Arc<Manifest>> {
+        let mut transfers = self.transfers.lock();
+        let transfer = transfers.get_mut(&recipient).filter(|transfer| transfer.manifest.id == id)?;
+        transfer.used = Instant::now();
+        Some(transfer.manifest.clone())
     }
 }
 
-fn make(shelf: &Shelf, store: &Store) -> io::Result<Manifest> {
-    shelf.clear()?;
-    fs::create_dir_all(&shelf.0)?;
-    let position = store.checkpoint(&shelf.files()).map_err(io::Error::other)?;
+fn make(dir: &CheckpointDir, store: &Store) -> io::Result<Manifest> {
+    dir.clear()?;
+    fs::create_dir_all(&dir.0)?;
+    let position = store.checkpoint(&dir.files()).map_err(io::Error::other)?;
     let describe = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
         Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
     };
-    let files = fs::read_dir(shelf.files())?.map(describe).collect::<io::Result<_>>()?;
+    let files = fs::read_dir(dir.files())?.map(describe).collect::<io::Result<_>>()?;
     let manifest = Manifest { id: rand::random(), position, files };
-    shelf.save(&manifest)?;
+    dir.save(&manifest)?;
     Ok(manifest)
 }

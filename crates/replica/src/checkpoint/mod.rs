@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use synod_types::Position;
 use xxhash_rust::xxh3::Xxh3;
 
-pub(crate) use self::donor::Lender;
-pub(crate) use self::recipient::Borrower;
+pub(crate) use self::donor::Donor;
+pub(crate) use self::recipient::Recipient;
 use crate::folder;
 
 /// The version of a stored manifest. One of another version is ignored, which costs a fresh start.
@@ -38,7 +38,7 @@ struct Manifest {
     files: Vec<(String, u64)>,
 }
 
-/// From the borrower.
+/// From the recipient.
 #[derive(Debug, Serialize, Deserialize)]
 enum Request {
     /// Asks for the [`Manifest`] of checkpoint `resume` if it still exists, or else of a new one.
@@ -46,10 +46,10 @@ enum Request {
     /// Asks for the [`Piece`]s of the manifest's file number `index`.
     Read { index: usize, offset: u64 },
     /// The checkpoint is needed no more.
-    Return,
+    Done,
 }
 
-/// From the lender, which sends a `Result<_, String>` of these and of manifests.
+/// From the donor, which sends a `Result<_, String>` of these and of manifests.
 #[derive(Debug, Serialize, Deserialize)]
 enum Piece {
     Chunk(Bytes),
@@ -59,9 +59,9 @@ enum Piece {
 
 /// A folder that holds a manifest and, below it, the files.
 #[derive(Clone)]
-struct Shelf(PathBuf);
+struct CheckpointDir(PathBuf);
 
-impl Shelf {
+impl CheckpointDir {
     fn files(&self) -> PathBuf {
         self.0.join("files")
     }

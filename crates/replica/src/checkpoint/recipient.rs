@@ -14,28 +14,28 @@ use synod_types::{MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::{Manifest, Piece, Request, Shelf, hash_prefix};
+use super::{CheckpointDir, Manifest, Piece, Request, hash_prefix};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
 use crate::state::{Rebuild, State};
 use crate::{Error, folder};
 
-/// A lender that says nothing for this long is given up on. Its longest step is one flush.
-const SILENCE: Duration = Duration::from_secs(15);
+/// A donor that says nothing for this long is given up on. Its longest step is one flush.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// What was fetched from a lender that is away is worth waiting for about as long as it would take
+/// What was fetched from a donor that is away is worth waiting for about as long as it would take
 /// to fetch again, at a gigabit; but no less than a restart takes, nor more than a reboot.
 const BYTES_PER_SECOND: u64 = 100_000_000;
-const MIN_PATIENCE: Duration = Duration::from_secs(5);
-const MAX_PATIENCE: Duration = Duration::from_secs(10 * 60);
+const MIN_WAIT_FOR_DONOR: Duration = Duration::from_secs(5);
+const MAX_WAIT_FOR_DONOR: Duration = Duration::from_secs(10 * 60);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 
 /// Written between fsyncs, so that none is long enough to hold up a log node on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
 
 /// One attempt to get a checkpoint.
-pub(crate) struct Borrower<'a> {
+pub(crate) struct Recipient<'a> {
     pub credentials: &'a Credentials,
     pub state: &'a State,
     pub incoming: PathBuf,
@@ -44,9 +44,9 @@ pub(crate) struct Borrower<'a> {
 }
 
 enum Failure {
-    /// The lender may be back soon, with the same checkpoint.
-    Away(String),
-    /// This lender is of no use for now.
+    /// The donor may be back soon, with the same checkpoint.
+    Unreachable(String),
+    /// This donor is of no use for now.
     Declined(String),
     /// Our own.
     Disk(io::Error),
@@ -54,7 +54,7 @@ enum Failure {
 
 impl From<synod_net::Error> for Failure {
     fn from(error: synod_net::Error) -> Self {
-        Self::Away(error.to_string())
+        Self::Unreachable(error.to_string())
     }
 }
 
@@ -64,97 +64,98 @@ impl From<io::Error> for Failure {
     }
 }
 
-impl Borrower<'_> {
-    /// Tries each of `lenders` in turn, and gives the folder of a complete checkpoint.
-    pub async fn fetch(&self, mut lenders: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
+impl Recipient<'_> {
+    /// Tries each of `donors` in turn, and gives the folder of a complete checkpoint.
+    pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
         let begun_with = folder::load::<MemberId>(&self.incoming.join("lender"))?;
-        if lenders.is_empty() {
+        if donors.is_empty() {
             tracing::warn!("the log cannot bring the rows up to date, and no other member has any to lend");
         }
         let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
-        // By chance among equals, so that no one lender is always asked first.
-        lenders.shuffle(&mut rand::rng());
-        lenders.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
-        for (lender, address) in lenders {
-            match self.fetch_patiently(lender, &address).await {
-                Ok(()) => return Ok(Some(self.shelf().files())),
+        // By chance among equals, so that no one donor is always asked first.
+        donors.shuffle(&mut rand::rng());
+        donors.sort_by_key(|&(id, _)| (Some(id) != begun_with, Some(id) == primary));
+        for (donor, address) in donors {
+            match self.fetch_with_retries(donor, &address).await {
+                Ok(()) => return Ok(Some(self.dir().files())),
                 Err(Failure::Disk(error)) => return Err(error.into()),
-                Err(Failure::Away(why) | Failure::Declined(why)) => {
-                    tracing::warn!("no checkpoint from member {lender}: {why}");
+                Err(Failure::Unreachable(why) | Failure::Declined(why)) => {
+                    tracing::warn!("no checkpoint from member {donor}: {why}");
                 }
             }
         }
-        *self.state.unlent_at.lock() = Some(self.state.store().position());
+        *self.state.no_donor_at.lock() = Some(self.state.store().position());
         Ok(None)
     }
 
-    async fn fetch_patiently(&self, lender: MemberId, address: &str) -> Result<(), Failure> {
+    async fn fetch_with_retries(&self, donor: MemberId, address: &str) -> Result<(), Failure> {
         let (mut done, mut advanced) = (0, Instant::now());
         loop {
-            let why = match self.fetch_from(lender, address).await {
-                Err(Failure::Away(why)) => why,
+            let why = match self.fetch_from(donor, address).await {
+                Err(Failure::Unreachable(why)) => why,
                 settled => return settled,
             };
-            let Some(manifest) = self.begun_with(lender)? else { return Err(Failure::Away(why)) };
+            let Some(manifest) = self.begun_with(donor)? else { return Err(Failure::Unreachable(why)) };
             let held = self.bytes_held(&manifest);
             if std::mem::replace(&mut done, held) < held {
                 advanced = Instant::now();
             }
-            let patience = Duration::from_secs(done / BYTES_PER_SECOND).clamp(MIN_PATIENCE, MAX_PATIENCE);
-            if advanced.elapsed() > patience {
-                return Err(Failure::Away(why));
+            let limit =
+                Duration::from_secs(done / BYTES_PER_SECOND).clamp(MIN_WAIT_FOR_DONOR, MAX_WAIT_FOR_DONOR);
+            if advanced.elapsed() > limit {
+                return Err(Failure::Unreachable(why));
             }
             sleep(REDIAL_AFTER).await;
         }
     }
 
-    async fn fetch_from(&self, lender: MemberId, address: &str) -> Result<(), Failure> {
-        let begun = self.begun_with(lender)?;
-        let mut connection = dial(self.credentials, address, Some(lender), &Call::Borrow, None).await?;
+    async fn fetch_from(&self, donor: MemberId, address: &str) -> Result<(), Failure> {
+        let begun = self.begun_with(donor)?;
+        let mut connection = dial(self.credentials, address, Some(donor), &Call::Checkpoint, None).await?;
         connection.sender.post(&Request::Open { resume: begun.as_ref().map(|manifest| manifest.id) });
         let manifest: Manifest = receive(&mut connection).await?;
         if manifest.position < self.oldest || !manifest.has_plain_names() {
-            connection.sender.post(&Request::Return);
+            connection.sender.post(&Request::Done);
             return Err(Failure::Declined(format!(
                 "the log cannot go on from position {}",
                 manifest.position
             )));
         }
         if begun.as_ref() != Some(&manifest) {
-            self.begin(lender, manifest.clone()).await?;
+            self.begin(donor, manifest.clone()).await?;
         }
         let (total, held) = (manifest.bytes(), self.bytes_held(&manifest));
         tracing::info!(
             "behind the log, which starts after position {}: fetching a checkpoint at position {} from \
-             member {lender}, with {held} of {total} bytes here already",
+             member {donor}, with {held} of {total} bytes here already",
             self.oldest,
             manifest.position,
         );
         let mut meter = Meter::of(total);
         meter.set_left(total.saturating_sub(held));
-        *self.state.unlent_at.lock() = None;
+        *self.state.no_donor_at.lock() = None;
         *self.state.rebuild.lock() = Some(Rebuild { position: manifest.position, meter });
         for (index, (name, size)) in manifest.files.iter().enumerate() {
-            let path = self.shelf().files().join(name);
+            let path = self.dir().files().join(name);
             if !path.exists() {
                 self.fetch_file(&mut connection, index, path, *size).await?;
             }
         }
         let scrubbed = self.scrub(&manifest).await;
-        connection.sender.post(&Request::Return);
+        connection.sender.post(&Request::Done);
         scrubbed
     }
 
-    /// The checksums of the transfer cannot show damage that the lender's files had already. Once
+    /// The checksums of the transfer cannot show damage that the donor's files had already. Once
     /// installed, such rows would count as a second copy of the data.
     async fn scrub(&self, manifest: &Manifest) -> Result<(), Failure> {
         tracing::info!("the checkpoint has arrived; reading it through before it is used");
-        let (shelf, (read, mut progress)) = (self.shelf(), mpsc::unbounded_channel());
+        let (dir, (read, mut progress)) = (self.dir(), mpsc::unbounded_channel());
         let scrubbing =
-            blocking(move || match scrub_checkpoint(&shelf.files(), &mut |bytes| read.send(bytes).is_ok()) {
+            blocking(move || match scrub_checkpoint(&dir.files(), &mut |bytes| read.send(bytes).is_ok()) {
                 Ok(()) => Ok(()),
                 Err(Fault::Corrupt(why)) => {
-                    shelf.clear()?;
+                    dir.clear()?;
                     Err(Failure::Declined(format!("its rows are damaged ({why})")))
                 }
                 Err(fault) => Err(io::Error::other(fault).into()),
@@ -205,40 +206,40 @@ impl Borrower<'_> {
         if (checksum, size) != (hash.digest(), offset) {
             // Most likely a part that a power cut left torn.
             fs::remove_file(&part)?;
-            return Err(Failure::Away(format!("{} arrived damaged", path.display())));
+            return Err(Failure::Unreachable(format!("{} arrived damaged", path.display())));
         }
         Ok(blocking(move || file.sync_all().and_then(|()| folder::rename(&part, &path))).await?)
     }
 
     /// Makes room for a new checkpoint.
-    async fn begin(&self, lender: MemberId, manifest: Manifest) -> io::Result<()> {
-        let shelf = self.shelf();
+    async fn begin(&self, donor: MemberId, manifest: Manifest) -> io::Result<()> {
+        let dir = self.dir();
         blocking(move || {
-            shelf.clear()?;
-            fs::create_dir_all(shelf.files())?;
-            folder::save(&shelf.0.join("lender"), &lender)?;
-            shelf.save(&manifest)
+            dir.clear()?;
+            fs::create_dir_all(dir.files())?;
+            folder::save(&dir.0.join("lender"), &donor)?;
+            dir.save(&manifest)
         })
         .await
     }
 
-    /// The checkpoint that was begun with `lender`, if it is still worth finishing.
-    fn begun_with(&self, lender: MemberId) -> io::Result<Option<Manifest>> {
-        let is_theirs = folder::load(&self.incoming.join("lender"))? == Some(lender);
-        let is_open = is_theirs && self.shelf().files().is_dir();
-        Ok(self.shelf().manifest()?.filter(|manifest| is_open && manifest.position >= self.oldest))
+    /// The checkpoint that was begun with `donor`, if it is still worth finishing.
+    fn begun_with(&self, donor: MemberId) -> io::Result<Option<Manifest>> {
+        let is_theirs = folder::load(&self.incoming.join("lender"))? == Some(donor);
+        let is_open = is_theirs && self.dir().files().is_dir();
+        Ok(self.dir().manifest()?.filter(|manifest| is_open && manifest.position >= self.oldest))
     }
 
     fn bytes_held(&self, manifest: &Manifest) -> u64 {
-        let paths = manifest.files.iter().map(|(name, _)| self.shelf().files().join(name));
+        let paths = manifest.files.iter().map(|(name, _)| self.dir().files().join(name));
         paths
             .filter_map(|path| path.metadata().or_else(|_| part_of(&path).metadata()).ok())
             .map(|file| file.len())
             .sum()
     }
 
-    fn shelf(&self) -> Shelf {
-        Shelf(self.incoming.clone())
+    fn dir(&self) -> CheckpointDir {
+        CheckpointDir(self.incoming.clone())
     }
 }
 
@@ -247,6 +248,6 @@ fn part_of(path: &Path) -> PathBuf {
 }
 
 async fn receive<T: DeserializeOwned>(from: &mut Connection) -> Result<T, Failure> {
-    let answer = timeout(SILENCE, from.receiver.recv::<Result<T, String>>()).await;
+    let answer = timeout(IDLE_TIMEOUT, from.receiver.recv::<Result<T, String>>()).await;
     answer.unwrap_or(Err(synod_net::Error::TimedOut))?.map_err(Failure::Declined)
 }

@@ -23,11 +23,11 @@ pub struct StoreStatus {
     /// In transactions, while it is further behind than that.
     pub catch_up: Option<Progress>,
     /// The bytes of log applied since it was last fresh.
-    pub regained: u64,
+    pub catch_up_bytes: u64,
     /// In bytes, while it fetches a checkpoint.
     pub rebuild: Option<Progress>,
     /// It needs a checkpoint, and has asked every peer in vain.
-    pub lacks_lender: bool,
+    pub lacks_donor: bool,
     /// Its disk, if that could be measured.
     pub disk: Option<DiskSpace>,
     /// Set while it is a primary that holds writes back for want of room.

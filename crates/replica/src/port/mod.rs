@@ -15,11 +15,11 @@ use tokio::time::timeout;
 
 use self::admin::StoreStatus;
 use self::protocol::Call;
-use crate::checkpoint::Lender;
+use crate::checkpoint::Donor;
 use crate::state::State;
 use crate::verify;
 
-/// A verify pins a snapshot, and a loan a thread. Callers beyond this many of either are hung up on.
+/// A verify pins a snapshot, and a transfer a thread. Callers beyond this many of either are hung up on.
 const MAX_CALLS: usize = 32;
 
 /// How long a call for rows waits for the store to learn which certificates are revoked.
@@ -34,9 +34,9 @@ pub(crate) async fn serve(
     credentials: Credentials,
     mut views: watch::Receiver<Option<View>>,
     state: Arc<State>,
-    lender: Arc<Lender>,
+    donor: Arc<Donor>,
 ) {
-    let (mut verifies, mut loans) = (JoinSet::new(), JoinSet::new());
+    let (mut verifies, mut transfers) = (JoinSet::new(), JoinSet::new());
     let knows_revocations = watch::Sender::new(false);
     let mut expiry = tokio::time::interval(EXPIRE_EVERY);
     loop {
@@ -49,10 +49,10 @@ pub(crate) async fn serve(
                         continue;
                     }
                     Call::Verify => &mut verifies,
-                    Call::Borrow => &mut loans,
+                    Call::Checkpoint => &mut transfers,
                 };
                 if calls.len() < MAX_CALLS {
-                    calls.spawn(give_rows(connection, call, knows_revocations.subscribe(), state.clone(), lender.clone()));
+                    calls.spawn(give_rows(connection, call, knows_revocations.subscribe(), state.clone(), donor.clone()));
                 }
             }
             Ok(()) = views.changed() => {
@@ -64,8 +64,8 @@ pub(crate) async fn serve(
                 }
             }
             Some(_) = verifies.join_next() => {}
-            Some(_) = loans.join_next() => {}
-            _ = expiry.tick(), if lender.oldest().is_some() => lender.expire().await,
+            Some(_) = transfers.join_next() => {}
+            _ = expiry.tick(), if donor.oldest().is_some() => donor.expire().await,
         }
     }
 }
@@ -75,7 +75,7 @@ async fn give_rows(
     call: Call,
     mut knows_revocations: watch::Receiver<bool>,
     state: Arc<State>,
-    lender: Arc<Lender>,
+    donor: Arc<Donor>,
 ) {
     // By the time they are known, the connection of a removed member has been cut.
     let known = timeout(WAIT_FOR_REVOCATIONS, knows_revocations.wait_for(|known| *known));
@@ -85,7 +85,7 @@ async fn give_rows(
     // The caller sees a broken connection too, and is the one who can do something about it.
     let _ = match (call, connection.peer) {
         (Call::Verify, _) => verify::serve(connection, state.store()).await,
-        (Call::Borrow, Identity::Member(borrower)) => lender.serve(connection, borrower, &state).await,
+        (Call::Checkpoint, Identity::Member(recipient)) => donor.serve(connection, recipient, &state).await,
         _ => Ok(()),
     };
 }
@@ -99,10 +99,10 @@ fn status(state: &State, credentials: &Credentials) -> StoreStatus {
         flushed: store.flushed(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
-        regained: lag.regained,
+        catch_up_bytes: lag.catch_up_bytes,
         certificate: credentials.status(),
         rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
-        lacks_lender: *state.unlent_at.lock() == Some(store.position()),
+        lacks_donor: *state.no_donor_at.lock() == Some(store.position()),
         disk: pressure.disk,
         throttling: pressure.throttling(),
     }

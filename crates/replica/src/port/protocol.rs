@@ -10,7 +10,7 @@ pub(crate) enum Call {
     /// A comparison of rows.
     Verify,
     /// A peer fetches a checkpoint.
-    Borrow,
+    Checkpoint,
 }
 
 impl Purpose for Call {
@@ -19,7 +19,7 @@ impl Purpose for Call {
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {
             Self::Status | Self::Verify => caller != Identity::Router,
-            Self::Borrow => matches!(caller, Identity::Member(_)) && caller != listener,
+            Self::Checkpoint => matches!(caller, Identity::Member(_)) && caller != listener,
         }
     }
 

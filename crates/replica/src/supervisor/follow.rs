@@ -12,7 +12,7 @@ use synod_types::{Epoch, Position, Tip};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
-use super::{Life, Memory, Setback};
+use super::{Carryover, Interruption, Supervisor};
 use crate::handle::confirm;
 
 /// This much is applied between two looks at the disk, so a short backlog never waits for room.
@@ -20,50 +20,50 @@ const MEASURE_DISK_EVERY_BYTES: usize = 1 << 20;
 
 /// Follows the log until this store is granted the lease and has applied everything before it.
 pub(super) async fn until_granted(
-    life: &Life,
-    memory: &mut Memory,
+    supervisor: &Supervisor,
+    carryover: &mut Carryover,
     attachment: &mut Attachment,
-) -> Result<Lease, Setback> {
-    let store = life.state.store();
+) -> Result<Lease, Interruption> {
+    let store = supervisor.state.store();
     let follower = Follower {
-        life,
-        chain_checked: SetOnce::new_with(memory.is_chain_checked.then_some(())),
-        may_stand: Cell::new(memory.may_stand),
+        supervisor,
+        chain_checked: SetOnce::new_with(carryover.is_chain_checked.then_some(())),
+        may_stand: Cell::new(carryover.may_stand),
         store,
     };
     let end = tokio::select! {
-        Err(setback) = follower.apply_chosen() => Err(setback),
-        Err(setback) = follower.watch_for_force() => Err(setback),
+        Err(interruption) = follower.apply_chosen() => Err(interruption),
+        Err(interruption) = follower.watch_for_force() => Err(interruption),
         granted = follower.acquire(attachment) => granted,
     };
-    memory.is_chain_checked = follower.chain_checked.initialized();
-    memory.may_stand = follower.may_stand.get();
+    carryover.is_chain_checked = follower.chain_checked.initialized();
+    carryover.may_stand = follower.may_stand.get();
     end
 }
 
 struct Follower<'a> {
-    life: &'a Life,
+    supervisor: &'a Supervisor,
     store: Store,
     chain_checked: SetOnce<()>,
     may_stand: Cell<bool>,
 }
 
 impl Follower<'_> {
-    async fn apply_chosen(&self) -> Result<Infallible, Setback> {
+    async fn apply_chosen(&self) -> Result<Infallible, Interruption> {
         if !self.chain_checked.initialized() {
             self.check_chain().await?;
             let _ = self.chain_checked.set(());
         }
-        let mut subscription = self.life.log.subscribe(self.store.position()).await?;
+        let mut subscription = self.supervisor.log.subscribe(self.store.position()).await?;
         let mut unmeasured = 0;
         loop {
             let batch = subscription.next().await?;
             unmeasured += batch.body().len();
             if unmeasured > MEASURE_DISK_EVERY_BYTES {
                 unmeasured = 0;
-                self.life.wait_for_room().await;
+                self.supervisor.wait_for_room().await;
             }
-            self.life.state.lag.lock().regained += batch.body().len() as u64;
+            self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
             self.store.apply(batch).await?;
             // Batches that have already arrived never make this wait, and renewals share the thread.
             tokio::task::yield_now().await;
@@ -72,12 +72,12 @@ impl Follower<'_> {
 
     /// Fetches the last transaction that the rows hold, and compares running checksums. Applying
     /// the next would show a mismatch too, but on an idle cluster there is no next.
-    async fn check_chain(&self) -> Result<(), Setback> {
+    async fn check_chain(&self) -> Result<(), Interruption> {
         let ours = self.store.applied();
         if ours.position == Position(0) {
             return Ok(());
         }
-        let mut subscription = self.life.log.subscribe(ours.position.previous()).await?;
+        let mut subscription = self.supervisor.log.subscribe(ours.position.previous()).await?;
         match first_tip(&mut subscription).await {
             Ok(theirs) => expect_same(ours, theirs),
             // The log starts right after the rows, so it is left to the first batch.
@@ -87,22 +87,22 @@ impl Follower<'_> {
     }
 
     /// Rows that were checked once stay right, unless a recovery is forced while the store runs.
-    async fn watch_for_force(&self) -> Result<Infallible, Setback> {
-        let mut view = self.life.state.view.clone();
+    async fn watch_for_force(&self) -> Result<Infallible, Interruption> {
+        let mut view = self.supervisor.state.view.clone();
         loop {
             let epoch = view.borrow_and_update().as_ref().map(|view| view.epoch);
             // If the epoch table cannot tell, the running checksum still does.
-            check_not_given_up(self.life, epoch.unwrap_or_default(), Ok(())).await?;
+            check_not_given_up(self.supervisor, epoch.unwrap_or_default(), Ok(())).await?;
             if view.changed().await.is_err() {
                 return std::future::pending().await;
             }
         }
     }
 
-    async fn acquire(&self, attachment: &mut Attachment) -> Result<Lease, Setback> {
+    async fn acquire(&self, attachment: &mut Attachment) -> Result<Lease, Interruption> {
         let (reporter, period) = (attachment.reporter(), attachment.period());
         let lease = tokio::select! {
-            Err(setback) = self.stand_while_near(&reporter, period) => return Err(setback),
+            Err(interruption) = self.stand_while_near(&reporter, period) => return Err(interruption),
             granted = next_grant(attachment) => granted?,
         };
         self.may_stand.set(false);
@@ -117,15 +117,19 @@ impl Follower<'_> {
 
     /// The log counts a lag in transactions, which says little when they are large. So a store
     /// that has fallen a period behind withdraws by itself, until it has caught up again.
-    async fn stand_while_near(&self, reporter: &Reporter, period: Duration) -> Result<Infallible, Setback> {
+    async fn stand_while_near(
+        &self,
+        reporter: &Reporter,
+        period: Duration,
+    ) -> Result<Infallible, Interruption> {
         loop {
             if !self.may_stand.get() {
                 self.catch_up(period).await?;
-                self.life.become_replica();
+                self.supervisor.become_replica();
                 self.may_stand.set(true);
             }
             reporter.stand(true);
-            while self.store.position() >= self.life.state.lag.lock().due {
+            while self.store.position() >= self.supervisor.state.lag.lock().due {
                 sleep(period).await;
             }
             reporter.stand(false);
@@ -136,13 +140,13 @@ impl Follower<'_> {
 
     /// Waits until the rows cover a position that was confirmed less than a period ago. Whatever
     /// this member showed before, on whatever disk, lies at or below that.
-    async fn catch_up(&self, period: Duration) -> Result<(), Setback> {
+    async fn catch_up(&self, period: Duration) -> Result<(), Interruption> {
         loop {
             let applied = self.store.position();
-            let confirmed = confirm(&self.life.log).await;
+            let confirmed = confirm(&self.supervisor.log).await;
             if applied > confirmed {
                 let why = format!("they reach position {applied}, the log only {confirmed}");
-                return Err(Setback::Fault(Fault::Diverged(why)));
+                return Err(Interruption::Fault(Fault::Diverged(why)));
             }
             let confirmed_at = Instant::now();
             self.chain_checked.wait().await;
@@ -154,7 +158,7 @@ impl Follower<'_> {
     }
 
     /// Waits until all before the lease is applied, renewing it only while that makes headway.
-    async fn reach(&self, lease: &Lease, period: Duration) -> Result<(), Setback> {
+    async fn reach(&self, lease: &Lease, period: Duration) -> Result<(), Interruption> {
         let mut renewed_at = None;
         loop {
             let applied = Some(self.store.position());
@@ -174,23 +178,23 @@ impl Follower<'_> {
 /// goes by the epoch table, so it works however much of the log has been trimmed. Gives `if_forgotten`
 /// if the rows are older than that table.
 pub(super) async fn check_not_given_up(
-    life: &Life,
+    supervisor: &Supervisor,
     epoch: Epoch,
-    if_forgotten: Result<(), Setback>,
-) -> Result<(), Setback> {
-    let Tip { id, position, .. } = life.state.store().applied();
+    if_forgotten: Result<(), Interruption>,
+) -> Result<(), Interruption> {
+    let Tip { id, position, .. } = supervisor.state.store().applied();
     if position == Position(0) || !epoch.is_forced_since(id.epoch) {
         return Ok(());
     }
     let before = Epoch(id.epoch.0.saturating_sub(1));
-    match tokio::try_join!(life.log.closed_at(before), life.log.closed_at(id.epoch)) {
+    match tokio::try_join!(supervisor.log.closed_at(before), supervisor.log.closed_at(id.epoch)) {
         Ok((began, ended)) if began < position && position <= ended => return Ok(()),
         Ok(_) => {}
         Err(synod_client::Error::Forgotten { .. }) => return if_forgotten,
         Err(error) => return Err(error.into()),
     }
     let why = format!("they end with {id} at {position}, which `synod member force` gave up");
-    Err(Setback::Fault(Fault::Diverged(why)))
+    Err(Interruption::Fault(Fault::Diverged(why)))
 }
 
 async fn first_tip(subscription: &mut Subscription) -> Result<Tip, synod_client::Error> {
@@ -199,15 +203,15 @@ async fn first_tip(subscription: &mut Subscription) -> Result<Tip, synod_client:
     Ok(batch.after().then(first.id, first.payload))
 }
 
-fn expect_same(rows: Tip, log: Tip) -> Result<(), Setback> {
+fn expect_same(rows: Tip, log: Tip) -> Result<(), Interruption> {
     if rows == log {
         return Ok(());
     }
     let [rows, log] = [rows, log].map(|tip| format!("{} at {} ({})", tip.id, tip.position, tip.checksum));
-    Err(Setback::Fault(Fault::Diverged(format!("they end with {rows} where the log has {log}"))))
+    Err(Interruption::Fault(Fault::Diverged(format!("they end with {rows} where the log has {log}"))))
 }
 
-async fn next_grant(attachment: &mut Attachment) -> Result<Lease, Setback> {
+async fn next_grant(attachment: &mut Attachment) -> Result<Lease, Interruption> {
     loop {
         if let Event::Granted(lease) = attachment.next().await? {
             return Ok(lease);
@@ -216,11 +220,11 @@ async fn next_grant(attachment: &mut Attachment) -> Result<Lease, Setback> {
 }
 
 /// Waits for the end of a lease under which nothing has been sequenced yet.
-async fn lease_end(attachment: &mut Attachment) -> Setback {
+async fn lease_end(attachment: &mut Attachment) -> Interruption {
     loop {
         match attachment.next().await {
             Ok(Event::LeaseEnded { .. } | Event::Closed { .. } | Event::HandOver { .. }) => {
-                return Setback::LeaseEnded;
+                return Interruption::LeaseEnded;
             }
             // A fence that goes unanswered leaves its asker with "pending", which is true.
             Ok(_) => {}

@@ -22,12 +22,12 @@ use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-pub(crate) use self::repair::Rows;
+pub(crate) use self::repair::EngineFiles;
 use crate::binlog::Binlog;
-use crate::checkpoint::{Borrower, Lender};
+use crate::checkpoint::{Donor, Recipient};
 use crate::error::blocking;
 use crate::handle::RETRY_AFTER;
-use crate::metrics::Counts;
+use crate::metrics::Counters;
 use crate::state::State;
 use crate::{Error, Role, scrub};
 
@@ -35,22 +35,22 @@ use crate::{Error, Role, scrub};
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// What a store works with.
-pub(crate) struct Life {
+pub(crate) struct Supervisor {
     pub config: Arc<Config>,
     pub credentials: Credentials,
     pub log: Client,
     pub state: Arc<State>,
-    pub rows: Rows,
+    pub files: EngineFiles,
     pub binlog: Binlog,
-    pub lender: Arc<Lender>,
-    pub counts: Counts,
+    pub donor: Arc<Donor>,
+    pub counters: Counters,
     /// The runtime that SQL sessions run on.
     pub sessions: tokio::runtime::Handle,
 }
 
 /// What one round leaves for the next.
 #[derive(Default)]
-struct Memory {
+struct Carryover {
     /// The binlog has been cut since the store last led.
     has_rejoined: bool,
     /// The log has shown that it holds the very chain that the rows were made from.
@@ -66,7 +66,7 @@ struct Memory {
 }
 
 /// Why a round ended.
-enum Setback {
+enum Interruption {
     /// The connection to the local log node failed.
     LogLost(synod_client::Error),
     /// The lease is gone, for whatever reason.
@@ -81,7 +81,7 @@ enum Setback {
     Fatal(Error),
 }
 
-impl From<synod_client::Error> for Setback {
+impl From<synod_client::Error> for Interruption {
     fn from(error: synod_client::Error) -> Self {
         match error {
             synod_client::Error::Trimmed { oldest } => Self::Behind { oldest },
@@ -90,7 +90,7 @@ impl From<synod_client::Error> for Setback {
     }
 }
 
-impl From<synod_store::Error> for Setback {
+impl From<synod_store::Error> for Interruption {
     fn from(error: synod_store::Error) -> Self {
         match error {
             synod_store::Error::Fault(fault) => Self::Fault(fault),
@@ -99,11 +99,11 @@ impl From<synod_store::Error> for Setback {
     }
 }
 
-impl Life {
+impl Supervisor {
     /// Runs until the store is told to stop, or cannot go on.
     pub async fn run(self) -> Result<(), Error> {
         let end = tokio::select! {
-            end = self.rounds() => end,
+            end = self.run_cycles() => end,
             end = self.state.finished() => end,
             never = report::watch_lag(&self) => match never {},
         };
@@ -111,61 +111,61 @@ impl Life {
         end
     }
 
-    async fn rounds(&self) -> Result<(), Error> {
-        let mut memory = Memory::default();
+    async fn run_cycles(&self) -> Result<(), Error> {
+        let mut carryover = Carryover::default();
         loop {
-            if memory.scrubber.is_empty() {
-                let (interval, passes) = (self.config.store.scrub_interval, self.counts.scrubs.clone());
-                memory.scrubber.spawn(scrub::run(self.state.store(), interval, passes));
+            if carryover.scrubber.is_empty() {
+                let (interval, passes) = (self.config.store.scrub_interval, self.counters.scrubs.clone());
+                carryover.scrubber.spawn(scrub::run(self.state.store(), interval, passes));
             }
-            match self.round(&mut memory).await {
-                Ok(()) | Err(Setback::LeaseEnded) => {}
-                Err(Setback::LogLost(error)) => {
+            match self.cycle(&mut carryover).await {
+                Ok(()) | Err(Interruption::LeaseEnded) => {}
+                Err(Interruption::LogLost(error)) => {
                     tracing::warn!("lost the log node: {error}");
                     sleep(RETRY_AFTER).await;
                 }
-                Err(Setback::Behind { oldest }) => {
+                Err(Interruption::Behind { oldest }) => {
                     self.state.withdraw();
-                    (memory.log_starts_after, memory.may_stand) = (Some(oldest), false);
+                    (carryover.log_starts_after, carryover.may_stand) = (Some(oldest), false);
                 }
-                Err(Setback::Fault(fault)) => {
+                Err(Interruption::Fault(fault)) => {
                     self.state.withdraw();
-                    memory.forget_rows();
-                    self.state.replace_store(self.rows.give_up(self.state.store(), fault).await?);
+                    carryover.forget_engine();
+                    self.state.replace_store(self.files.reset(self.state.store(), fault).await?);
                 }
-                Err(Setback::Stop) => return self.stop(memory).await,
-                Err(Setback::Fatal(error)) => return Err(error),
+                Err(Interruption::Stop) => return self.stop(carryover).await,
+                Err(Interruption::Fatal(error)) => return Err(error),
             }
         }
     }
 
-    async fn round(&self, memory: &mut Memory) -> Result<(), Setback> {
-        let mut attachment = self.unless_upset(self.rejoin_and_attach(memory)).await?;
+    async fn cycle(&self, carryover: &mut Carryover) -> Result<(), Interruption> {
+        let mut attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
         let mut reports = JoinSet::new();
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
-        if let Some(oldest) = memory.log_starts_after.take() {
-            return self.rebuild(memory, oldest).await;
+        if let Some(oldest) = carryover.log_starts_after.take() {
+            return self.rebuild(carryover, oldest).await;
         }
-        let lease = self.unless_upset(follow::until_granted(self, memory, &mut attachment)).await??;
-        memory.has_rejoined = false;
-        Err(primary::tenure(self, memory, attachment, lease).await)
+        let lease = self.interruptible(follow::until_granted(self, carryover, &mut attachment)).await??;
+        carryover.has_rejoined = false;
+        Err(primary::serve(self, carryover, attachment, lease).await)
     }
 
     /// Runs `step`, unless the rows fail or the process is told to stop first.
-    async fn unless_upset<T>(&self, step: impl Future<Output = T>) -> Result<T, Setback> {
+    async fn interruptible<T>(&self, step: impl Future<Output = T>) -> Result<T, Interruption> {
         let store = self.state.store();
         tokio::select! {
             biased;
-            () = self.state.told_to_stop() => Err(Setback::Stop),
-            fault = store.failed() => Err(Setback::Fault(fault)),
+            () = self.state.stop_requested() => Err(Interruption::Stop),
+            fault = store.failed() => Err(Interruption::Fault(fault)),
             done = step => Ok(done),
         }
     }
 
-    async fn rejoin_and_attach(&self, memory: &mut Memory) -> Attachment {
-        if !memory.has_rejoined {
-            rejoin::discard_unagreed(self, memory).await;
-            memory.has_rejoined = true;
+    async fn rejoin_and_attach(&self, carryover: &mut Carryover) -> Attachment {
+        if !carryover.has_rejoined {
+            rejoin::discard_unagreed(self, carryover).await;
+            carryover.has_rejoined = true;
         }
         let mut complaint = None;
         loop {
@@ -183,35 +183,37 @@ impl Life {
 
     /// Replaces the rows with a peer's checkpoint, if one can be had. The store stays attached
     /// meanwhile, so that its reports keep the log after that checkpoint from being trimmed.
-    async fn rebuild(&self, memory: &mut Memory, oldest: Position) -> Result<(), Setback> {
+    async fn rebuild(&self, carryover: &mut Carryover, oldest: Position) -> Result<(), Interruption> {
         // Rows that are merely old are removed in the end. Those that hold lost commits must be kept.
-        let doubt =
-            Setback::Fault(Fault::Diverged("`synod member force` may have given up some of them".into()));
+        let doubt = Interruption::Fault(Fault::Diverged(
+            "`synod member force` may have given up some of them".into(),
+        ));
         let check =
             async { follow::check_not_given_up(self, self.log.status().await?.view.epoch, Err(doubt)).await };
-        self.unless_upset(check).await??;
-        let borrower = Borrower {
+        self.interruptible(check).await??;
+        let recipient = Recipient {
             credentials: &self.credentials,
             state: &self.state,
-            incoming: self.rows.folder().incoming(),
+            incoming: self.files.folder().incoming(),
             oldest,
         };
-        let lenders = self.peers(memory).into_iter().map(|(id, at)| (id, at.store)).collect();
-        let Some(checkpoint) = self.unless_upset(borrower.fetch(lenders)).await?.map_err(Setback::Fatal)?
+        let donors = self.peers(carryover).into_iter().map(|(id, at)| (id, at.store)).collect();
+        let Some(checkpoint) =
+            self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?
         else {
-            return self.unless_upset(sleep(REBUILD_RETRY_AFTER)).await;
+            return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         };
-        memory.forget_rows();
-        let store = self.rows.replace(self.state.store(), checkpoint).await.map_err(Setback::Fatal)?;
+        carryover.forget_engine();
+        let store = self.files.replace(self.state.store(), checkpoint).await.map_err(Interruption::Fatal)?;
         self.state.replace_store(store);
         *self.state.rebuild.lock() = None;
-        self.rows.tidy();
+        self.files.remove_retired();
         Ok(())
     }
 
     /// Measures the store's own disk.
     fn measure_disk(&self) -> Option<DiskSpace> {
-        let disk = self.rows.folder().disk(self.config.store.disk_reserve);
+        let disk = self.files.folder().disk(self.config.store.disk_reserve);
         self.state.pressure.lock().disk = disk;
         disk
     }
@@ -234,25 +236,25 @@ impl Life {
             self.state.serve(None);
             tracing::info!("caught up at position {}; serving as a replica", self.state.store().position());
             *self.state.rebuild.lock() = None;
-            self.rows.tidy();
+            self.files.remove_retired();
         }
     }
 
     /// The other members: those that the log last told of, or else those in the configuration.
-    fn peers(&self, memory: &mut Memory) -> Vec<(MemberId, Addresses)> {
+    fn peers(&self, carryover: &mut Carryover) -> Vec<(MemberId, Addresses)> {
         if let Some(view) = &*self.state.view.borrow() {
-            memory.membership = view.membership.clone();
+            carryover.membership = view.membership.clone();
         }
-        let ids: Vec<_> = match memory.membership.members() {
+        let ids: Vec<_> = match carryover.membership.members() {
             [] => self.config.peers.iter().map(|peer| peer.id).collect(),
             members => members.iter().map(|member| member.id).collect(),
         };
         let others = ids.into_iter().filter(|&id| id != self.config.member);
-        others.filter_map(|id| Some((id, self.config.addresses_of(id, &memory.membership)?))).collect()
+        others.filter_map(|id| Some((id, self.config.addresses_of(id, &carryover.membership)?))).collect()
     }
 
-    async fn stop(&self, memory: Memory) -> Result<(), Error> {
-        drop(memory);
+    async fn stop(&self, carryover: Carryover) -> Result<(), Error> {
+        drop(carryover);
         self.state.withdraw();
         self.binlog.sync().await;
         let store = self.state.store();
@@ -260,9 +262,9 @@ impl Life {
     }
 }
 
-impl Memory {
+impl Carryover {
     /// The rows are about to be replaced: nothing known of them holds for the next.
-    fn forget_rows(&mut self) {
+    fn forget_engine(&mut self) {
         (self.is_chain_checked, self.may_stand) = (false, false);
         self.scrubber = JoinSet::new();
     }

@@ -1,4 +1,4 @@
-//! Leading: the pump that carries sequenced transactions to the log, and their answers back.
+//! Leading: the pipeline that carries sequenced transactions to the log, and their answers back.
 //!
 //! A batch is taken whenever the pipeline has room, so batches are as small as one transaction when
 //! the log keeps up and grow by themselves when it does not. The same loop renews the lease: if it
@@ -14,8 +14,8 @@ use synod_types::{Batch, Epoch, Headroom, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::pacing::Pacer;
-use super::watchdog::{Ailment, Pulse, Vitals};
-use super::{Life, Memory, Setback, rejoin};
+use super::watchdog::{Observation, Stall, Watchdog};
+use super::{Carryover, Interruption, Supervisor, rejoin};
 
 /// Batches on their way at once: one for each `BATCH_SPACING` of the quickest round seen, within
 /// these limits. A commit waits about that fraction of a round for its turn. Near members gain
@@ -28,52 +28,57 @@ const BATCH_SPACING: Duration = Duration::from_micros(150);
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 
 /// Serves as the primary for as long as the lease lasts, and settles every commit afterwards.
-pub(super) async fn tenure(
-    life: &Life,
-    memory: &mut Memory,
+pub(super) async fn serve(
+    supervisor: &Supervisor,
+    carryover: &mut Carryover,
     attachment: Attachment,
     lease: Lease,
-) -> Setback {
-    let (store, epoch, period) = (life.state.store(), lease.epoch(), attachment.period());
+) -> Interruption {
+    let (store, epoch, period) = (supervisor.state.store(), lease.epoch(), attachment.period());
     let tenure = store.promote(epoch);
-    life.state.serve(Some(tenure.primary()));
-    life.counts.promotions.inc();
-    life.peers(memory);
+    supervisor.state.serve(Some(tenure.primary()));
+    supervisor.counters.promotions.inc();
+    supervisor.peers(carryover);
     tracing::info!("primary of epoch {epoch}, taking writes after position {}", lease.tip().position);
 
-    let mut pump = Pump::new(life, &tenure, attachment, lease);
-    let (setback, why) = match pump.run().await {
-        Ok(Ending::Planned(setback, why)) => {
-            pump.drain().await;
-            (setback, why)
+    let mut pipeline = Pipeline::new(supervisor, &tenure, attachment, lease);
+    let (interruption, why) = match pipeline.run().await {
+        Ok(Ending::Planned(interruption, why)) => {
+            pipeline.drain().await;
+            (interruption, why)
         }
-        Ok(Ending::Forced(why)) => (Setback::LeaseEnded, why),
-        Err(setback @ Setback::LogLost(_)) => (setback, "the log node is gone"),
-        Err(setback) => (setback, "the store has failed"),
+        Ok(Ending::Forced(why)) => (Interruption::LeaseEnded, why),
+        Err(interruption @ Interruption::LogLost(_)) => (interruption, "the log node is gone"),
+        Err(interruption) => (interruption, "the store has failed"),
     };
-    let chosen = pump.finish();
+    let chosen = pipeline.finish();
     tracing::info!("no longer primary of epoch {epoch}: {why}");
 
     let closed = match chosen == tenure.sequenced() {
         true => Some(chosen),
-        false => learn_closing(life, memory, epoch, period).await,
+        false => learn_closing(supervisor, carryover, epoch, period).await,
     };
     // An error here is a fault of the rows, which the next round meets first thing.
     if let Some(Ok(refused)) = closed.map(|closed| tenure.settle(closed)) {
-        life.counts.refused.add(refused);
+        supervisor.counters.refused.add(refused);
     }
-    setback
+    interruption
 }
 
 /// Waits to hear where `epoch` was closed. A store that is stopping or has failed waits only for a
 /// period, and leaves its clients with "unknown".
-async fn learn_closing(life: &Life, memory: &mut Memory, epoch: Epoch, period: Duration) -> Option<Position> {
+async fn learn_closing(
+    supervisor: &Supervisor,
+    carryover: &mut Carryover,
+    epoch: Epoch,
+    period: Duration,
+) -> Option<Position> {
     let give_up = async {
-        let _ = life.unless_upset(std::future::pending::<()>()).await;
+        let _ = supervisor.interruptible(std::future::pending::<()>()).await;
         sleep(period).await;
     };
     tokio::select! {
-        closed = rejoin::closed_at(life, memory, epoch) => closed,
+        closed = rejoin::closed_at(supervisor, carryover, epoch) => closed,
         () = give_up => None,
     }
 }
@@ -81,7 +86,7 @@ async fn learn_closing(life: &Life, memory: &mut Memory, epoch: Epoch, period: D
 /// How a tenure ends while the store and its log node both work.
 enum Ending {
     /// The lease is still held, so what is in flight can be seen through.
-    Planned(Setback, &'static str),
+    Planned(Interruption, &'static str),
     Forced(&'static str),
 }
 
@@ -92,8 +97,8 @@ struct Sent {
     at: Instant,
 }
 
-struct Pump<'a> {
-    life: &'a Life,
+struct Pipeline<'a> {
+    supervisor: &'a Supervisor,
     tenure: &'a Tenure,
     attachment: Attachment,
     lease: Lease,
@@ -105,14 +110,14 @@ struct Pump<'a> {
     pacer: Pacer,
     is_paced: bool,
     throttled_at: Instant,
-    vitals: Vitals,
+    watchdog: Watchdog,
 }
 
-impl<'a> Pump<'a> {
-    fn new(life: &'a Life, tenure: &'a Tenure, attachment: Attachment, lease: Lease) -> Self {
+impl<'a> Pipeline<'a> {
+    fn new(supervisor: &'a Supervisor, tenure: &'a Tenure, attachment: Attachment, lease: Lease) -> Self {
         let (period, start) = (attachment.period(), lease.tip().position);
         Self {
-            life,
+            supervisor,
             tenure,
             attachment,
             lease,
@@ -123,15 +128,15 @@ impl<'a> Pump<'a> {
             pacer: Pacer::new(period, start),
             is_paced: false,
             throttled_at: Instant::now(),
-            vitals: Vitals::new(period, life.sessions.clone()),
+            watchdog: Watchdog::new(period, supervisor.sessions.clone()),
         }
     }
 
-    async fn run(&mut self) -> Result<Ending, Setback> {
-        let (life, tenure, store) = (self.life, self.tenure, self.life.state.store());
+    async fn run(&mut self) -> Result<Ending, Interruption> {
+        let (supervisor, tenure, store) = (self.supervisor, self.tenure, self.supervisor.state.store());
         let mut ticks = interval(self.attachment.period() / Lease::RENEWALS_PER_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (stop, failed) = (life.state.told_to_stop(), store.failed());
+        let (stop, failed) = (supervisor.state.stop_requested(), store.failed());
         tokio::pin!(stop, failed);
         let mut chosen_at_tick = Position(0);
         loop {
@@ -145,8 +150,8 @@ impl<'a> Pump<'a> {
                     }
                     self.tick()
                 }
-                fault = &mut failed => return Err(Setback::Fault(fault)),
-                () = &mut stop => Some(Ending::Planned(Setback::Stop, "the process is stopping")),
+                fault = &mut failed => return Err(Interruption::Fault(fault)),
+                () = &mut stop => Some(Ending::Planned(Interruption::Stop, "the process is stopping")),
                 event = self.attachment.next() => self.handle(event?)?,
                 Some(batch) = tenure.next_batch(), if has_room => {
                     self.send(batch);
@@ -165,7 +170,7 @@ impl<'a> Pump<'a> {
     }
 
     fn may_send(&self) -> bool {
-        !self.is_paced && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES && self.life.binlog.has_room()
+        !self.is_paced && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES && self.supervisor.binlog.has_room()
     }
 
     fn send(&mut self, batch: Batch) {
@@ -173,27 +178,27 @@ impl<'a> Pump<'a> {
         self.in_flight.push_back(Sent { through, count, bytes, at: Instant::now() });
         self.in_flight_bytes += bytes;
         self.lease.append(batch.clone());
-        self.life.binlog.append(batch, self.chosen);
-        self.life.counts.batch_size.observe(count);
+        self.supervisor.binlog.append(batch, self.chosen);
+        self.supervisor.counters.batch_size.observe(count);
     }
 
     fn tick(&mut self) -> Option<Ending> {
-        let pulse = Pulse {
+        let observation = Observation {
             at: Instant::now(),
-            hears_log_node: self.life.state.view.borrow().is_some(),
-            binlog_has_room: self.life.binlog.has_room(),
+            hears_log_node: self.supervisor.state.view.borrow().is_some(),
+            binlog_has_room: self.supervisor.binlog.has_room(),
             sent: self.in_flight.back().map_or(self.chosen, |sent| sent.through),
             chosen: self.chosen,
-            written: self.life.state.store().stats().written,
+            written: self.supervisor.state.store().stats().written,
         };
-        match self.vitals.check(pulse) {
-            Some(Ailment::LogNodeSilent) => return Some(Ending::Forced("the log node has fallen silent")),
-            Some(Ailment::Stuck(why)) => return Some(Ending::Planned(Setback::LeaseEnded, why)),
+        match self.watchdog.check(observation) {
+            Some(Stall::LogNodeSilent) => return Some(Ending::Forced("the log node has fallen silent")),
+            Some(Stall::Stuck(why)) => return Some(Ending::Planned(Interruption::LeaseEnded, why)),
             None => {}
         }
-        self.pace(pulse.at);
-        self.throttle(pulse.at);
-        // This takes the store's commit lock, which is the proof of life that a renewal stands for.
+        self.pace(observation.at);
+        self.throttle(observation.at);
+        // This takes the store's commit lock, which is the proof of supervisor that a renewal stands for.
         self.tenure.sequenced();
         self.lease.renew();
         // Past the pipeline's depth, so that even with the log stalled all reaches the binlog.
@@ -203,7 +208,7 @@ impl<'a> Pump<'a> {
         None
     }
 
-    fn handle(&mut self, event: Event) -> Result<Option<Ending>, Setback> {
+    fn handle(&mut self, event: Event) -> Result<Option<Ending>, Interruption> {
         match event {
             Event::Chosen { epoch, through, successor } if epoch == self.lease.epoch() => {
                 self.handle_chosen(through, successor)?;
@@ -213,7 +218,9 @@ impl<'a> Pump<'a> {
                     fence.answer(position);
                 }
             }
-            Event::HandOver { .. } => return Ok(Some(Ending::Planned(Setback::LeaseEnded, "a switchover"))),
+            Event::HandOver { .. } => {
+                return Ok(Some(Ending::Planned(Interruption::LeaseEnded, "a switchover")));
+            }
             Event::TurnedAway { reason, .. } => {
                 // Nothing is resent on an ordered connection, so no later batch could follow either.
                 tracing::info!("a batch was turned away: {reason}");
@@ -227,7 +234,7 @@ impl<'a> Pump<'a> {
         Ok(None)
     }
 
-    fn handle_chosen(&mut self, through: Position, successor: Option<Position>) -> Result<(), Setback> {
+    fn handle_chosen(&mut self, through: Position, successor: Option<Position>) -> Result<(), Interruption> {
         if through > self.chosen {
             self.tenure.chosen(through)?;
             self.chosen = through;
@@ -236,7 +243,7 @@ impl<'a> Pump<'a> {
         while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.through <= through) {
             self.in_flight_bytes -= sent.bytes;
             self.quickest_round = self.quickest_round.min(now - sent.at);
-            self.life.counts.commit_time.observe_durations(now - sent.at, sent.count);
+            self.supervisor.counters.commit_time.observe_durations(now - sent.at, sent.count);
         }
         self.pacer.observe(now, self.chosen, successor);
         self.pace(now);
@@ -246,16 +253,16 @@ impl<'a> Pump<'a> {
     fn pace(&mut self, now: Instant) {
         let was_paced = std::mem::replace(&mut self.is_paced, self.pacer.must_wait(now));
         if self.is_paced && !was_paced {
-            self.life.counts.paced.inc();
+            self.supervisor.counters.paced.inc();
         }
     }
 
     /// Holds commits to what the store's disk and the log's disks can take.
     fn throttle(&mut self, now: Instant) {
-        let headroom = Headroom::of(self.life.measure_disk()).min(self.attachment.headroom());
+        let headroom = Headroom::of(self.supervisor.measure_disk()).min(self.attachment.headroom());
         let elapsed = now - std::mem::replace(&mut self.throttled_at, now);
         let was_slowed = self.tenure.throttle(headroom.bytes(), elapsed);
-        self.life.state.pressure.lock().observe(headroom, was_slowed.then_some(elapsed));
+        self.supervisor.state.pressure.lock().observe(headroom, was_slowed.then_some(elapsed));
     }
 
     /// Sequences nothing more, and waits until all that was sequenced is chosen. If that takes
@@ -283,14 +290,14 @@ impl<'a> Pump<'a> {
         self.depose();
         self.lease.release();
         while let Some(batch) = self.tenure.take_batch() {
-            self.life.binlog.append(batch, self.chosen);
+            self.supervisor.binlog.append(batch, self.chosen);
         }
         self.chosen
     }
 
     fn depose(&self) {
         self.tenure.depose();
-        self.life.state.withdraw();
-        self.life.state.pressure.lock().headroom = None;
+        self.supervisor.state.withdraw();
+        self.supervisor.state.pressure.lock().headroom = None;
     }
 }

@@ -1,26 +1,26 @@
-//! Rejoining: the first thing that a store does after a start, and after each spell as primary.
+//! Rejoining: the first thing that a store does after a start, and after each state as primary.
 
 use synod_client::{Client, Error};
 use synod_types::{Epoch, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{Life, Memory};
+use super::{Carryover, Supervisor};
 use crate::handle::RETRY_AFTER;
 
 /// Asks which of the binlog's transactions were never agreed, and cuts them off.
 ///
 /// The answer never changes and the cut is one atomic step, so a store that is killed at any point
 /// of this does the same again at its next start.
-pub(super) async fn discard_unagreed(life: &Life, memory: &mut Memory) {
-    let Some(epoch) = life.binlog.audit().await else { return };
-    let Some(closed) = closed_at(life, memory, epoch).await else {
+pub(super) async fn discard_unagreed(supervisor: &Supervisor, carryover: &mut Carryover) {
+    let Some(epoch) = supervisor.binlog.audit().await else { return };
+    let Some(closed) = closed_at(supervisor, carryover, epoch).await else {
         // The rows hold only what is chosen, so nothing but the binlog depends on the answer.
         tracing::info!("rejoined: the log has forgotten where epoch {epoch} ended, so the binlog is emptied");
-        return life.binlog.empty().await;
+        return supervisor.binlog.empty().await;
     };
-    let discarded = life.binlog.cut(closed).await;
-    life.counts.discarded.add(discarded);
+    let discarded = supervisor.binlog.cut(closed).await;
+    supervisor.counters.discarded.add(discarded);
     tracing::info!(
         "rejoined: discarded {discarded} unagreed transactions of epoch {epoch}, closed at position {closed}"
     );
@@ -30,11 +30,15 @@ pub(super) async fn discard_unagreed(life: &Life, memory: &mut Memory) {
 ///
 /// Any log node that knows gives the same answer, so all are asked: the local one may be the very
 /// reason why the lease was lost, and clients are waiting to hear what became of their commits.
-pub(super) async fn closed_at(life: &Life, memory: &mut Memory, epoch: Epoch) -> Option<Position> {
-    let peers = life.peers(memory).into_iter();
-    let peers = peers.map(|(id, at)| Client::of_member(life.credentials.clone(), at.log, id));
+pub(super) async fn closed_at(
+    supervisor: &Supervisor,
+    carryover: &mut Carryover,
+    epoch: Epoch,
+) -> Option<Position> {
+    let peers = supervisor.peers(carryover).into_iter();
+    let peers = peers.map(|(id, at)| Client::of_member(supervisor.credentials.clone(), at.log, id));
     let mut asking = JoinSet::new();
-    for log in [life.log.clone()].into_iter().chain(peers) {
+    for log in [supervisor.log.clone()].into_iter().chain(peers) {
         asking.spawn(async move {
             loop {
                 match log.closed_at(epoch).await {

@@ -9,17 +9,17 @@ use synod_store::{Fault, Options, Store};
 use crate::Error;
 use crate::error::blocking;
 use crate::folder::{self, Folder};
-use crate::metrics::Counts;
+use crate::metrics::Counters;
 
 #[derive(Clone)]
-pub(crate) struct Rows {
+pub(crate) struct EngineFiles {
     folder: Arc<Folder>,
     options: Options,
-    counts: Counts,
+    counters: Counters,
 }
 
-impl Rows {
-    pub fn new(folder: Arc<Folder>, config: &Config, counts: Counts) -> Self {
+impl EngineFiles {
+    pub fn new(folder: Arc<Folder>, config: &Config, counters: Counters) -> Self {
         let options = Options {
             memory_bytes: config.store.memory as _,
             flush_every: config.store.flush_interval,
@@ -27,7 +27,7 @@ impl Rows {
             open_files: Descriptors::of_this_process().engine,
             ..Options::default()
         };
-        Self { folder, options, counts }
+        Self { folder, options, counters }
     }
 
     pub fn folder(&self) -> &Folder {
@@ -41,7 +41,7 @@ impl Rows {
     }
 
     /// Sets failed rows aside and opens an empty store, which the log or a peer then fills.
-    pub async fn give_up(&self, failed: Store, fault: Fault) -> Result<Store, Error> {
+    pub async fn reset(&self, failed: Store, fault: Fault) -> Result<Store, Error> {
         let this = self.clone();
         blocking(move || {
             // It cannot be expected to flush, and nothing in it is wanted.
@@ -60,7 +60,7 @@ impl Rows {
             this.folder.install(&checkpoint)?;
             let store = this.open_now()?;
             tracing::info!("rebuilt from a checkpoint at position {}", store.position());
-            this.counts.rebuilds.inc();
+            this.counters.rebuilds.inc();
             Ok(store)
         })
         .await
@@ -68,7 +68,7 @@ impl Rows {
 
     /// Frees, in the background, the space of all rows but the present ones. Call it once those are
     /// known to be good.
-    pub fn tidy(&self) {
+    pub fn remove_retired(&self) {
         let leftovers = self.folder.leftovers();
         tokio::task::spawn_blocking(move || {
             if let Err(error) = leftovers.and_then(|all| all.iter().try_for_each(|it| folder::remove(it))) {
@@ -102,7 +102,7 @@ impl Rows {
             Fault::Disk(why) => return Err(Error::Disk(why)),
             Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
         }
-        self.counts.damage.inc();
+        self.counters.damage.inc();
         Ok(())
     }
 }

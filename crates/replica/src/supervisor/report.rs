@@ -7,22 +7,26 @@ use synod_client::{Report, Reporter};
 use synod_types::{Headroom, Position};
 use tokio::time::{sleep, timeout};
 
-use super::Life;
+use super::Supervisor;
 use crate::Role;
-use crate::checkpoint::Lender;
+use crate::checkpoint::Donor;
 use crate::state::State;
 
 /// The most reports in a lease period, while the store advances. Pacing is only as exact as these.
 const MAX_REPORTS_PER_PERIOD: u32 = 100;
 
 /// Reports for ever: often while a replica advances, and seldom otherwise.
-pub(super) fn run(reporter: Reporter, period: Duration, life: &Life) -> impl Future<Output = ()> + use<> {
-    let (state, lender) = (life.state.clone(), life.lender.clone());
+pub(super) fn run(
+    reporter: Reporter,
+    period: Duration,
+    supervisor: &Supervisor,
+) -> impl Future<Output = ()> + use<> {
+    let (state, donor) = (supervisor.state.clone(), supervisor.donor.clone());
     let (shortest, longest) = (period / MAX_REPORTS_PER_PERIOD, period / Reporter::REPORTS_PER_PERIOD);
-    reporter.report(current(&state, &lender));
+    reporter.report(current(&state, &donor));
     async move {
         loop {
-            let report = current(&state, &lender);
+            let report = current(&state, &donor);
             reporter.report(report);
             if state.role() == Role::Replica {
                 let store = state.store();
@@ -36,36 +40,36 @@ pub(super) fn run(reporter: Reporter, period: Duration, life: &Life) -> impl Fut
     }
 }
 
-fn current(state: &State, lender: &Lender) -> Report {
+fn current(state: &State, donor: &Donor) -> Report {
     let store = state.store();
     let flushed = store.flushed();
     // While a checkpoint is on its way here, the log is needed from there on, not from the old rows.
     let own = state.rebuild.lock().as_ref().map_or(flushed, |rebuild| rebuild.position);
-    let needed = lender.oldest().map_or(own, |lent| lent.min(own));
+    let needed = donor.oldest().map_or(own, |sent| sent.min(own));
     let is_full = Headroom::of(state.pressure.lock().disk).is_used_up();
     Report { applied: store.position(), flushed, needed, is_full }
 }
 
 /// Compares the store with its log node and measures its disk, once a lease period, for status and health.
-pub(super) async fn watch_lag(life: &Life) -> Infallible {
-    let period = life.config.lease;
+pub(super) async fn watch_lag(supervisor: &Supervisor) -> Infallible {
+    let period = supervisor.config.lease;
     let mut chosen_before = Position(0);
     loop {
-        let status = timeout(period, life.log.status()).await.ok().and_then(Result::ok);
-        let applied = life.state.store().position();
+        let status = timeout(period, supervisor.log.status()).await.ok().and_then(Result::ok);
+        let applied = supervisor.state.store().position();
         {
-            let mut lag = life.state.lag.lock();
+            let mut lag = supervisor.state.lag.lock();
             lag.due = chosen_before;
             lag.is_fresh = status.as_ref().is_some_and(|it| it.view.primary.is_some()) && applied >= lag.due;
             if lag.is_fresh {
-                lag.regained = 0;
+                lag.catch_up_bytes = 0;
             }
             if let Some(status) = status {
                 lag.meter.set_left(status.chosen.since(applied));
                 chosen_before = status.chosen;
             }
         }
-        life.measure_disk();
+        supervisor.measure_disk();
         sleep(period).await;
     }
 }

@@ -1,7 +1,7 @@
 //! Tells a primary that is stuck from one that is only slow.
 //!
 //! A frozen process or a wedged commit lock stops the renewals by itself. These are the ways of
-//! being stuck that the pump would survive, renewing a lease under which nothing can commit.
+//! being stuck that the pipeline would survive, renewing a lease under which nothing can commit.
 
 use std::time::{Duration, Instant};
 
@@ -14,9 +14,9 @@ use tokio::task::JoinHandle;
 const STUCK_AFTER_PERIODS: u32 = 5;
 const STUCK_AFTER_AT_LEAST: Duration = Duration::from_secs(5);
 
-/// What the pump sees at one tick.
+/// What the pipeline sees at one tick.
 #[derive(Clone, Copy)]
-pub(super) struct Pulse {
+pub(super) struct Observation {
     pub at: Instant,
     pub hears_log_node: bool,
     pub binlog_has_room: bool,
@@ -27,7 +27,7 @@ pub(super) struct Pulse {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ailment {
+pub(super) enum Stall {
     /// The lease is surely gone, though nobody has said so.
     LogNodeSilent,
     /// The lease holds, but would be better off with another member. Says what is stuck.
@@ -35,9 +35,9 @@ pub(super) enum Ailment {
 }
 
 /// For how long each part has stood still.
-pub(super) struct Vitals {
+pub(super) struct Watchdog {
     period: Duration,
-    before: Option<Pulse>,
+    before: Option<Observation>,
     sessions: Handle,
     /// An empty task on the sessions' threads, which shows that they still get round to things.
     probe: JoinHandle<()>,
@@ -47,7 +47,7 @@ pub(super) struct Vitals {
     threads: Streak,
 }
 
-impl Vitals {
+impl Watchdog {
     /// For a primary whose SQL sessions run on `sessions`.
     pub fn new(period: Duration, sessions: Handle) -> Self {
         Self {
@@ -62,7 +62,7 @@ impl Vitals {
         }
     }
 
-    pub fn check(&mut self, now: Pulse) -> Option<Ailment> {
+    pub fn check(&mut self, now: Observation) -> Option<Stall> {
         let before = self.before.replace(now).unwrap_or(now);
         // A long step is a pause of the whole process, which is not to be blamed on one of its parts.
         let step = (now.at - before.at).min(self.period / 4);
@@ -80,10 +80,10 @@ impl Vitals {
         ];
         // The view goes blank only after two silent periods; half of one more allows for a redial.
         if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
-            return Some(Ailment::LogNodeSilent);
+            return Some(Stall::LogNodeSilent);
         }
         let limit = (self.period * STUCK_AFTER_PERIODS).max(STUCK_AFTER_AT_LEAST);
-        streaks.into_iter().find(|&(length, _)| length > limit).map(|(_, what)| Ailment::Stuck(what))
+        streaks.into_iter().find(|&(length, _)| length > limit).map(|(_, what)| Stall::Stuck(what))
     }
 }
 
@@ -104,43 +104,43 @@ mod tests {
 
     use super::*;
 
-    /// The first ailment within 20 periods, and the period in which it is found. A primary that is
+    /// The first stall within 20 periods, and the period in which it is found. A primary that is
     /// stuck looks idle, so this ticks at the idle pace.
-    fn watch(are_threads_stuck: bool, pulse: impl Fn(u64) -> Pulse) -> Option<(Ailment, u64)> {
+    fn watch(are_threads_stuck: bool, observation: impl Fn(u64) -> Observation) -> Option<(Stall, u64)> {
         let sessions = Builder::new_current_thread().build().unwrap();
-        let mut vitals = Vitals::new(Duration::from_secs(1), sessions.handle().clone());
+        let mut watchdog = Watchdog::new(Duration::from_secs(1), sessions.handle().clone());
         let began = Instant::now();
         (0..200).find_map(|tick| {
             if !are_threads_stuck {
                 sessions.block_on(tokio::task::yield_now());
             }
             let at = began + Duration::from_millis(100 * tick);
-            Some((vitals.check(Pulse { at, ..pulse(tick) })?, tick / 10))
+            Some((watchdog.check(Observation { at, ..observation(tick) })?, tick / 10))
         })
     }
 
-    fn at(sent: u64, chosen: u64, written: u64) -> Pulse {
+    fn at(sent: u64, chosen: u64, written: u64) -> Observation {
         let [sent, chosen, written] = [sent, chosen, written].map(Position);
-        Pulse { at: Instant::now(), hears_log_node: true, binlog_has_room: true, sent, chosen, written }
+        Observation { at: Instant::now(), hears_log_node: true, binlog_has_room: true, sent, chosen, written }
     }
 
     #[test]
-    fn neither_idleness_nor_a_crawl_is_an_ailment() {
+    fn neither_idleness_nor_a_crawl_is_a_stall() {
         assert_eq!(watch(false, |_| at(7, 7, 7)), None);
         assert_eq!(watch(false, |tick| at(9000, 1000 + tick / 40, tick / 40)), None);
     }
 
     #[test]
     fn each_part_that_stands_still_is_named() {
-        let stuck = |what| Some((Ailment::Stuck(what), 5));
+        let stuck = |what| Some((Stall::Stuck(what), 5));
         assert_eq!(watch(false, |_| at(8, 7, 7)), stuck("its appends do not get through"));
         assert_eq!(watch(false, |_| at(8, 8, 7)), stuck("its disk is stuck"));
         assert_eq!(
-            watch(false, |_| Pulse { binlog_has_room: false, ..at(7, 7, 7) }),
+            watch(false, |_| Observation { binlog_has_room: false, ..at(7, 7, 7) }),
             stuck("its disk is stuck")
         );
         assert_eq!(watch(true, |_| at(7, 7, 7)), stuck("its SQL threads are stuck"));
-        let silent = watch(false, |_| Pulse { hears_log_node: false, ..at(7, 7, 7) });
-        assert_eq!(silent, Some((Ailment::LogNodeSilent, 0)));
+        let silent = watch(false, |_| Observation { hears_log_node: false, ..at(7, 7, 7) });
+        assert_eq!(silent, Some((Stall::LogNodeSilent, 0)));
     }
 }

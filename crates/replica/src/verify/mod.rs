@@ -15,18 +15,18 @@ use synod_store::{Digest, Key};
 use synod_types::{MemberId, Position};
 
 pub(crate) use self::serve::serve;
-use self::serve::{Contents, Request, Sample, Stretch, Taking};
+use self::serve::{Request, RowRange, Sample, SnapshotState, TableList};
 use crate::port::protocol::Call;
 
 /// Rows hashed for one answer: tens of milliseconds of work for a round trip.
-const STRETCH_ROWS: usize = 1 << 15;
+const RANGE_ROWS: usize = 1 << 15;
 
 /// How long a store may be silent, or stay behind without advancing.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a comparison found.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Verdict {
+pub struct Comparison {
     /// The position at which the stores were compared.
     pub position: Position,
     /// Whose stores they were.
@@ -56,14 +56,14 @@ pub struct VerifyError {
     pub why: String,
 }
 
-impl Verdict {
+impl Comparison {
     /// Whether all stores hold the same.
     pub fn is_same(&self) -> bool {
         self.difference.is_none()
     }
 }
 
-impl fmt::Display for Verdict {
+impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { position, members, rows, difference } = self;
         let Some(Difference { subject, versions }) = difference else {
@@ -81,27 +81,27 @@ impl fmt::Display for Verdict {
 pub async fn verify(
     credentials: &Credentials,
     stores: &[(MemberId, String)],
-) -> Result<Verdict, VerifyError> {
+) -> Result<Comparison, VerifyError> {
     assert!(!stores.is_empty(), "a cluster has at least one store");
-    let mut panel = Panel::call(credentials, stores).await?;
-    let position = panel.take_snapshots().await?;
-    let mut verdict = Verdict { position, members: panel.members(), rows: 0, difference: None };
-    verdict.difference = panel.compare(&mut verdict.rows).await?;
-    Ok(verdict)
+    let mut participants = Participants::call(credentials, stores).await?;
+    let position = participants.take_snapshots().await?;
+    let mut comparison = Comparison { position, members: participants.members(), rows: 0, difference: None };
+    comparison.difference = participants.compare(&mut comparison.rows).await?;
+    Ok(comparison)
 }
 
 /// The stores being compared. Each question goes to all of them at once.
-struct Panel(Vec<(MemberId, Connection)>);
+struct Participants(Vec<(MemberId, Connection)>);
 
-impl Panel {
+impl Participants {
     async fn call(credentials: &Credentials, stores: &[(MemberId, String)]) -> Result<Self, VerifyError> {
-        let mut panel = Vec::new();
+        let mut participants = Vec::new();
         for &(member, ref address) in stores {
             let connection = dial(credentials, address, Some(member), &Call::Verify, None).await;
             let unreachable = |error| VerifyError { member, why: format!("{address}: {error}") };
-            panel.push((member, connection.map_err(unreachable)?));
+            participants.push((member, connection.map_err(unreachable)?));
         }
-        Ok(Self(panel))
+        Ok(Self(participants))
     }
 
     fn members(&self) -> Vec<MemberId> {
@@ -112,8 +112,7 @@ impl Panel {
         self.0.iter().for_each(|(_, connection)| connection.sender.post(request));
         let mut answers = Vec::new();
         for (member, connection) in &mut self.0 {
-            let answer =
-                tokio::time::timeout(PATIENCE, connection.receiver.recv::<Result<T, String>>()).await;
+            let answer = tokio::time::timeout(TIMEOUT, connection.receiver.recv::<Result<T, String>>()).await;
             let answer = answer.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(|error| error.to_string());
             answers.push(answer.flatten().map_err(|why| VerifyError { member: *member, why })?);
         }
@@ -126,14 +125,14 @@ impl Panel {
         let (mut target, mut lead) = (Position(0), 0);
         let (mut before, mut hindmost_moved) = ((Position(0), Position(0)), Instant::now());
         loop {
-            let answers: Vec<(Taking, Position)> = self.ask(&Request::Take(target)).await?;
-            if answers.iter().all(|(taking, _)| *taking == Taking::Taken) {
+            let answers: Vec<(SnapshotState, Position)> = self.ask(&Request::Take(target)).await?;
+            if answers.iter().all(|(state, _)| *state == SnapshotState::Taken) {
                 return Ok(target);
             }
             let applied = || answers.iter().map(|(_, applied)| *applied).zip(self.members());
             let ((hindmost, member), (foremost, _)) =
                 applied().min().zip(applied().max()).expect("not empty");
-            if answers.iter().any(|(taking, _)| *taking == Taking::Passed) {
+            if answers.iter().any(|(state, _)| *state == SnapshotState::Passed) {
                 lead = if target == Position(0) { 0 } else { 2 * (lead + foremost.since(target)) };
                 target = Position(foremost.0 + lead);
             } else if foremost < target && foremost == before.1 {
@@ -141,7 +140,7 @@ impl Panel {
             }
             if hindmost != before.0 {
                 hindmost_moved = Instant::now();
-            } else if hindmost_moved.elapsed() > PATIENCE {
+            } else if hindmost_moved.elapsed() > TIMEOUT {
                 let why =
                     format!("it is stuck at position {hindmost}, behind {foremost}; see `synod status`");
                 return Err(VerifyError { member, why });
@@ -151,33 +150,33 @@ impl Panel {
     }
 
     async fn compare(&mut self, same_rows: &mut u64) -> Result<Option<Difference>, VerifyError> {
-        let mut contents: Vec<Contents> = self.ask(&Request::Contents).await?;
+        let mut contents: Vec<TableList> = self.ask(&Request::TableList).await?;
         if !all_equal(&contents) {
-            let versions = self.members().into_iter().zip(contents.iter().map(Contents::to_string));
+            let versions = self.members().into_iter().zip(contents.iter().map(TableList::to_string));
             return Ok(Some(Difference { subject: "the schema".into(), versions: versions.collect() }));
         }
         for table in contents.swap_remove(0).tables {
-            let mut stretch = Stretch { table, after: None, rows: STRETCH_ROWS };
-            while stretch.rows > 0 {
-                let mut digests: Vec<Digest> = self.ask(&Request::Digest(stretch.clone())).await?;
+            let mut range = RowRange { table, after: None, rows: RANGE_ROWS };
+            while range.rows > 0 {
+                let mut digests: Vec<Digest> = self.ask(&Request::Digest(range.clone())).await?;
                 if all_equal(&digests) {
                     let Digest { rows, last: Some(last), .. } = digests.swap_remove(0) else { break };
                     *same_rows += rows;
-                    stretch.after = Some(last);
-                } else if stretch.rows > 1 {
-                    stretch.rows /= 2;
+                    range.after = Some(last);
+                } else if range.rows > 1 {
+                    range.rows /= 2;
                 } else {
-                    return self.describe(stretch).await.map(Some);
+                    return self.describe(range).await.map(Some);
                 }
             }
         }
         Ok(None)
     }
 
-    /// Names the first row of `stretch`. A store whose first row has a later key lacks it.
-    async fn describe(&mut self, stretch: Stretch) -> Result<Difference, VerifyError> {
-        let (database, table) = stretch.table.clone();
-        let samples: Vec<Option<Sample>> = self.ask(&Request::Sample(stretch)).await?;
+    /// Names the first row of `range`. A store whose first row has a later key lacks it.
+    async fn describe(&mut self, range: RowRange) -> Result<Difference, VerifyError> {
+        let (database, table) = range.table.clone();
+        let samples: Vec<Option<Sample>> = self.ask(&Request::Sample(range)).await?;
         let first = samples.iter().flatten().min_by_key(|sample| &sample.key);
         let key: Option<&Key> = first.map(|sample| &sample.key);
         let version = |sample: &Option<Sample>| match sample {

@@ -17,7 +17,7 @@ use crate::error::blocking;
 const TAKE_WITHIN: Duration = Duration::from_millis(200);
 
 /// A snapshot keeps old rows on disk, so a caller that has frozen is hung up on.
-const SILENCE: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A row is shown up to this many characters.
 const SHOWN_CHARACTERS: usize = 1000;
@@ -25,18 +25,18 @@ const SHOWN_CHARACTERS: usize = 1000;
 /// Each is answered with a `Result<_, String>`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Asks for a snapshot at that position: [`Taking`], and the position applied.
+    /// Asks for a snapshot at that position: [`SnapshotState`], and the position applied.
     Take(Position),
-    /// Asks for the snapshot's [`Contents`].
-    Contents,
+    /// Asks for the snapshot's [`TableList`].
+    TableList,
     /// Asks for the [`Digest`](synod_store::Digest) of some rows.
-    Digest(Stretch),
+    Digest(RowRange),
     /// Asks for the first of some rows, if any, as a [`Sample`].
-    Sample(Stretch),
+    Sample(RowRange),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Taking {
+pub(super) enum SnapshotState {
     Taken,
     /// Ask again.
     Waiting,
@@ -45,7 +45,7 @@ pub(super) enum Taking {
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(super) struct Contents {
+pub(super) struct TableList {
     digest: u64,
     /// Each with its database.
     pub tables: Vec<(String, String)>,
@@ -53,7 +53,7 @@ pub(super) struct Contents {
 
 /// Up to so many consecutive rows of a table.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Stretch {
+pub(super) struct RowRange {
     pub table: (String, String),
     pub after: Option<Key>,
     pub rows: usize,
@@ -76,10 +76,11 @@ pub(crate) async fn serve(connection: Connection, store: Store) -> Result<(), sy
     let Connection { mut receiver, sender, .. } = connection;
     let mut wanted = None;
     loop {
-        let request = timeout(SILENCE, receiver.recv()).await.map_err(|_| synod_net::Error::TimedOut)??;
+        let request =
+            timeout(IDLE_TIMEOUT, receiver.recv()).await.map_err(|_| synod_net::Error::TimedOut)??;
         if let Request::Take(position) = request {
-            let taking = take(&store, position, &mut wanted).await;
-            reply(&sender, taking.map(|taking| (taking, store.position()))).await?;
+            let state = take(&store, position, &mut wanted).await;
+            reply(&sender, state.map(|state| (state, store.position()))).await?;
         } else {
             let Some((_, Stage::Taken(snapshot))) = &mut wanted else { return Ok(()) };
             read(&sender, snapshot.clone(), request).await?;
@@ -91,31 +92,35 @@ async fn take(
     store: &Store,
     position: Position,
     wanted: &mut Option<(Position, Stage)>,
-) -> Result<Taking, Error> {
+) -> Result<SnapshotState, Error> {
     wanted.take_if(|(earlier, _)| *earlier != position);
     let (_, stage) =
         wanted.get_or_insert_with(|| (position, Stage::Awaited(Box::pin(store.snapshot_at(position)))));
     if let Stage::Awaited(snapshot) = stage {
         match timeout(TAKE_WITHIN, snapshot).await {
-            Err(_) => return Ok(Taking::Waiting),
+            Err(_) => return Ok(SnapshotState::Waiting),
             Ok(Ok(snapshot)) => *stage = Stage::Taken(snapshot),
             Ok(Err(error)) => {
                 *wanted = None;
-                return if matches!(error, Error::Passed(_)) { Ok(Taking::Passed) } else { Err(error) };
+                return if matches!(error, Error::Passed(_)) {
+                    Ok(SnapshotState::Passed)
+                } else {
+                    Err(error)
+                };
             }
         }
     }
-    Ok(Taking::Taken)
+    Ok(SnapshotState::Taken)
 }
 
 async fn read(to: &Sender, snapshot: Snapshot, request: Request) -> Result<(), synod_net::Error> {
     match request {
-        Request::Digest(stretch) => {
-            let digest = move || snapshot.digest(&locate(&snapshot, &stretch)?.1, stretch.rows);
+        Request::Digest(range) => {
+            let digest = move || snapshot.digest(&locate(&snapshot, &range)?.1, range.rows);
             reply(to, blocking(digest).await).await
         }
-        Request::Sample(stretch) => reply(to, blocking(move || sample(&snapshot, &stretch)).await).await,
-        Request::Contents | Request::Take(_) => reply(to, Ok(contents(&snapshot))).await,
+        Request::Sample(range) => reply(to, blocking(move || sample(&snapshot, &range)).await).await,
+        Request::TableList | Request::Take(_) => reply(to, Ok(contents(&snapshot))).await,
     }
 }
 
@@ -124,25 +129,25 @@ async fn reply<T: Serialize>(to: &Sender, answer: Result<T, Error>) -> Result<()
     to.drain_to(0).await
 }
 
-fn contents(snapshot: &Snapshot) -> Contents {
+fn contents(snapshot: &Snapshot) -> TableList {
     let catalog = snapshot.catalog();
     let mut tables: Vec<_> =
         catalog.all_tables().map(|table| (table.database.clone(), table.name.clone())).collect();
     tables.sort();
-    Contents { digest: catalog.digest(), tables }
+    TableList { digest: catalog.digest(), tables }
 }
 
-fn locate(snapshot: &Snapshot, stretch: &Stretch) -> Result<(Arc<Table>, KeyRange), Error> {
-    let (database, name) = &stretch.table;
+fn locate(snapshot: &Snapshot, range: &RowRange) -> Result<(Arc<Table>, KeyRange), Error> {
+    let (database, name) = &range.table;
     let table = snapshot.catalog().table(database, name).cloned();
     let table = table.ok_or_else(|| Error::NoSuchTable(format!("{database}.{name}")))?;
-    let range = stretch.after.as_ref().map_or_else(|| table.all(), |key| table.all().after(key));
-    Ok((table, range))
+    let keys = range.after.as_ref().map_or_else(|| table.all(), |key| table.all().after(key));
+    Ok((table, keys))
 }
 
-fn sample(snapshot: &Snapshot, stretch: &Stretch) -> Result<Option<Sample>, Error> {
-    let (table, range) = locate(snapshot, stretch)?;
-    Ok(snapshot.rows(&range, 1)?.pop().map(|(key, row)| {
+fn sample(snapshot: &Snapshot, range: &RowRange) -> Result<Option<Sample>, Error> {
+    let (table, keys) = locate(snapshot, range)?;
+    Ok(snapshot.rows(&keys, 1)?.pop().map(|(key, row)| {
         let row = table.to_json(&row);
         let columns = table.key.iter().map(|&column| &table.columns[column].name);
         let name: Vec<_> = columns.map(|column| format!("{column} = {}", row[column])).collect();
@@ -150,7 +155,7 @@ fn sample(snapshot: &Snapshot, stretch: &Stretch) -> Result<Option<Sample>, Erro
     }))
 }
 
-impl fmt::Display for Contents {
+impl fmt::Display for TableList {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "digest {:016x}, with tables", self.digest)?;
         self.tables.iter().try_for_each(|(database, name)| write!(f, " {database}.{name}"))

@@ -95,7 +95,7 @@ impl Session {
             _ => false,
         };
         match (self.stake(), &self.state, statement) {
-            (stake, ..) if self.seat.primary().is_none() => stake,
+            (stake, ..) if self.admission.primary().is_none() => stake,
             (Stake::Snapshot, ..) if locks || more_follow => Stake::Locks,
             (_, State::Idle, Statement::Change(_)) => Stake::Autocommit,
             (stake, ..) => stake,

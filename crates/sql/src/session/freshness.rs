@@ -40,12 +40,12 @@ impl Session {
 
     pub(super) async fn reach_min_position(&self) -> Result<()> {
         let wanted = self.variables.min_position;
-        if wanted == Position(0) || self.seat.store().position() >= wanted {
+        if wanted == Position(0) || self.admission.store().position() >= wanted {
             return Ok(());
         }
         let reached = self.replica.wait_position(wanted, self.variables.wait);
         self.while_seated(reached, || {
-            format!("this member is at position {}, not yet {wanted}", self.seat.store().position())
+            format!("this member is at position {}, not yet {wanted}", self.admission.store().position())
         })
         .await
     }
@@ -56,7 +56,7 @@ impl Session {
     }
 
     async fn wait_latest(&self) -> Result<()> {
-        let least = if self.seat.primary().is_some() { PRIMARY_ROUND } else { Duration::ZERO };
+        let least = if self.admission.primary().is_some() { PRIMARY_ROUND } else { Duration::ZERO };
         let confirmed = self.replica.wait_latest(self.variables.wait.max(least));
         self.while_seated(confirmed, || "no majority has confirmed that this member is up to date".into())
             .await
@@ -81,11 +81,11 @@ impl Session {
         let result = tokio::select! {
             biased;
             result = wait => result,
-            () = self.seat.ended() => Err(WaitError::Stopped),
+            () = self.admission.ended() => Err(WaitError::Stopped),
         };
         match result {
             _ if self.is_deposed() => Err(StoreError::NotPrimary.into()),
-            Ok(_) if !self.seat.is_over() => Ok(()),
+            Ok(_) if !self.admission.is_over() => Ok(()),
             Err(WaitError::TimedOut) => Err(Error::wait_timeout(timed_out())),
             _ => Err(Error::recovering()),
         }
@@ -94,10 +94,10 @@ impl Session {
     /// The catalog; if `has` finds something missing, the latest one that can be had in time.
     /// A client that creates a database and connects to a replica should not have to wait between.
     pub(super) async fn catalog_with(&self, has: impl FnOnce(&Catalog) -> bool) -> Arc<Catalog> {
-        if !has(&self.seat.store().catalog()) {
+        if !has(&self.admission.store().catalog()) {
             // If this fails, the caller reports what is missing, which is true of this member.
             self.wait_latest().await.ok();
         }
-        self.seat.store().catalog()
+        self.admission.store().catalog()
     }
 }

@@ -45,9 +45,9 @@ impl Session {
             Function::ConnectionId => Value::Int(self.login().connection_id.into()),
             Function::TxnId => self.txn_id()?.to_string().into(),
             Function::TxnStatus => return Err(Error::argument_count("synod_txn_status")),
-            Function::Position => snapshot.unwrap_or_else(|| self.seat.store().position()).0.into(),
+            Function::Position => snapshot.unwrap_or_else(|| self.admission.store().position()).0.into(),
             Function::LastCommit => self.last_commit.0.into(),
-            Function::Role => if self.seat.primary().is_some() { "primary" } else { "replica" }.into(),
+            Function::Role => if self.admission.primary().is_some() { "primary" } else { "replica" }.into(),
         })
     }
 
@@ -55,7 +55,9 @@ impl Session {
         self.login().check_may_write()?;
         let reservation = match self.reservation.take() {
             Some(reservation) => reservation,
-            None => self.seat.primary().ok_or(StoreError::NotPrimary)?.reserve(self.login().user.clone())?,
+            None => {
+                self.admission.primary().ok_or(StoreError::NotPrimary)?.reserve(self.login().user.clone())?
+            }
         };
         Ok(self.reservation.insert(reservation).id())
     }
@@ -84,7 +86,7 @@ impl Session {
                     variables.set_default(name)?
                 }
                 Setting::Variable { name, value } => {
-                    let catalog = self.seat.store().catalog();
+                    let catalog = self.admission.store().catalog();
                     let context = self.context(&catalog, Some(parameters));
                     let ((expr, slots), _charge) = work::build(|| plan::constant(&context, value)).await?;
                     let slots = self.call_functions(&slots, None).await?;

@@ -17,7 +17,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use synod_config::Access;
-use synod_replica::{Replica, Seat};
+use synod_replica::{Admission, Replica};
 use synod_store::{Catalog, Reservation};
 use synod_types::Position;
 
@@ -69,7 +69,7 @@ impl Login {
 /// Let each call run to its end, or else drop the session.
 pub struct Session {
     replica: Replica,
-    seat: Seat,
+    admission: Admission,
     /// The store's, as last seen: all sessions would otherwise share a lock for every statement.
     catalog: Arc<Catalog>,
     registration: Registration,
@@ -97,13 +97,13 @@ struct Call<'c, S> {
 }
 
 impl Session {
-    /// Starts a session in the role that `seat` was admitted to.
-    pub fn open(replica: Replica, seat: Seat, login: Login, sessions: &Sessions) -> Self {
+    /// Starts a session in the role that `admission` was admitted to.
+    pub fn open(replica: Replica, admission: Admission, login: Login, sessions: &Sessions) -> Self {
         Self {
-            variables: Variables::new(seat.primary().is_some()),
-            catalog: seat.store().catalog(),
+            variables: Variables::new(admission.primary().is_some()),
+            catalog: admission.store().catalog(),
             replica,
-            seat,
+            admission,
             registration: sessions.register(login),
             database: None,
             state: State::Idle,
@@ -303,7 +303,7 @@ impl Session {
     pub fn reset(&mut self) {
         self.roll_back();
         self.spend_id();
-        self.variables = Variables::new(self.seat.primary().is_some());
+        self.variables = Variables::new(self.admission.primary().is_some());
         (self.last_commit, self.last_error) = (Position(0), None);
     }
 
@@ -325,14 +325,14 @@ impl Session {
     /// Whether to close the connection, once the requests that have already arrived are answered.
     pub fn must_close(&self) -> bool {
         self.killed.is_some()
-            || self.seat.is_over()
+            || self.admission.is_over()
             || self.reservation.as_ref().is_some_and(Reservation::is_fenced)
     }
 
     /// Resolves when the member's role ends. One of these serves the session's whole life.
     pub fn closing(&self) -> impl Future<Output = ()> + Send + use<> {
-        let seat = self.seat.clone();
-        async move { seat.ended().await }
+        let admission = self.admission.clone();
+        async move { admission.ended().await }
     }
 
     /// Resolves when a lookup aborts this session's transaction. Wait for it while the client is
@@ -356,12 +356,12 @@ impl Session {
     }
 
     fn is_deposed(&self) -> bool {
-        self.seat.primary().is_some_and(|primary| primary.is_deposed() || self.seat.is_over())
+        self.admission.primary().is_some_and(|primary| primary.is_deposed() || self.admission.is_over())
     }
 
     fn refresh_catalog(&mut self) {
-        if self.catalog.position() != self.seat.store().catalog_position() {
-            self.catalog = self.seat.store().catalog();
+        if self.catalog.position() != self.admission.store().catalog_position() {
+            self.catalog = self.admission.store().catalog();
         }
     }
 

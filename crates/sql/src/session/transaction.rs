@@ -31,7 +31,10 @@ pub struct Open {
 
 impl Session {
     fn new_transaction(&mut self, read_only: Option<bool>, lasting: bool) -> Open {
-        let txn = self.seat.primary().map_or_else(|| self.seat.store().begin(), |primary| primary.begin());
+        let txn = self
+            .admission
+            .primary()
+            .map_or_else(|| self.admission.store().begin(), |primary| primary.begin());
         let read_only = read_only.unwrap_or(self.variables.next_is_read_only());
         self.variables.next_read_only = None;
         Open { txn, read_only, lasting, locked: false, unconfirmed: false }
@@ -61,7 +64,7 @@ impl Session {
             State::Open(open) => open.read_only,
             _ => self.variables.next_is_read_only(),
         };
-        match self.seat.primary() {
+        match self.admission.primary() {
             None => Err(StoreError::NotPrimary.into()),
             Some(_) if read_only => Err(Error::read_only_transaction()),
             Some(_) => Ok(()),
@@ -132,7 +135,7 @@ impl Session {
         if open.unconfirmed {
             Box::pin(self.confirm()).await?;
         }
-        Ok(snapshot.unwrap_or_else(|| self.seat.store().position()))
+        Ok(snapshot.unwrap_or_else(|| self.admission.store().position()))
     }
 
     /// Waits until `commit` is chosen and visible.

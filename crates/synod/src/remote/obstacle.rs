@@ -18,7 +18,7 @@ pub enum Obstacle {
     /// The leader does not hear from it, or what the leader sends does not arrive.
     CutOff,
     /// Its store needs a checkpoint, and has asked every peer in vain.
-    NoLender,
+    NoDonor,
     /// Every log has been trimmed beyond the checkpoint that its store is copying.
     CheckpointOutrun,
 }
@@ -36,8 +36,8 @@ impl Obstacle {
             None if logs().all(|log| log.view.primary.is_none()) => return Some(Self::NoLeader),
             _ => {}
         }
-        if store?.lacks_lender {
-            return Some(Self::NoLender);
+        if store?.lacks_donor {
+            return Some(Self::NoDonor);
         }
         let needed = log.store?.needed;
         let is_outrun = store?.rebuild.is_some() && logs().all(|log| log.history.trimmed > needed);
@@ -52,8 +52,8 @@ impl Obstacle {
                 "Member {id} is cut off from the leader. If that lasts, check the network and the addresses \
                  between them, and its log node's messages."
             ),
-            Self::NoLender => format!(
-                "Member {id}'s store needs a checkpoint, and no member has lent it one. Another store must be \
+            Self::NoDonor => format!(
+                "Member {id}'s store needs a checkpoint, and no member has sent it one. Another store must be \
                  serving, and reachable from it; its messages say what each answered."
             ),
             Self::CheckpointOutrun => format!(

@@ -261,7 +261,7 @@ impl Progress {
                 let seconds_left = store.catch_up.and_then(|job| job.time_left).map(|left| left.as_secs());
                 return Some(Self {
                     seconds_left,
-                    ..task("catching up", store.regained, store.regained + left)
+                    ..task("catching up", store.catch_up_bytes, store.catch_up_bytes + left)
                 });
             }
             let from_outside = || task("catching up", store.applied.0, head.0);

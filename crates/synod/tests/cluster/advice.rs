@@ -27,25 +27,25 @@ async fn a_follower_that_is_cut_off_is_no_spare_vote_and_is_not_catching_up() {
 }
 
 #[tokio::test]
-async fn a_store_that_finds_no_lender_says_so() {
+async fn a_store_that_finds_no_donor_says_so() {
     let cluster = Cluster::of(3).trimming().proxied().start().await;
     let payments = cluster.pay_with(4, 16 << 10).await;
     payments.wait_for_more(300).await;
     let ledger = payments.finish().await;
     cluster.wait_until_trimmed(Position(1)).await;
-    let borrower = cluster.others(cluster.primary().await)[0];
-    cluster.kill(store(borrower));
-    std::fs::remove_dir_all(cluster.data(store(borrower))).unwrap();
+    let recipient = cluster.others(cluster.primary().await)[0];
+    cluster.kill(store(recipient));
+    std::fs::remove_dir_all(cluster.data(store(recipient))).unwrap();
     let nowhere = |config: &mut synod_config::Config| {
         config.peers.iter_mut().for_each(|peer| peer.store = "127.0.0.1:1".into());
     };
-    let good = cluster.config(borrower).peers;
-    cluster.edit(borrower, nowhere);
-    cluster.restart(store(borrower)).await;
-    expect_no_promise(&cluster, "no member has lent it one").await;
+    let good = cluster.config(recipient).peers;
+    cluster.edit(recipient, nowhere);
+    cluster.restart(store(recipient)).await;
+    expect_no_promise(&cluster, "no member has sent it one").await;
 
-    cluster.edit(borrower, |config| config.peers = good);
-    cluster.restart(store(borrower)).await;
+    cluster.edit(recipient, |config| config.peers = good);
+    cluster.restart(store(recipient)).await;
     ledger.check(&cluster).await;
 }
 

@@ -30,7 +30,7 @@ impl LeftBehind {
         Self { cluster, payments, member }
     }
 
-    /// Starts the store, and lets 2 MiB of a checkpoint through to it. Gives the lender, once more
+    /// Starts the store, and lets 2 MiB of a checkpoint through to it. Gives the donor, once more
     /// has been written than a log node would keep for nobody's sake.
     async fn stall_transfer(&self) -> u8 {
         let Self { cluster, member, .. } = self;
@@ -38,16 +38,13 @@ impl LeftBehind {
             cluster.edit(member, |config| config.log.retention_budget = 1024 * MIB);
             cluster.restart(log(member)).await;
         }
-        let lenders = cluster.others(*member);
-        lenders
-            .iter()
-            .for_each(|&lender| cluster.link(Link::Store(*member, lender)).cut_replies_after(2 * MIB));
+        let donors = cluster.others(*member);
+        donors.iter().for_each(|&donor| cluster.link(Link::Store(*member, donor)).cut_replies_after(2 * MIB));
         cluster.restart(store(*member)).await;
         wait_until("a part of it to arrive", async || bytes_in(&self.incoming()) > MIB / 2).await;
         self.payments.wait_for_more(40 * MIB as usize / MEMO_BYTES).await;
-        let is_lending =
-            |lender: &u8| cluster.data(store(*lender)).join(format!("outgoing/{member}")).exists();
-        lenders.into_iter().find(is_lending).unwrap()
+        let is_donor = |donor: &u8| cluster.data(store(*donor)).join(format!("outgoing/{member}")).exists();
+        donors.into_iter().find(is_donor).unwrap()
     }
 
     fn incoming(&self) -> PathBuf {
@@ -120,7 +117,7 @@ async fn a_store_behind_the_trim_point_is_rebuilt_and_can_lead() {
 }
 
 #[tokio::test]
-async fn a_transfer_shows_its_progress_and_resumes_after_the_borrower_dies() {
+async fn a_transfer_shows_its_progress_and_resumes_after_the_recipient_dies() {
     let behind = LeftBehind::new().await;
     let (cluster, member) = (&behind.cluster, behind.member);
     behind.stall_transfer().await;
@@ -137,23 +134,23 @@ async fn a_transfer_shows_its_progress_and_resumes_after_the_borrower_dies() {
 }
 
 #[tokio::test]
-async fn a_transfer_resumes_after_the_lender_restarts() {
+async fn a_transfer_resumes_after_the_donor_restarts() {
     let behind = LeftBehind::new().await;
-    let lender = behind.stall_transfer().await;
-    behind.cluster.restart(store(lender)).await;
+    let donor = behind.stall_transfer().await;
+    behind.cluster.restart(store(donor)).await;
     behind.cluster.heal();
     behind.expect_resumed().await;
     behind.check().await;
 }
 
 #[tokio::test]
-async fn a_transfer_moves_to_another_lender_when_the_first_stays_dead() {
+async fn a_transfer_moves_to_another_donor_when_the_first_stays_dead() {
     let behind = LeftBehind::new().await;
-    let lender = behind.stall_transfer().await;
-    behind.cluster.kill(store(lender));
+    let donor = behind.stall_transfer().await;
+    behind.cluster.kill(store(donor));
     behind.cluster.heal();
     behind.expect_rebuilt().await;
-    behind.cluster.restart(store(lender)).await;
+    behind.cluster.restart(store(donor)).await;
     behind.check().await;
 }
 
@@ -182,12 +179,12 @@ async fn a_part_that_was_damaged_between_two_runs_is_fetched_again() {
 
 /// The replica is asked first, and has not yet read the block that is damaged.
 #[tokio::test]
-async fn damage_in_a_lenders_files_is_not_installed_and_the_next_lender_is_asked() {
+async fn damage_in_a_donors_files_is_not_installed_and_the_next_donor_is_asked() {
     let LeftBehind { cluster, payments, member } = LeftBehind::new().await;
     let ledger = payments.finish().await;
     let primary = cluster.primary().await;
-    let lender = cluster.others(primary).into_iter().find(|&other| other != member).unwrap();
-    let tables = files_in(&cluster.data(store(lender)).join("engine"));
+    let donor = cluster.others(primary).into_iter().find(|&other| other != member).unwrap();
+    let tables = files_in(&cluster.data(store(donor)).join("engine"));
     let tables = tables.iter().filter(|path| path.extension().is_some_and(|it| it == "sst"));
     flip_a_bit(tables.max_by_key(|path| bytes_in(path)).unwrap());
 
@@ -206,7 +203,7 @@ async fn damage_in_a_lenders_files_is_not_installed_and_the_next_lender_is_asked
 enum Call {
     Status,
     Verify,
-    Borrow,
+    Checkpoint,
 }
 
 impl Purpose for Call {
@@ -221,8 +218,8 @@ impl Purpose for Call {
 async fn only_another_member_can_fetch_a_checkpoint() {
     let cluster = Cluster::start().await;
     let (id, address) = (cluster.config(1).cluster, cluster.config(1).store.listen.to_string());
-    let borrow = async |credentials: Credentials| {
-        let mut connection = dial(&credentials, &address, None, &Call::Borrow, None).await.ok()?;
+    let fetch = async |credentials: Credentials| {
+        let mut connection = dial(&credentials, &address, None, &Call::Checkpoint, None).await.ok()?;
         // The first kind of request, "open", with no transfer to resume. A manifest starts with numbers.
         connection.sender.post(&(0u8, None::<u64>));
         connection.receiver.recv::<Result<(u64, u64, Vec<(String, u64)>), String>>().await.ok()?.ok()
@@ -230,8 +227,8 @@ async fn only_another_member_can_fetch_a_checkpoint() {
     let member = Identity::Member(MemberId::new(2));
     let forged = Authority::generate(id).unwrap().credentials(member).unwrap();
     for stranger in [Credentials::plaintext(id, member), forged, cluster.remote().credentials] {
-        assert_eq!(borrow(stranger).await, None);
+        assert_eq!(fetch(stranger).await, None);
     }
     assert!(!cluster.data(store(1)).join("outgoing").exists());
-    assert!(borrow(cluster.credentials(2)).await.is_some_and(|(.., files)| !files.is_empty()));
+    assert!(fetch(cluster.credentials(2)).await.is_some_and(|(.., files)| !files.is_empty()));
 }

@@ -73,12 +73,13 @@ async fn the_largest_numbers_do_no_harm_at_either_port() {
         for first in [0, 1, MAX] {
             let request = [tag, first, MAX, MAX, MAX];
             let call_store = async |call| dial(&member, &store, None, &call, None).await.unwrap();
-            let (verify, borrow) = (call_store(StoreCall::Verify).await, call_store(StoreCall::Borrow).await);
+            let (verify, fetch) =
+                (call_store(StoreCall::Verify).await, call_store(StoreCall::Checkpoint).await);
             // "Read" must follow "open", which is the first kind of request, with no transfer to resume.
             if tag == 1 && length == 2 {
-                borrow.sender.post(&(0u8, None::<u64>));
+                fetch.sender.post(&(0u8, None::<u64>));
             }
-            for mut connection in [call_log(&cluster, Call::History).await, verify, borrow] {
+            for mut connection in [call_log(&cluster, Call::History).await, verify, fetch] {
                 let [tag, a, b, c, d] = request;
                 match length {
                     1 => connection.sender.post(&(tag, a)),

@@ -21,7 +21,7 @@ use crate::support::*;
 enum StoreCall {
     Status,
     Verify,
-    Borrow,
+    Checkpoint,
 }
 
 impl Purpose for StoreCall {
@@ -47,7 +47,7 @@ async fn open_doors(cluster: &Cluster, caller: &Credentials, member: u8) -> Vec<
     for call in [Call::Peer { bulk: false }, Call::History, subscribe, Call::Watch, Call::Ask] {
         open.extend(dial(caller, &log, None, &call, None).await.map(|_| format!("{call:?}")));
     }
-    for call in [StoreCall::Status, StoreCall::Verify, StoreCall::Borrow] {
+    for call in [StoreCall::Status, StoreCall::Verify, StoreCall::Checkpoint] {
         open.extend(dial(caller, &store, None, &call, None).await.map(|_| format!("{call:?}")));
     }
     open

@@ -33,10 +33,10 @@ async fn a_removed_member_is_refused_everywhere_even_after_its_number_is_used_ag
     cluster.kill_member(1);
     cluster.restart(store(1)).await;
     let address = cluster.config(1).store.listen.to_string();
-    let mut borrower = dial(&former, &address, None, &StoreCall::Borrow, None).await.unwrap();
+    let mut recipient = dial(&former, &address, None, &StoreCall::Checkpoint, None).await.unwrap();
     // The first kind of request, "open", with no transfer to resume.
-    borrower.sender.post(&(0u8, None::<u64>));
-    assert!(matches!(borrower.receiver.recv::<()>().await, Err(Error::Closed | Error::Io(_))));
+    recipient.sender.post(&(0u8, None::<u64>));
+    assert!(matches!(recipient.receiver.recv::<()>().await, Err(Error::Closed | Error::Io(_))));
     cluster.restart(log(1)).await;
     wait_until_shut_out(&cluster, &former, &[1]).await;
 }
