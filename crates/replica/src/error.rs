@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use synod_store::Fault;
 use synod_types::ClusterId;
 
-/// Something that only an operator can mend. Whatever a peer can mend is not an error.
+/// A failure that only an operator can repair. Whatever can be repaired from a peer is not an error.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// A second process on the same folder.
@@ -29,13 +29,13 @@ pub enum Error {
     /// A write or an fsync failed.
     #[error(
         "the store's disk failed: {0}. Stopping, since only a restart can tell what it holds. Free \
-         some space or mend the disk, then start the store again: it catches up by itself"
+         some space or repair the disk, then start the store again: it catches up by itself"
     )]
     Disk(String),
     /// The files are of a format that this build does not know.
     #[error("{0}; run the version of Synod that wrote it, or a later one")]
     Incompatible(String),
-    /// A port, a certificate or a thread could not be set up; the text says how to mend it.
+    /// A port, a certificate or a thread could not be set up; the text says how to fix it.
     #[error("{0}")]
     Setup(String),
 }

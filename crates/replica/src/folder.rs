@@ -5,7 +5,7 @@
 //! engine/       the rows
 //! binlog/       what this store sequenced as primary
 //! incoming/     a checkpoint being fetched
-//! outgoing/N/   a checkpoint lent to member N
+//! outgoing/N/   a checkpoint being sent to member N
 //! retired/      rows that were replaced; removed once there are good ones again
 //! diverged-T/   rows that the log contradicts; kept for the operator
 //! ```
@@ -45,8 +45,9 @@ impl Folder {
         Ok(folder)
     }
 
-    /// An identity that is missing or damaged is simply written anew: it is there to explain a
-    /// mix-up, while the chain check is what keeps foreign rows from being served.
+    /// Checks that the folder belongs to this cluster. An identity file that is missing or damaged is simply
+    /// written again, because it only serves to explain a mix-up. It is the running checksum that keeps
+    /// another cluster's rows from being served.
     fn claim(&self, expected: ClusterId) -> Result<(), Error> {
         let path = self.path.join("identity");
         match load::<(u32, ClusterId)>(&path)? {
@@ -98,8 +99,8 @@ impl Folder {
         rename(checkpoint, &self.engine())
     }
 
-    /// Retires what remains of any transfer, and names all that is retired. Nothing will use those
-    /// paths again, so they can be removed at leisure.
+    /// Retires what remains of any transfer, and lists everything retired. Nothing will use those paths
+    /// again, so they can be deleted at any time.
     pub fn leftovers(&self) -> io::Result<Vec<PathBuf>> {
         self.retire(&self.incoming())?;
         match fs::read_dir(self.path.join("retired")) {

@@ -132,7 +132,7 @@ impl Replica {
         timeout(wait.saturating_add(ANSWER_SLACK), settled).await.unwrap_or(Outcome::Pending)
     }
 
-    /// Waits for a failure that the store cannot mend. The process should then exit.
+    /// Waits for a failure that the store cannot repair. The process should then exit.
     pub async fn failed(&self) -> Error {
         match self.state.finished().await {
             Err(error) => error,

@@ -95,7 +95,7 @@ fn spawn_until_finished(state: &Arc<State>, task: impl Future<Output = ()> + Sen
     });
 }
 
-/// The role machine shares no thread with SQL, so no load on that can delay a renewal.
+/// The supervisor shares no thread with sessions, so no load on them can delay a renewal.
 fn run_on_own_thread(supervisor: Supervisor) -> Result<(), Error> {
     let state = supervisor.state.clone();
     let run = move || {

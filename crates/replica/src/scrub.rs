@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use crate::error::blocking;
 
-/// Gets through 2 TB in 17 hours, and takes little from a disk that serves commits.
+/// At this rate a pass over 2 TB takes 17 hours, and takes little from a disk that serves commits.
 const BYTES_PER_SECOND: f64 = 32e6;
 
 /// Scrubs at once, since damage is likeliest after a stop, and then every `interval`.

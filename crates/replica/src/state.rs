@@ -1,4 +1,4 @@
-//! What the role machine publishes, and everybody else reads.
+//! The state that the supervisor publishes, and that sessions, the store port and metrics read.
 
 use std::fmt;
 use std::sync::Arc;
@@ -37,10 +37,10 @@ impl fmt::Display for Role {
     }
 }
 
-/// A session's tie to the role that the store had when the session was opened.
+/// A session's permission to use the store in the role that it had when the session was opened.
 ///
-/// Once it is over, answer the requests already received, and close the session. That way a session
-/// on a primary never turns silently into one on a replica, nor the other way round.
+/// Once it is over, answer the requests already received, and close the session. That way a session on a
+/// primary never turns silently into one on a replica, nor the other way round.
 #[derive(Clone)]
 pub struct Admission(Arc<RoleState>);
 
@@ -77,14 +77,14 @@ impl Admission {
     }
 }
 
-/// How the store stands against its log node, looked at once a lease period.
+/// How far the store is behind its log node. It is measured once a lease period.
 #[derive(Default)]
 pub(crate) struct Lag {
     /// Transactions chosen and not yet applied.
     pub meter: Meter,
     /// The bytes applied since it was last fresh.
     pub catch_up_bytes: u64,
-    /// What the log node had chosen at the look before last: at least a period ago.
+    /// What the log node had chosen at the measurement before last, which is at least a period ago.
     pub due: Position,
     /// The log node hears from a primary, and what is due is applied.
     pub is_fresh: bool,
@@ -106,7 +106,7 @@ pub(crate) struct State {
     pub lag: Mutex<Lag>,
     pub pressure: Mutex<Pressure>,
     pub rebuild: Mutex<Option<Rebuild>>,
-    /// Where the rows stood when every peer was last asked for a checkpoint in vain.
+    /// The applied position at the last time that no peer could send a checkpoint.
     pub no_donor_at: Mutex<Option<Position>>,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
@@ -172,7 +172,7 @@ impl State {
         }
     }
 
-    /// Ends the store's life. The first word counters.
+    /// Ends the store's run. Only the first call has any effect.
     pub fn finish(&self, end: Result<(), Error>) {
         self.end.send_if_modified(|known| known.is_none() && known.replace(end).is_none());
     }

@@ -17,10 +17,11 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::files::Files;
 
-/// Some seconds of commits at peak, to ride out a slow fsync. Beyond it commits wait.
+/// Commits wait while this much is queued. It is some seconds of commits at peak, enough to ride out a slow
+/// fsync.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-/// Often enough that one fsync is too small to hold up the log node's, on a disk that they share.
+/// Syncing this often keeps each fsync too small to hold up the log node's, on a disk that they share.
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 
 /// The writer rests this long between writes. A thread that is not waiting on its queue needs no
@@ -34,7 +35,7 @@ enum Command {
     Run(Job),
 }
 
-/// The way to the binlog's thread. Commands take effect in order.
+/// A handle on the binlog's thread. Commands take effect in order.
 pub(crate) struct Binlog {
     commands: mpsc::Sender<Command>,
     queued_bytes: Arc<AtomicUsize>,

@@ -1,4 +1,4 @@
-//! The lending end. Each other member can have one checkpoint on transfer.
+//! The sending end of a checkpoint transfer. It keeps at most one checkpoint for each other member.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -17,14 +17,14 @@ use crate::Role;
 use crate::error::blocking;
 use crate::state::State;
 
-/// A transfer outlasts a recipient's reboot. After this long unused it is dropped, since it keeps both
-/// the log and superseded engine files on disk.
+/// A checkpoint that nobody has read for this long is deleted, because it keeps both the log and superseded
+/// engine files on disk. This is long enough for a recipient to reboot.
 const KEEP_UNUSED: Duration = Duration::from_secs(10 * 60);
 
 pub(crate) struct Donor {
     outgoing: PathBuf,
     transfers: Mutex<BTreeMap<MemberId, Transfer>>,
-    /// Held while shelves are filled or cleared: a restarted recipient's calls can overlap.
+    /// Held while a checkpoint is made or deleted, because the calls of a restarted recipient can overlap.
     changing_dirs: tokio::sync::Mutex<()>,
 }
 
@@ -34,7 +34,7 @@ struct Transfer {
 }
 
 impl Donor {
-    /// Takes up the transfers that an earlier run left in `outgoing`.
+    /// Resumes the transfers that an earlier run left in `outgoing`.
     pub fn open(outgoing: PathBuf) -> io::Result<Self> {
         let donor = Self { outgoing, transfers: Mutex::default(), changing_dirs: Default::default() };
         for recipient in (1..=MemberId::MAX).map(MemberId::new) {
@@ -47,7 +47,7 @@ impl Donor {
         Ok(donor)
     }
 
-    /// The position of the oldest checkpoint on transfer.
+    /// The position of the oldest checkpoint that is being kept.
     pub fn oldest(&self) -> Option<Position> {
         self.transfers.lock().values().map(|transfer| transfer.manifest.position).min()
     }
@@ -103,7 +103,7 @@ impl Donor {
         let (dir, store) = (self.dir(recipient), state.store());
         let made = blocking(move || make(&dir, &store)).await;
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
-        tracing::info!("lending member {recipient} a checkpoint at position {}", manifest.position);
+        tracing::info!("sending member {recipient} a checkpoint at position {}", manifest.position);
         self.note(recipient, manifest.clone());
         Ok(manifest)
     }
@@ -123,7 +123,7 @@ impl Donor {
         })
         .await?;
         loop {
-            // Checked after the file was opened, so it cannot be a later checkpoint's of that name.
+            // This check comes after the file was opened, so the file cannot belong to a later checkpoint.
             self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"))?;
             let chunk;
             (file, chunk) = blocking(move || {
@@ -146,7 +146,7 @@ impl Donor {
         self.transfers.lock().remove(&recipient);
         let dir = self.dir(recipient);
         if let Err(error) = blocking(move || dir.clear()).await {
-            tracing::warn!("cannot remove the checkpoint lent to member {recipient}: {error}");
+            tracing::warn!("cannot remove the checkpoint made for member {recipient}: {error}");
         }
     }
 
@@ -158,7 +158,7 @@ impl Donor {
         self.transfers.lock().insert(recipient, Transfer { manifest, used: Instant::now() });
     }
 
-    /// Notes a use of checkpoint `id`, if that is still the one on transfer.
+    /// Notes a use of checkpoint `id`, if that is still the one kept for `recipient`.
     fn touch(&self, recipient: MemberId, id: u64) -> Option<Arc<Manifest>> {
         let mut transfers = self.transfers.lock();
         let transfer = transfers.get_mut(&recipient).filter(|transfer| transfer.manifest.id == id)?;

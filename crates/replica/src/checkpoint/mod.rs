@@ -1,10 +1,10 @@
-//! Copying one store's rows to another that the log can no longer bring up to date.
+//! Checkpoint transfer: copying one store's rows to another that the log can no longer bring up to date.
 //!
-//! A checkpoint is a folder of hard links to the engine's files, so lending one costs no copy. Both
-//! ends keep it, with its manifest, on disk under one ID: after the death of either, the transfer
-//! goes on from the byte that it had reached. Each file is checksummed from one disk to the other,
-//! and the whole is scrubbed before it is used.
-//! Both ends report the checkpoint's position as needed, so the log after it is kept meanwhile.
+//! The *donor* has its engine make a checkpoint, which is a folder of files that never change, and the
+//! *recipient* fetches them. Both keep the checkpoint and its manifest on disk under one ID, so after a crash
+//! of either the transfer resumes at the byte that it had reached. Each file is checksummed from one disk to
+//! the other, and the whole is scrubbed before it is used. Both also report the checkpoint's position as
+//! needed, so that the log after it is not trimmed meanwhile.
 
 mod donor;
 mod recipient;
@@ -32,13 +32,13 @@ const CHUNK_BYTES: usize = 1 << 20;
 struct Manifest {
     /// Drawn at random: two checkpoints may have files of the same name and different content.
     id: u64,
-    /// It holds at least this.
+    /// The checkpoint holds every transaction up to here, and perhaps more.
     position: Position,
-    /// Each with its size.
+    /// The name and size of each file.
     files: Vec<(String, u64)>,
 }
 
-/// From the recipient.
+/// What the recipient sends.
 #[derive(Debug, Serialize, Deserialize)]
 enum Request {
     /// Asks for the [`Manifest`] of checkpoint `resume` if it still exists, or else of a new one.
@@ -49,11 +49,11 @@ enum Request {
     Done,
 }
 
-/// From the donor, which sends a `Result<_, String>` of these and of manifests.
+/// Part of a file. The donor sends these, and manifests, inside a `Result<_, String>`.
 #[derive(Debug, Serialize, Deserialize)]
 enum Piece {
     Chunk(Bytes),
-    /// With the checksum of the whole file, whatever the offset was.
+    /// Ends a file, with the checksum of all of it, whatever offset it was read from.
     End(u64),
 }
 

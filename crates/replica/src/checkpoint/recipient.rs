@@ -1,4 +1,5 @@
-//! The borrowing end. A file takes its real name only once it is whole, checked and durable.
+//! The receiving end of a checkpoint transfer. A file takes its real name only once it is whole, checked and
+//! durable.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -24,15 +25,19 @@ use crate::{Error, folder};
 /// A donor that says nothing for this long is given up on. Its longest step is one flush.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// What was fetched from a donor that is away is worth waiting for about as long as it would take
-/// to fetch again, at a gigabit; but no less than a restart takes, nor more than a reboot.
+/// Starting over with another donor throws away what has been fetched. So an unreachable donor is waited for
+/// about as long as fetching that again would take at a gigabit: at least long enough for a process to
+/// restart, and at most for a machine to reboot.
 const BYTES_PER_SECOND: u64 = 100_000_000;
 const MIN_WAIT_FOR_DONOR: Duration = Duration::from_secs(5);
 const MAX_WAIT_FOR_DONOR: Duration = Duration::from_secs(10 * 60);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 
-/// Written between fsyncs, so that none is long enough to hold up a log node on the same disk.
+/// How much is written between fsyncs, so that none is long enough to hold up a log node on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
+
+/// Names the member that the checkpoint in `incoming/` comes from.
+const DONOR_FILE: &str = "lender";
 
 /// One attempt to get a checkpoint.
 pub(crate) struct Recipient<'a> {
@@ -48,7 +53,7 @@ enum Failure {
     Unreachable(String),
     /// This donor is of no use for now.
     Declined(String),
-    /// Our own.
+    /// The recipient's own disk failed.
     Disk(io::Error),
 }
 
@@ -67,9 +72,9 @@ impl From<io::Error> for Failure {
 impl Recipient<'_> {
     /// Tries each of `donors` in turn, and gives the folder of a complete checkpoint.
     pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
-        let begun_with = folder::load::<MemberId>(&self.incoming.join("lender"))?;
+        let begun_with = folder::load::<MemberId>(&self.incoming.join(DONOR_FILE))?;
         if donors.is_empty() {
-            tracing::warn!("the log cannot bring the rows up to date, and no other member has any to lend");
+            tracing::warn!("the log cannot bring the rows up to date, and no other member has any to send");
         }
         let primary = self.state.view.borrow().as_ref().and_then(|view| view.primary);
         // By chance among equals, so that no one donor is always asked first.
@@ -217,7 +222,7 @@ impl Recipient<'_> {
         blocking(move || {
             dir.clear()?;
             fs::create_dir_all(dir.files())?;
-            folder::save(&dir.0.join("lender"), &donor)?;
+            folder::save(&dir.0.join(DONOR_FILE), &donor)?;
             dir.save(&manifest)
         })
         .await
@@ -225,7 +230,7 @@ impl Recipient<'_> {
 
     /// The checkpoint that was begun with `donor`, if it is still worth finishing.
     fn begun_with(&self, donor: MemberId) -> io::Result<Option<Manifest>> {
-        let is_theirs = folder::load(&self.incoming.join("lender"))? == Some(donor);
+        let is_theirs = folder::load(&self.incoming.join(DONOR_FILE))? == Some(donor);
         let is_open = is_theirs && self.dir().files().is_dir();
         Ok(self.dir().manifest()?.filter(|manifest| is_open && manifest.position >= self.oldest))
     }

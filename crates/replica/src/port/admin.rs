@@ -20,13 +20,13 @@ pub struct StoreStatus {
     pub flushed: Position,
     /// Its log node hears from a primary, and it is less than about a lease period behind that node.
     pub is_fresh: bool,
-    /// In transactions, while it is further behind than that.
+    /// Its progress in transactions, while it is further behind than that.
     pub catch_up: Option<Progress>,
     /// The bytes of log applied since it was last fresh.
     pub catch_up_bytes: u64,
-    /// In bytes, while it fetches a checkpoint.
+    /// Its progress in bytes, while it fetches a checkpoint.
     pub rebuild: Option<Progress>,
-    /// It needs a checkpoint, and has asked every peer in vain.
+    /// It needs a checkpoint, and no peer could send one.
     pub lacks_donor: bool,
     /// Its disk, if that could be measured.
     pub disk: Option<DiskSpace>,

@@ -19,7 +19,8 @@ use crate::checkpoint::Donor;
 use crate::state::State;
 use crate::verify;
 
-/// A verify pins a snapshot, and a transfer a thread. Callers beyond this many of either are hung up on.
+/// The most comparisons, and the most transfers, at once: each comparison pins a snapshot, and each transfer
+/// a thread. Further callers are disconnected.
 const MAX_CALLS: usize = 32;
 
 /// How long a call for rows waits for the store to learn which certificates are revoked.
@@ -77,7 +78,8 @@ async fn give_rows(
     state: Arc<State>,
     donor: Arc<Donor>,
 ) {
-    // By the time they are known, the connection of a removed member has been cut.
+    // Rows go out only once the revocations are known, for by then a removed member's connection has been
+    // cut.
     let known = timeout(WAIT_FOR_REVOCATIONS, knows_revocations.wait_for(|known| *known));
     if !known.await.is_ok_and(|known| known.is_ok()) {
         return;

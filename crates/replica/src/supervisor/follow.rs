@@ -1,6 +1,7 @@
 //! Following the log: applying what is chosen, catching up, and standing for primary.
 //!
-//! One batch is in memory at a time. A store that applies slowly reads slowly, and that is all.
+//! The next batch is read only when the engine has taken the last, so a slow engine slows its subscription
+//! and no queue builds up here.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::{Carryover, Interruption, Supervisor};
 use crate::handle::confirm;
 
-/// This much is applied between two looks at the disk, so a short backlog never waits for room.
+/// Free disk space is checked each time this much has been applied, so a short backlog never waits for room.
 const MEASURE_DISK_EVERY_BYTES: usize = 1 << 20;
 
 /// Follows the log until this store is granted the lease and has applied everything before it.
@@ -65,13 +66,14 @@ impl Follower<'_> {
             }
             self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
             self.store.apply(batch).await?;
-            // Batches that have already arrived never make this wait, and renewals share the thread.
+            // While batches are buffered this loop never has to wait, so it yields to let renewals run on the
+            // same thread.
             tokio::task::yield_now().await;
         }
     }
 
-    /// Fetches the last transaction that the rows hold, and compares running checksums. Applying
-    /// the next would show a mismatch too, but on an idle cluster there is no next.
+    /// Checks that the rows were made from this log, by fetching their last transaction and comparing running
+    /// checksums. Applying the next batch would show a mismatch too, but an idle cluster has no next batch.
     async fn check_chain(&self) -> Result<(), Interruption> {
         let ours = self.store.applied();
         if ours.position == Position(0) {
@@ -80,18 +82,19 @@ impl Follower<'_> {
         let mut subscription = self.supervisor.log.subscribe(ours.position.previous()).await?;
         match first_tip(&mut subscription).await {
             Ok(theirs) => expect_same(ours, theirs),
-            // The log starts right after the rows, so it is left to the first batch.
+            // The log starts right after the rows, so the check is left to applying the first batch.
             Err(synod_client::Error::Trimmed { oldest }) if oldest <= ours.position => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
 
-    /// Rows that were checked once stay right, unless a recovery is forced while the store runs.
+    /// Checks the rows again at each change of view, because a forced recovery can give up transactions that
+    /// they hold while the store runs.
     async fn watch_for_force(&self) -> Result<Infallible, Interruption> {
         let mut view = self.supervisor.state.view.clone();
         loop {
             let epoch = view.borrow_and_update().as_ref().map(|view| view.epoch);
-            // If the epoch table cannot tell, the running checksum still does.
+            // If the epoch table is too short to tell, the running checksum will still show a mismatch.
             check_not_given_up(self.supervisor, epoch.unwrap_or_default(), Ok(())).await?;
             if view.changed().await.is_err() {
                 return std::future::pending().await;
@@ -115,8 +118,9 @@ impl Follower<'_> {
         }
     }
 
-    /// The log counts a lag in transactions, which says little when they are large. So a store
-    /// that has fallen a period behind withdraws by itself, until it has caught up again.
+    /// Stands for primary whenever the store is less than about a lease period behind. The log measures lag
+    /// in transactions, which says little about time when they are large, so a store that falls further
+    /// behind withdraws by itself until it has caught up.
     async fn stand_while_near(
         &self,
         reporter: &Reporter,
@@ -138,8 +142,9 @@ impl Follower<'_> {
         }
     }
 
-    /// Waits until the rows cover a position that was confirmed less than a period ago. Whatever
-    /// this member showed before, on whatever disk, lies at or below that.
+    /// Waits until the rows cover a position that was confirmed less than a lease period ago. Every position
+    /// that this member has ever shown to a reader, even from a disk that it has since lost, is at or below
+    /// that one.
     async fn catch_up(&self, period: Duration) -> Result<(), Interruption> {
         loop {
             let applied = self.store.position();
@@ -157,7 +162,8 @@ impl Follower<'_> {
         }
     }
 
-    /// Waits until all before the lease is applied, renewing it only while that makes headway.
+    /// Waits until everything before the lease's epoch is applied. The lease is renewed only while applying
+    /// makes progress.
     async fn reach(&self, lease: &Lease, period: Duration) -> Result<(), Interruption> {
         let mut renewed_at = None;
         loop {

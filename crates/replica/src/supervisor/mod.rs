@@ -1,8 +1,9 @@
-//! The role machine. One round of it is: rejoin, attach to the log node, follow, perhaps lead.
+//! The supervisor, which moves a store between its roles.
 //!
-//! Whatever ends a round, the next starts from the top, so a restart, a lost lease, a switchover
-//! and a lost log node all take the same path. Each round has an attachment of its own; dropping it
-//! releases any lease, and no event of an earlier epoch can reach a later round.
+//! It runs one cycle over and over: rejoin, attach to the log node, follow the log, and serve as the primary
+//! if the lease is granted. Whatever interrupts a cycle, the next one starts from the top, so a restart, a
+//! lost lease, a switchover and a lost log node all take the same path. Each cycle has its own attachment.
+//! Dropping that releases any lease, and keeps the events of an earlier epoch from reaching a later cycle.
 
 mod follow;
 mod pacing;
@@ -31,10 +32,10 @@ use crate::metrics::Counters;
 use crate::state::State;
 use crate::{Error, Role, scrub};
 
-/// The pause after no peer could lend a checkpoint, before the log and then they are asked again.
+/// How long to wait after no peer could send a checkpoint, before trying the log and then the peers again.
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// What a store works with.
+/// Everything that the supervisor's cycles work with.
 pub(crate) struct Supervisor {
     pub config: Arc<Config>,
     pub credentials: Credentials,
@@ -48,24 +49,24 @@ pub(crate) struct Supervisor {
     pub sessions: tokio::runtime::Handle,
 }
 
-/// What one round leaves for the next.
+/// What one cycle leaves for the next.
 #[derive(Default)]
 struct Carryover {
-    /// The binlog has been cut since the store last led.
+    /// The binlog's unagreed tail has been discarded since the store was last the primary.
     has_rejoined: bool,
-    /// The log has shown that it holds the very chain that the rows were made from.
+    /// The log has been checked to hold the same transactions that the rows were made from.
     is_chain_checked: bool,
-    /// It has caught up, and has not let a lease go to waste since.
+    /// The store may stand for primary: it has caught up, and has not been granted a lease since.
     may_stand: bool,
-    /// Set when that is beyond the rows, so that the next round rebuilds them.
+    /// Set when the log has been trimmed beyond the rows, so that the next cycle rebuilds them.
     log_starts_after: Option<Position>,
-    /// The last one that the log node told of.
+    /// The last membership that the log node reported.
     membership: Membership,
-    /// Scrubs the present rows. Dropping it stops that.
+    /// The task that scrubs the current rows. It stops when this is dropped.
     scrubber: JoinSet<()>,
 }
 
-/// Why a round ended.
+/// Why a cycle ended.
 enum Interruption {
     /// The connection to the local log node failed.
     LogLost(synod_client::Error),
@@ -77,7 +78,7 @@ enum Interruption {
     Fault(Fault),
     /// The process is stopping.
     Stop,
-    /// The process must.
+    /// The process cannot go on.
     Fatal(Error),
 }
 
@@ -184,7 +185,8 @@ impl Supervisor {
     /// Replaces the rows with a peer's checkpoint, if one can be had. The store stays attached
     /// meanwhile, so that its reports keep the log after that checkpoint from being trimmed.
     async fn rebuild(&self, carryover: &mut Carryover, oldest: Position) -> Result<(), Interruption> {
-        // Rows that are merely old are removed in the end. Those that hold lost commits must be kept.
+        // A rebuild deletes the old rows in the end. If they might hold commits that a forced recovery gave
+        // up, they must be treated as diverged instead, so that they are kept for the operator.
         let doubt = Interruption::Fault(Fault::Diverged(
             "`synod member force` may have given up some of them".into(),
         ));
@@ -218,8 +220,8 @@ impl Supervisor {
         disk
     }
 
-    /// Waits until the disk can take more rows. A store that ran it full would stop, and so would a
-    /// log node that shares it.
+    /// Waits until the disk can take more rows. Filling it would stop the store, and also a log node that
+    /// shares the disk.
     async fn wait_for_room(&self) {
         let has_room = || self.measure_disk().is_none_or(DiskSpace::allows_catching_up);
         if !has_room() {
@@ -263,7 +265,7 @@ impl Supervisor {
 }
 
 impl Carryover {
-    /// The rows are about to be replaced: nothing known of them holds for the next.
+    /// Forgets what is known about the rows, because they are about to be replaced.
     fn forget_engine(&mut self) {
         (self.is_chain_checked, self.may_stand) = (false, false);
         self.scrubber = JoinSet::new();

@@ -1,19 +1,20 @@
 //! Keeps the primary from outrunning its best successor.
 //!
-//! A successor takes writes only after applying all that is chosen, so its backlog counts toward
-//! the next failover. Commits are held back while that backlog is older than a fraction of the
-//! lease period, but only for a successor that waiting can help: one that advances and is near.
+//! A successor takes writes only after applying everything chosen, so its backlog adds to the length of the
+//! next failover. Commits are held back while that backlog is older than a fraction of the lease period. A
+//! successor that is stuck or far behind holds nothing back, since waiting would not help it.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use synod_types::Position;
 
-/// The backlog allowed, as a fraction of the period: half of the quarter that a failover has for
-/// the election, the backlog and the clients together.
+/// The backlog may be as old as the lease period divided by this. A failover has a quarter of the period for
+/// the election, the backlog and the clients together, and the backlog gets half of that.
 const ALLOWED_SHARE: u32 = 8;
 
-/// Marks kept for one period. This bounds the queue, and is how exactly a backlog's age is known.
+/// How many marks are kept for one period. This bounds the queue, and sets how precisely a backlog's age is
+/// known.
 const MARKS_PER_PERIOD: u32 = 128;
 
 pub(super) struct Pacer {

@@ -1,9 +1,9 @@
-//! Leading: the pipeline that carries sequenced transactions to the log, and their answers back.
+//! One term as primary: the pipeline that carries sequenced transactions to the log, and their outcomes back.
 //!
-//! A batch is taken whenever the pipeline has room, so batches are as small as one transaction when
-//! the log keeps up and grow by themselves when it does not. The same loop renews the lease: if it
-//! is stuck on the store, no renewal goes out. However the tenure ends, every commit in flight is
-//! answered from where the log closed the epoch, never from a guess.
+//! A batch is taken whenever the pipeline has room, so batches are as small as one transaction when the log
+//! keeps up, and grow by themselves when it does not. The same loop renews the lease, so no renewal goes out
+//! while it is stuck on the engine. However the term ends, every commit in flight is answered according to
+//! where the log closed the epoch, never from a guess.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -17,14 +17,15 @@ use super::pacing::Pacer;
 use super::watchdog::{Observation, Stall, Watchdog};
 use super::{Carryover, Interruption, Supervisor, rejoin};
 
-/// Batches on their way at once: one for each `BATCH_SPACING` of the quickest round seen, within
-/// these limits. A commit waits about that fraction of a round for its turn. Near members gain
-/// little from more, and every batch costs system calls on all of them.
+/// The least and the most batches in flight at once. Between these limits there is one for each
+/// `BATCH_SPACING` of the quickest consensus round seen, so a commit waits about that long to be sent. A
+/// deeper pipeline gains little when members are near each other, and every batch costs system calls on all
+/// of them.
 const PIPELINE_DEPTHS: [u128; 2] = [4, 16];
 const BATCH_SPACING: Duration = Duration::from_micros(150);
 
-/// The most that is sent and not yet chosen, apart from one last batch. Beyond it commits wait in
-/// the store, which refuses them in the end.
+/// No further batch is sent while this much is sent and not yet chosen. Commits then queue in the engine,
+/// which refuses them once its own queue is full.
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 
 /// Serves as the primary for as long as the lease lasts, and settles every commit afterwards.
@@ -58,7 +59,7 @@ pub(super) async fn serve(
         true => Some(chosen),
         false => learn_closing(supervisor, carryover, epoch, period).await,
     };
-    // An error here is a fault of the rows, which the next round meets first thing.
+    // If settling fails the engine has failed, and the next cycle finds that out before anything else.
     if let Some(Ok(refused)) = closed.map(|closed| tenure.settle(closed)) {
         supervisor.counters.refused.add(refused);
     }
@@ -83,9 +84,9 @@ async fn learn_closing(
     }
 }
 
-/// How a tenure ends while the store and its log node both work.
+/// How a term ends while the store and its log node both work.
 enum Ending {
-    /// The lease is still held, so what is in flight can be seen through.
+    /// The lease is still held, so the commits in flight can be completed first.
     Planned(Interruption, &'static str),
     Forced(&'static str),
 }
@@ -104,7 +105,8 @@ struct Pipeline<'a> {
     lease: Lease,
     in_flight: VecDeque<Sent>,
     in_flight_bytes: usize,
-    /// Unlike a mean, this is the distance to a majority and does not grow with the load.
+    /// The quickest round so far. Unlike a mean, it measures the distance to a majority and does not grow
+    /// with the load.
     quickest_round: Duration,
     chosen: Position,
     pacer: Pacer,
@@ -144,7 +146,7 @@ impl<'a> Pipeline<'a> {
             let ending = tokio::select! {
                 biased;
                 _ = ticks.tick() => {
-                    // An idle primary renews at half the pace: waking up is all that it costs.
+                    // An idle primary renews half as often, because waking up is most of its CPU cost.
                     if std::mem::replace(&mut chosen_at_tick, self.chosen) == self.chosen && self.in_flight.is_empty() {
                         ticks.reset_after(2 * ticks.period());
                     }
@@ -198,10 +200,11 @@ impl<'a> Pipeline<'a> {
         }
         self.pace(observation.at);
         self.throttle(observation.at);
-        // This takes the store's commit lock, which is the proof of supervisor that a renewal stands for.
+        // This call takes the engine's commit lock, so an engine whose commit path is stuck renews nothing.
         self.tenure.sequenced();
         self.lease.renew();
-        // Past the pipeline's depth, so that even with the log stalled all reaches the binlog.
+        // Send what has queued up even if that exceeds the pipeline's depth, so that every sequenced
+        // transaction reaches the binlog while the log is stalled.
         while let Some(batch) = self.may_send().then(|| self.tenure.take_batch()).flatten() {
             self.send(batch);
         }
@@ -222,7 +225,7 @@ impl<'a> Pipeline<'a> {
                 return Ok(Some(Ending::Planned(Interruption::LeaseEnded, "a switchover")));
             }
             Event::TurnedAway { reason, .. } => {
-                // Nothing is resent on an ordered connection, so no later batch could follow either.
+                // Batches are never sent twice, so the log would turn away every batch after this one too.
                 tracing::info!("a batch was turned away: {reason}");
                 return Ok(Some(Ending::Forced("the log takes no more appends")));
             }
@@ -257,7 +260,7 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    /// Holds commits to what the store's disk and the log's disks can take.
+    /// Limits commits to what the store's disk and the log's disks can take.
     fn throttle(&mut self, now: Instant) {
         let headroom = Headroom::of(self.supervisor.measure_disk()).min(self.attachment.headroom());
         let elapsed = now - std::mem::replace(&mut self.throttled_at, now);
@@ -265,8 +268,8 @@ impl<'a> Pipeline<'a> {
         self.supervisor.state.pressure.lock().observe(headroom, was_slowed.then_some(elapsed));
     }
 
-    /// Sequences nothing more, and waits until all that was sequenced is chosen. If that takes
-    /// half a period the log is in trouble anyway, and the epoch's closing decides as usual.
+    /// Stops sequencing, and waits until everything sequenced is chosen. It gives up after half a lease
+    /// period, and the epoch's closing then decides the outcomes as it does after a crash.
     async fn drain(&mut self) {
         self.depose();
         while let Some(batch) = self.tenure.take_batch() {

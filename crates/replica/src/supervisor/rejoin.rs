@@ -1,4 +1,4 @@
-//! Rejoining: the first thing that a store does after a start, and after each state as primary.
+//! Rejoining: the first thing that a store does after a start, and after each term as primary.
 
 use synod_client::{Client, Error};
 use synod_types::{Epoch, Position};

@@ -1,4 +1,4 @@
-//! Opening the rows, and replacing them when they are damaged, diverged or too old.
+//! Opening the engine's files, and replacing them when they are damaged, diverged or too old.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,17 +34,18 @@ impl EngineFiles {
         &self.folder
     }
 
-    /// Opens the rows; or an empty store, if they are too damaged for that.
+    /// Opens the engine on its files, or on none if they are too damaged to open.
     pub async fn open(&self) -> Result<Store, Error> {
         let this = self.clone();
         blocking(move || this.open_now()).await
     }
 
-    /// Sets failed rows aside and opens an empty store, which the log or a peer then fills.
+    /// Sets a failed engine's files aside and opens an empty engine, which the log or a checkpoint then
+    /// fills.
     pub async fn reset(&self, failed: Store, fault: Fault) -> Result<Store, Error> {
         let this = self.clone();
         blocking(move || {
-            // It cannot be expected to flush, and nothing in it is wanted.
+            // A failed engine may be unable to flush, and its unflushed rows are not needed.
             let _ = failed.close();
             this.set_aside(fault)?;
             this.open_now()
@@ -66,8 +67,8 @@ impl EngineFiles {
         .await
     }
 
-    /// Frees, in the background, the space of all rows but the present ones. Call it once those are
-    /// known to be good.
+    /// Deletes retired rows and unfinished transfers in the background. Call it only once the current rows
+    /// are known to be good.
     pub fn remove_retired(&self) {
         let leftovers = self.folder.leftovers();
         tokio::task::spawn_blocking(move || {

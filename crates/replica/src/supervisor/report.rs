@@ -12,10 +12,11 @@ use crate::Role;
 use crate::checkpoint::Donor;
 use crate::state::State;
 
-/// The most reports in a lease period, while the store advances. Pacing is only as exact as these.
+/// The most reports in a lease period, sent while a replica advances. The primary's pacing can be no more
+/// precise than these reports.
 const MAX_REPORTS_PER_PERIOD: u32 = 100;
 
-/// Reports for ever: often while a replica advances, and seldom otherwise.
+/// Reports until it is dropped: often while a replica advances, and seldom otherwise.
 pub(super) fn run(
     reporter: Reporter,
     period: Duration,

@@ -1,7 +1,7 @@
 //! Tells a primary that is stuck from one that is only slow.
 //!
-//! A frozen process or a wedged commit lock stops the renewals by itself. These are the ways of
-//! being stuck that the pipeline would survive, renewing a lease under which nothing can commit.
+//! A frozen process or a stuck commit lock stops the renewals by itself. The watchdog finds the other ways of
+//! being stuck, in which the pipeline would go on renewing a lease under which nothing can commit.
 
 use std::time::{Duration, Instant};
 
@@ -9,8 +9,9 @@ use synod_types::Position;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-/// What does nothing for five periods is stuck. An engine's write stall or the largest transaction
-/// takes as long under a short lease as under the default, and neither may cost it; hence the floor.
+/// A part that makes no progress for five lease periods is stuck. The floor is there because an engine's
+/// write stall or the largest transaction takes just as long under a short lease, and should not cost the
+/// lease.
 const STUCK_AFTER_PERIODS: u32 = 5;
 const STUCK_AFTER_AT_LEAST: Duration = Duration::from_secs(5);
 
@@ -22,7 +23,7 @@ pub(super) struct Observation {
     pub binlog_has_room: bool,
     pub sent: Position,
     pub chosen: Position,
-    /// What the engine has taken.
+    /// See [`Engine::written`](crate::Engine::written).
     pub written: Position,
 }
 
@@ -30,16 +31,16 @@ pub(super) struct Observation {
 pub(super) enum Stall {
     /// The lease is surely gone, though nobody has said so.
     LogNodeSilent,
-    /// The lease holds, but would be better off with another member. Says what is stuck.
+    /// The lease is still held, but another member should take over. The text says what is stuck.
     Stuck(&'static str),
 }
 
-/// For how long each part has stood still.
+/// Measures how long each part of a primary has gone without progress.
 pub(super) struct Watchdog {
     period: Duration,
     before: Option<Observation>,
     sessions: Handle,
-    /// An empty task on the sessions' threads, which shows that they still get round to things.
+    /// An empty task on the sessions' threads. Its finishing shows that they still run tasks.
     probe: JoinHandle<()>,
     log_node: Streak,
     appends: Streak,
@@ -68,7 +69,7 @@ impl Watchdog {
         let step = (now.at - before.at).min(self.period / 4);
         let appends_move = now.chosen >= now.sent || now.chosen > before.chosen;
         let disk_moves = now.binlog_has_room && (now.written >= now.chosen || now.written > before.written);
-        // Every tick would wake an idle store's threads for nothing; once a period is enough.
+        // Probing at every tick would wake an idle store's threads for nothing, so it is done once a period.
         let threads_move = self.threads.0 >= self.period && self.probe.is_finished();
         if threads_move {
             self.probe = self.sessions.spawn(async {});
@@ -78,7 +79,7 @@ impl Watchdog {
             (self.disk.count(!disk_moves, step), "its disk is stuck"),
             (self.threads.count(!threads_move, step), "its SQL threads are stuck"),
         ];
-        // The view goes blank only after two silent periods; half of one more allows for a redial.
+        // The view is cleared only after two silent periods. Half a period more leaves time to reconnect.
         if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
             return Some(Stall::LogNodeSilent);
         }
@@ -87,7 +88,7 @@ impl Watchdog {
     }
 }
 
-/// For how long something has been so without a break.
+/// How long a condition has held without a break.
 #[derive(Default)]
 struct Streak(Duration);
 

@@ -1,8 +1,8 @@
 //! Compares the rows of all stores at one position, while writes continue.
 //!
-//! Nobody is paused. The stores are asked for a snapshot at a position that none has reached yet,
-//! and each takes it in passing. They then hash their rows side by side, a stretch at a time, and a
-//! stretch that differs is halved until one row is left.
+//! Nobody is paused. The stores are asked for a snapshot at a position that none has reached yet, and each
+//! takes it in passing. They then hash their rows side by side, one range at a time, and a range that differs
+//! is halved until one row is left.
 
 mod serve;
 
@@ -119,10 +119,11 @@ impl Participants {
         Ok(answers)
     }
 
-    /// Aims ahead of the foremost store, as at a moving target: further after overshooting writes,
-    /// and not at all once they have stopped short of the position.
+    /// Has all stores take a snapshot at one position, which must be ahead of them all. If a store passes it
+    /// before it is asked, the next try is further ahead. If writes stop short of it, the next try is where
+    /// they stopped.
     async fn take_snapshots(&mut self) -> Result<Position, VerifyError> {
-        let (mut target, mut lead) = (Position(0), 0);
+        let (mut target, mut margin) = (Position(0), 0);
         let (mut before, mut hindmost_moved) = ((Position(0), Position(0)), Instant::now());
         loop {
             let answers: Vec<(SnapshotState, Position)> = self.ask(&Request::Take(target)).await?;
@@ -133,10 +134,10 @@ impl Participants {
             let ((hindmost, member), (foremost, _)) =
                 applied().min().zip(applied().max()).expect("not empty");
             if answers.iter().any(|(state, _)| *state == SnapshotState::Passed) {
-                lead = if target == Position(0) { 0 } else { 2 * (lead + foremost.since(target)) };
-                target = Position(foremost.0 + lead);
+                margin = if target == Position(0) { 0 } else { 2 * (margin + foremost.since(target)) };
+                target = Position(foremost.0 + margin);
             } else if foremost < target && foremost == before.1 {
-                (target, lead) = (foremost, 0);
+                (target, margin) = (foremost, 0);
             }
             if hindmost != before.0 {
                 hindmost_moved = Instant::now();

@@ -22,7 +22,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A row is shown up to this many characters.
 const SHOWN_CHARACTERS: usize = 1000;
 
-/// Each is answered with a `Result<_, String>`.
+/// What the comparing side sends. Each request is answered with a `Result<_, String>`.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     /// Asks for a snapshot at that position: [`SnapshotState`], and the position applied.
@@ -47,7 +47,7 @@ pub(super) enum SnapshotState {
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct TableList {
     digest: u64,
-    /// Each with its database.
+    /// The database and the name of each table, sorted.
     pub tables: Vec<(String, String)>,
 }
 
@@ -62,7 +62,7 @@ pub(super) struct RowRange {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Sample {
     pub key: Key,
-    /// The key, for people.
+    /// The key, as it is shown to the operator.
     pub name: String,
     pub row: String,
 }
