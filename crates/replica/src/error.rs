@@ -3,8 +3,9 @@
 use std::io;
 use std::path::PathBuf;
 
-use synod_store::Fault;
 use synod_types::ClusterId;
+
+use crate::Fault;
 
 /// A failure that only an operator can repair. Whatever can be repaired from a peer is not an error.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -55,12 +56,12 @@ impl From<synod_net::Error> for Error {
     }
 }
 
-impl From<synod_store::Error> for Error {
-    fn from(error: synod_store::Error) -> Self {
-        match error {
-            synod_store::Error::Fault(Fault::Incompatible(why)) => Self::Incompatible(why),
-            synod_store::Error::Fault(Fault::Disk(why)) => Self::Disk(why),
-            other => Self::Disk(other.to_string()),
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Incompatible(why) => Self::Incompatible(why),
+            Fault::Disk(why) => Self::Disk(why),
+            Fault::Corrupt(_) | Fault::Diverged(_) => Self::Disk(fault.to_string()),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What the SQL layer asks of a member, beyond its rows.
+//! The handle through which an engine's sessions reach the runtime.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use synod_types::{MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::state::State;
-use crate::{Admission, Error, Role};
+use crate::state::{Admission, State};
+use crate::{Engine, Error, Role};
 
 /// The pause before a log node that could not be reached is called again.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(25);
@@ -17,11 +17,11 @@ pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// The log node has the whole wait to settle an outcome; its answer gets this long to arrive.
 const ANSWER_SLACK: Duration = Duration::from_millis(250);
 
-/// A running store. Cheap to clone.
+/// A running store: an engine, and the runtime that drives it. Cheap to clone.
 #[derive(Clone)]
-pub struct Replica {
+pub struct Runtime<E: Engine> {
     pub(crate) member: MemberId,
-    pub(crate) state: Arc<State>,
+    pub(crate) state: Arc<State<E>>,
     pub(crate) log: Log,
 }
 
@@ -58,7 +58,7 @@ pub enum WaitError {
     Stopped,
 }
 
-impl Replica {
+impl<E: Engine> Runtime<E> {
     /// The member's credentials, unless it runs without a log node.
     pub fn credentials(&self) -> Option<&Credentials> {
         match &self.log {
@@ -92,29 +92,29 @@ impl Replica {
     }
 
     /// Lets a session in.
-    pub fn admit(&self) -> Result<Admission, Recovering> {
+    pub fn admit(&self) -> Result<Admission<E>, Recovering> {
         self.state.admission().ok_or(Recovering)
     }
 
     /// Waits until this store shows every commit that was acknowledged, anywhere, before the call.
     /// Returns the position that covers them. A majority vouches for it; no clock does.
     pub async fn wait_latest(&self, wait: Duration) -> Result<Position, WaitError> {
-        let store = self.state.store();
+        let engine = self.state.engine();
         let latest = async {
             let position = self.confirm().await;
-            store.wait_applied(position).await.map(|()| position).map_err(|_| WaitError::Stopped)
+            engine.wait_applied(position).await.map(|()| position).map_err(|_| WaitError::Stopped)
         };
         timeout(wait, latest).await.map_err(|_| WaitError::TimedOut)?
     }
 
     /// Waits until this store has applied `position`. Returns how far it has applied.
     pub async fn wait_position(&self, position: Position, wait: Duration) -> Result<Position, WaitError> {
-        let store = self.state.store();
-        if store.position() < position {
-            let applied = timeout(wait, store.wait_applied(position)).await;
+        let engine = self.state.engine();
+        if engine.position() < position {
+            let applied = timeout(wait, engine.wait_applied(position)).await;
             applied.map_err(|_| WaitError::TimedOut)?.map_err(|_| WaitError::Stopped)?;
         }
-        Ok(store.position())
+        Ok(engine.position())
     }
 
     /// Whether the transaction committed, or `Pending` if that is not settled within `wait`.
@@ -123,7 +123,7 @@ impl Replica {
         let began = Instant::now();
         let settled = async {
             loop {
-                match self.log.outcome(id, user, wait.saturating_sub(began.elapsed())).await {
+                match self.ask_outcome(id, user, wait.saturating_sub(began.elapsed())).await {
                     Ok(outcome) => return outcome,
                     Err(_) => sleep(RETRY_AFTER).await,
                 }
@@ -151,22 +151,20 @@ impl Replica {
         match &self.log {
             Log::Node(client) => confirm(client).await,
             #[cfg(feature = "solo")]
-            Log::Solo(_) => self.state.store().position(),
+            Log::Solo(_) => self.state.engine().position(),
         }
     }
-}
 
-impl Log {
-    async fn outcome(
+    async fn ask_outcome(
         &self,
         id: TxnId,
         user: Option<&str>,
         wait: Duration,
     ) -> Result<Outcome, synod_client::Error> {
-        match self {
-            Self::Node(client) => client.outcome_for(id, user, wait).await,
+        match &self.log {
+            Log::Node(client) => client.outcome_for(id, user, wait).await,
             #[cfg(feature = "solo")]
-            Self::Solo(log) => Ok(log.outcome(id, user, wait).await),
+            Log::Solo(log) => Ok(log.outcome(&self.state.engine(), id, user, wait).await),
         }
     }
 }

@@ -18,6 +18,7 @@
 
 mod binlog;
 mod checkpoint;
+mod engine;
 mod error;
 mod folder;
 mod handle;
@@ -26,17 +27,28 @@ mod port;
 mod pressure;
 mod process;
 mod progress;
+mod row_store;
 mod scrub;
+mod snapshot;
 #[cfg(feature = "solo")]
 mod solo;
 mod state;
 mod supervisor;
 mod verify;
 
+pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
 pub use error::Error;
-pub use handle::{PrimaryAddress, Recovering, Replica, WaitError};
+pub use handle::{PrimaryAddress, Recovering, Runtime, WaitError};
 pub use port::admin;
 pub use pressure::Throttling;
 pub use progress::Progress;
-pub use state::{Admission, Role};
+pub use row_store::RowStore;
+pub use state::Role;
 pub use verify::{Comparison, Difference, VerifyError, verify};
+pub use verify::{RangeDigest, RowRange, Sample, Snapshot, TableList};
+
+/// A running row store.
+pub type Replica = Runtime<RowStore>;
+
+/// A session's permission to use the row store in one role.
+pub type Admission = state::Admission<RowStore>;

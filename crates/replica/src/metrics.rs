@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use synod_telemetry::{Counter, Endpoints, Health, Histogram, Metrics};
 
-use crate::Role;
 use crate::state::State;
+use crate::{Engine, Role};
 
 /// What is counted as it happens.
 #[derive(Clone)]
@@ -40,14 +40,14 @@ impl Counters {
 }
 
 /// Registers what is read off the state at each scrape, and the health checks.
-pub(crate) fn endpoints(metrics: Metrics, state: &Arc<State>) -> Endpoints {
-    let show = |name: &str, help, read: fn(&State) -> u64| {
+pub(crate) fn endpoints<E: Engine>(metrics: Metrics, state: &Arc<State<E>>) -> Endpoints {
+    let show = |name: &str, help, read: fn(&State<E>) -> u64| {
         let state = state.clone();
         metrics.computed(&format!("synod_store_{name}"), help, move || read(&state) as f64);
     };
-    show("applied_position", "The last position applied", |state| state.store().position().0);
-    show("written_position", "The last position in the engine", |state| state.store().stats().written.0);
-    show("flushed_position", "The last position in the engine's files", |state| state.store().flushed().0);
+    show("applied_position", "The last position applied", |state| state.engine().position().0);
+    show("written_position", "The last position in the engine", |state| state.engine().written().0);
+    show("flushed_position", "The last position in the engine's files", |state| state.engine().flushed().0);
     show("lag_transactions", "Chosen and not yet applied", |state| state.lag.lock().meter.left());
     show("primary", "1 on the primary", |state| (state.role() == Role::Primary).into());
     show("recovering", "1 while nothing is served", |state| (state.role() == Role::Recovering).into());
@@ -66,7 +66,7 @@ pub(crate) fn endpoints(metrics: Metrics, state: &Arc<State>) -> Endpoints {
         move || in_all.pressure.lock().slowed_for.as_secs_f64(),
     );
 
-    let on_state = |check: fn(&State) -> Health| {
+    let on_state = |check: fn(&State<E>) -> Health| {
         let state = state.clone();
         move || check(&state)
     };
@@ -76,21 +76,21 @@ pub(crate) fn endpoints(metrics: Metrics, state: &Arc<State>) -> Endpoints {
         .check("/health/replica", on_state(fresh_replica))
 }
 
-fn serving(state: &State) -> Health {
+fn serving<E: Engine>(state: &State<E>) -> Health {
     match state.role() {
         Role::Recovering => Err("recovering".into()),
         role => Ok(role.to_string()),
     }
 }
 
-fn primary(state: &State) -> Health {
+fn primary<E: Engine>(state: &State<E>) -> Health {
     match state.role() {
         Role::Primary => Ok("primary".into()),
         role => Err(role.to_string()),
     }
 }
 
-fn fresh_replica(state: &State) -> Health {
+fn fresh_replica<E: Engine>(state: &State<E>) -> Health {
     let lag = state.lag.lock();
     match state.role() {
         Role::Replica if lag.is_fresh => Ok("a fresh replica".into()),

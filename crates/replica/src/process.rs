@@ -5,10 +5,8 @@ use std::sync::Arc;
 use synod_client::{Client, Credentials, Identity};
 use synod_config::Config;
 use synod_net::Listener;
-use synod_segments::RealFolder;
 use synod_telemetry::Metrics;
 
-use crate::binlog::{Binlog, Files};
 use crate::checkpoint::Donor;
 use crate::error::blocking;
 use crate::folder::Folder;
@@ -16,28 +14,27 @@ use crate::handle::Log;
 use crate::metrics::{Counters, endpoints};
 use crate::state::State;
 use crate::supervisor::{EngineFiles, Supervisor};
-use crate::{Error, Replica, port};
+use crate::{Binlog, Engine, Error, Runtime, port};
 
-/// The binlog is read whole at each rejoin, and two or three files of this size take milliseconds.
-const MAX_BINLOG_FILE_BYTES: u64 = 16 << 20;
-
-impl Replica {
-    /// Opens the store's folder and ports, and sets it going. It starts out
-    /// [recovering](crate::Role::Recovering), and needs no log node yet. Call it on the runtime
-    /// that will serve SQL: a primary gives up its lease if that gets stuck.
+impl<E: Engine> Runtime<E> {
+    /// Opens the store's folder, its engine and its ports, and starts the supervisor. The store starts out
+    /// [recovering](crate::Role::Recovering), and needs no log node yet. Call this on the Tokio runtime that
+    /// will serve sessions, if there is one: a primary gives up its lease if that gets stuck.
     pub async fn start(config: &Config, metrics: Metrics) -> Result<Self, Error> {
         let (config, counters) = (Arc::new(config.clone()), Counters::new(&metrics));
         let credentials = credentials(&config)?;
         credentials.maintain(&metrics)?;
         let folder = Arc::new(Folder::take(&config.store.dir, config.cluster)?);
         let listener = Listener::bind(&credentials, &config.store.listen.to_string(), &metrics).await?;
-        let files = EngineFiles::new(folder.clone(), &config, counters.clone());
-        let store = files.open().await?;
+        let files = EngineFiles::new(folder.clone(), config.clone(), counters.clone());
+        let engine = files.open::<E>().await?;
 
         let log = || Client::of_member(credentials.clone(), &config.store.log, config.member);
         let views = log().watch();
-        let state = Arc::new(State::new(store, views.clone()));
-        let binlog = start_binlog(&folder, &config, &counters, state.clone())?;
+        let state = Arc::new(State::new(engine, views.clone()));
+        let stop = state.clone();
+        let failed = move |error: std::io::Error| stop.finish(Err(error.into()));
+        let binlog = E::Binlog::open(&folder.binlog(), &config, counters.damage.clone(), failed)?;
         let donor = Arc::new(blocking(move || Donor::open(folder.outgoing())).await?);
 
         metrics.watch_disk(&config.store.dir);
@@ -76,19 +73,7 @@ fn credentials(config: &Config) -> Result<Credentials, synod_net::Error> {
     }
 }
 
-fn start_binlog(
-    folder: &Folder,
-    config: &Config,
-    counters: &Counters,
-    state: Arc<State>,
-) -> Result<Binlog, Error> {
-    let segment_bytes = config.log.segment_size.min(MAX_BINLOG_FILE_BYTES);
-    let options = synod_segments::Options { owner: config.cluster.0, segment_bytes };
-    let files = Files::open(Arc::new(RealFolder::open(folder.binlog())?), options, counters.damage.clone())?;
-    Ok(Binlog::start(files, move |error| state.finish(Err(error.into())))?)
-}
-
-fn spawn_until_finished(state: &Arc<State>, task: impl Future<Output = ()> + Send + 'static) {
+fn spawn_until_finished<E: Engine>(state: &Arc<State<E>>, task: impl Future<Output = ()> + Send + 'static) {
     let state = state.clone();
     tokio::spawn(async move {
         tokio::select! { () = task => {}, _ = state.finished() => {} }
@@ -96,7 +81,7 @@ fn spawn_until_finished(state: &Arc<State>, task: impl Future<Output = ()> + Sen
 }
 
 /// The supervisor shares no thread with sessions, so no load on them can delay a renewal.
-fn run_on_own_thread(supervisor: Supervisor) -> Result<(), Error> {
+fn run_on_own_thread<E: Engine>(supervisor: Supervisor<E>) -> Result<(), Error> {
     let state = supervisor.state.clone();
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();

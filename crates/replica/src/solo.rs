@@ -5,60 +5,72 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use synod_store::{Primary, Store};
-use synod_types::{MemberId, Outcome, TxnId};
+use synod_types::{MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::state::State;
-use crate::{Replica, handle};
+use crate::{Engine, Runtime, Term, handle};
+
+/// Calls [`Term::fence`].
+type Fence = dyn Fn(TxnId, Option<&str>) -> Option<Position> + Send + Sync;
 
 /// A log that chooses everything at once, and keeps only the IDs.
 #[derive(Clone)]
 pub(crate) struct Log {
-    primary: Primary,
+    fence: Arc<Fence>,
     chosen: Arc<Mutex<HashSet<TxnId>>>,
 }
 
-impl Replica {
-    /// Makes `store` a primary whose commits are chosen at once, and are not durable.
+impl<E: Engine> Runtime<E> {
+    /// Makes `engine` a primary whose commits are chosen at once, and are not durable.
     /// [`shut_down`](Self::shut_down) deposes it. Needs a Tokio runtime.
-    pub fn solo(store: Store) -> Self {
-        Self::solo_with_gate(store, watch::channel(true).1)
+    pub fn solo(engine: impl Into<E>) -> Self {
+        Self::solo_with_gate(engine, watch::channel(true).1)
     }
 
     /// Like [`solo`](Self::solo), but commits stay unchosen while `gate` is false.
-    pub fn solo_with_gate(store: Store, mut gate: watch::Receiver<bool>) -> Self {
-        let member = MemberId::new(1);
-        let tenure = store.promote(store.applied().id.epoch.next_for(member));
-        let log = Log { primary: tenure.primary(), chosen: Arc::default() };
-        let state = Arc::new(State::new(store, watch::channel(None).1));
-        state.serve(Some(tenure.primary()));
-        let replica = Self { member, state: state.clone(), log: handle::Log::Solo(log.clone()) };
+    pub fn solo_with_gate(engine: impl Into<E>, mut gate: watch::Receiver<bool>) -> Self {
+        let (engine, member) = (engine.into(), MemberId::new(1));
+        let (term, writer) = engine.promote(engine.applied().id.epoch.next_for(member));
+        let state = Arc::new(State::new(engine.clone(), watch::channel(None).1));
+        state.serve(Some(writer));
+        let term = Arc::new(term);
+        let fenced = term.clone();
+        let log = Log { fence: Arc::new(move |id, user| fenced.fence(id, user)), chosen: Arc::default() };
+        let runtime = Self { member, state: state.clone(), log: handle::Log::Solo(log.clone()) };
         tokio::spawn(async move {
             let choose = async {
-                while let Some(batch) = tenure.next_batch().await {
+                while let Some(batch) = term.next_batch().await {
                     _ = gate.wait_for(|open| *open).await;
                     log.chosen.lock().extend(batch.txns().map(|txn| txn.id));
-                    tenure.chosen(batch.through().position)?;
+                    term.chosen(batch.through().position)?;
                 }
                 Ok(())
             };
             let end = tokio::select! { end = choose => end, () = state.stop_requested() => Ok(()) };
-            let end = end.and_then(|()| tenure.settle(state.store().position()));
+            term.depose();
+            let end = end.and_then(|()| term.settle(engine.position()));
             state.withdraw();
-            state.finish(end.map(drop).map_err(|error: synod_store::Error| error.into()));
+            state.finish(end.map(drop).map_err(Into::into));
         });
-        replica
+        runtime
     }
 }
 
 impl Log {
-    pub async fn outcome(&self, id: TxnId, user: Option<&str>, wait: Duration) -> Outcome {
-        let Some(position) = self.primary.fence(id, user) else { return Outcome::Pending };
-        match self.primary.wait_chosen(position, wait).await {
+    pub async fn outcome(
+        &self,
+        engine: &impl Engine,
+        id: TxnId,
+        user: Option<&str>,
+        wait: Duration,
+    ) -> Outcome {
+        let Some(position) = (self.fence)(id, user) else { return Outcome::Pending };
+        match timeout(wait, engine.wait_applied(position)).await {
             _ if self.chosen.lock().contains(&id) => Outcome::Committed,
-            Ok(()) => Outcome::Aborted,
-            Err(_) => Outcome::Pending,
+            Ok(Ok(())) => Outcome::Aborted,
+            Ok(Err(_)) | Err(_) => Outcome::Pending,
         }
     }
 }

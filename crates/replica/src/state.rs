@@ -8,13 +8,12 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use synod_client::View;
-use synod_store::{Primary, Store};
 use synod_types::Position;
 use tokio::sync::{Notify, watch};
 
-use crate::Error;
 use crate::pressure::Pressure;
 use crate::progress::Meter;
+use crate::{Engine, Error};
 
 /// What a store is to its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,25 +40,30 @@ impl fmt::Display for Role {
 ///
 /// Once it is over, answer the requests already received, and close the session. That way a session on a
 /// primary never turns silently into one on a replica, nor the other way round.
-#[derive(Clone)]
-pub struct Admission(Arc<RoleState>);
+pub struct Admission<E: Engine>(Arc<RoleState<E>>);
 
-struct RoleState {
-    store: Store,
-    primary: Option<Primary>,
+impl<E: Engine> Clone for Admission<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+struct RoleState<E: Engine> {
+    engine: E,
+    primary: Option<E::Writer>,
     over: AtomicBool,
     ended: Notify,
 }
 
-impl Admission {
-    /// The rows. A rebuild replaces the store, and ends the admission.
-    pub fn store(&self) -> &Store {
-        &self.0.store
+impl<E: Engine> Admission<E> {
+    /// The database. A rebuild replaces it, and ends the admission.
+    pub fn engine(&self) -> &E {
+        &self.0.engine
     }
 
     /// The right to write, if the session was opened on the primary. It outlives the lease, so that
     /// writes are refused and commits in flight get their answer.
-    pub fn primary(&self) -> Option<&Primary> {
+    pub fn primary(&self) -> Option<&E::Writer> {
         self.0.primary.as_ref()
     }
 
@@ -97,9 +101,9 @@ pub(crate) struct Rebuild {
     pub meter: Meter,
 }
 
-pub(crate) struct State {
-    store: RwLock<Store>,
-    admission: Mutex<Option<Admission>>,
+pub(crate) struct State<E: Engine> {
+    engine: RwLock<E>,
+    admission: Mutex<Option<Admission<E>>>,
     role: watch::Sender<Role>,
     /// The local log node's view; `None` while it is silent.
     pub view: watch::Receiver<Option<View>>,
@@ -114,10 +118,10 @@ pub(crate) struct State {
     pub end: watch::Sender<Option<Result<(), Error>>>,
 }
 
-impl State {
-    pub fn new(store: Store, view: watch::Receiver<Option<View>>) -> Self {
+impl<E: Engine> State<E> {
+    pub fn new(engine: E, view: watch::Receiver<Option<View>>) -> Self {
         Self {
-            store: RwLock::new(store),
+            engine: RwLock::new(engine),
             admission: Mutex::default(),
             role: watch::Sender::new(Role::Recovering),
             view,
@@ -130,13 +134,13 @@ impl State {
         }
     }
 
-    pub fn store(&self) -> Store {
-        self.store.read().clone()
+    pub fn engine(&self) -> E {
+        self.engine.read().clone()
     }
 
-    pub fn replace_store(&self, store: Store) {
+    pub fn replace_engine(&self, engine: E) {
         assert_eq!(self.role(), Role::Recovering, "rows are replaced only while none are served");
-        *self.store.write() = store;
+        *self.engine.write() = engine;
     }
 
     pub fn role(&self) -> Role {
@@ -147,14 +151,14 @@ impl State {
         self.role.subscribe()
     }
 
-    pub fn admission(&self) -> Option<Admission> {
+    pub fn admission(&self) -> Option<Admission<E>> {
         self.admission.lock().clone()
     }
 
     /// Lets sessions in: as the primary, or else as a replica.
-    pub fn serve(&self, primary: Option<Primary>) {
+    pub fn serve(&self, primary: Option<E::Writer>) {
         let role = if primary.is_some() { Role::Primary } else { Role::Replica };
-        let state = RoleState { store: self.store(), primary, over: false.into(), ended: Notify::new() };
+        let state = RoleState { engine: self.engine(), primary, over: false.into(), ended: Notify::new() };
         self.change(role, Some(Admission(Arc::new(state))));
     }
 
@@ -163,7 +167,7 @@ impl State {
         self.change(Role::Recovering, None);
     }
 
-    fn change(&self, role: Role, admission: Option<Admission>) {
+    fn change(&self, role: Role, admission: Option<Admission<E>>) {
         let former = std::mem::replace(&mut *self.admission.lock(), admission);
         self.role.send_if_modified(|known| std::mem::replace(known, role) != role);
         if let Some(Admission(state)) = former {

@@ -7,15 +7,23 @@
 mod files;
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use synod_config::Config;
+use synod_segments::{Options, RealFolder};
+use synod_telemetry::Counter;
 use synod_types::{Batch, Epoch, Position};
 use tokio::sync::oneshot;
 
-pub(crate) use self::files::Files;
+use self::files::Files;
+use crate::Binlog;
+
+/// The binlog is read whole at each rejoin, and two or three files of this size take milliseconds.
+const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// Commits wait while this much is queued. It is some seconds of commits at peak, enough to ride out a slow
 /// fsync.
@@ -36,14 +44,22 @@ enum Command {
 }
 
 /// A handle on the binlog's thread. Commands take effect in order.
-pub(crate) struct Binlog {
+pub struct FileBinlog {
     commands: mpsc::Sender<Command>,
     queued_bytes: Arc<AtomicUsize>,
 }
 
-impl Binlog {
-    /// Starts the thread. After an error it calls `failed` and does nothing more.
-    pub fn start(files: Files, failed: impl FnOnce(io::Error) + Send + 'static) -> io::Result<Self> {
+impl Binlog for FileBinlog {
+    /// Starts the thread, which does nothing more once it has called `failed`.
+    fn open(
+        dir: &Path,
+        config: &Config,
+        damage: Counter,
+        failed: impl FnOnce(io::Error) + Send + 'static,
+    ) -> io::Result<Self> {
+        let options =
+            Options { owner: config.cluster.0, segment_bytes: config.log.segment_size.min(MAX_FILE_BYTES) };
+        let files = Files::open(Arc::new(RealFolder::open(dir)?), options, damage)?;
         let (commands, inbox) = mpsc::channel();
         let queued_bytes = Arc::<AtomicUsize>::default();
         let writer = Writer { files, inbox, queued_bytes: queued_bytes.clone(), unsynced_since: None };
@@ -53,37 +69,33 @@ impl Binlog {
         Ok(Self { commands, queued_bytes })
     }
 
-    /// Whether another batch may be appended.
-    pub fn has_room(&self) -> bool {
+    fn has_room(&self) -> bool {
         self.queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES
     }
 
-    /// Records a batch, without waiting. What lies at or below `chosen` may be trimmed.
-    pub fn append(&self, batch: Batch, chosen: Position) {
+    fn append(&self, batch: Batch, chosen: Position) {
         self.queued_bytes.fetch_add(batch.body().len(), Relaxed);
         self.send(Command::Append { batch, chosen });
     }
 
-    /// See [`Files::audit`].
-    pub async fn audit(&self) -> Option<Epoch> {
+    async fn last_epoch(&self) -> Option<Epoch> {
         self.ask(Files::audit).await
     }
 
-    /// See [`Files::cut`].
-    pub async fn cut(&self, after: Position) -> u64 {
+    async fn discard_after(&self, after: Position) -> u64 {
         self.ask(move |files| files.cut(after)).await
     }
 
-    /// See [`Files::empty`].
-    pub async fn empty(&self) {
+    async fn discard_all(&self) {
         self.ask(Files::empty).await;
     }
 
-    /// Makes all that was appended durable.
-    pub async fn sync(&self) {
+    async fn sync(&self) {
         self.ask(Files::sync).await;
     }
+}
 
+impl FileBinlog {
     /// Never returns if the disk fails: the process is stopping then.
     async fn ask<T: Send + 'static>(
         &self,

@@ -9,13 +9,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use synod_net::{Connection, Sender};
-use synod_store::Store;
 use synod_types::{MemberId, Position};
 
 use super::{CHUNK_BYTES, CheckpointDir, Manifest, Piece, Request, hash_prefix};
-use crate::Role;
 use crate::error::blocking;
 use crate::state::State;
+use crate::{Engine, Role};
 
 /// A checkpoint that nobody has read for this long is deleted, because it keeps both the log and superseded
 /// engine files on disk. This is long enough for a recipient to reboot.
@@ -63,11 +62,11 @@ impl Donor {
     }
 
     /// Answers one recipient's requests.
-    pub async fn serve(
+    pub async fn serve<E: Engine>(
         &self,
         Connection { mut receiver, sender, .. }: Connection,
         recipient: MemberId,
-        state: &State,
+        state: &State<E>,
     ) -> Result<(), synod_net::Error> {
         let Request::Open { resume } = receiver.recv().await? else { return Ok(()) };
         let opened = self.open_transfer(recipient, resume, state).await;
@@ -86,11 +85,11 @@ impl Donor {
         Ok(())
     }
 
-    async fn open_transfer(
+    async fn open_transfer<E: Engine>(
         &self,
         recipient: MemberId,
         resume: Option<u64>,
-        state: &State,
+        state: &State<E>,
     ) -> Result<Arc<Manifest>, String> {
         let _changing_dirs = self.changing_dirs.lock().await;
         if let Some(manifest) = resume.and_then(|id| self.touch(recipient, id)) {
@@ -100,8 +99,8 @@ impl Donor {
             return Err("it is recovering itself".into());
         }
         self.transfers.lock().remove(&recipient);
-        let (dir, store) = (self.dir(recipient), state.store());
-        let made = blocking(move || make(&dir, &store)).await;
+        let (dir, engine) = (self.dir(recipient), state.engine());
+        let made = blocking(move || make(&dir, &engine)).await;
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
         tracing::info!("sending member {recipient} a checkpoint at position {}", manifest.position);
         self.note(recipient, manifest.clone());
@@ -167,10 +166,10 @@ impl Donor {
     }
 }
 
-fn make(dir: &CheckpointDir, store: &Store) -> io::Result<Manifest> {
+fn make<E: Engine>(dir: &CheckpointDir, engine: &E) -> io::Result<Manifest> {
     dir.clear()?;
     fs::create_dir_all(&dir.0)?;
-    let position = store.checkpoint(&dir.files()).map_err(io::Error::other)?;
+    let position = engine.checkpoint(&dir.files())?;
     let describe = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
         Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
-use synod_store::{Fault, scrub_checkpoint};
 use synod_types::{MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -20,7 +19,7 @@ use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
 use crate::state::{Rebuild, State};
-use crate::{Error, folder};
+use crate::{Engine, Error, Fault, folder};
 
 /// A donor that says nothing for this long is given up on. Its longest step is one flush.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -40,9 +39,9 @@ const SYNC_EVERY_BYTES: u64 = 8 << 20;
 const DONOR_FILE: &str = "lender";
 
 /// One attempt to get a checkpoint.
-pub(crate) struct Recipient<'a> {
+pub(crate) struct Recipient<'a, E: Engine> {
     pub credentials: &'a Credentials,
-    pub state: &'a State,
+    pub state: &'a State<E>,
     pub incoming: PathBuf,
     /// A checkpoint below this is of no use: the log cannot go on from it.
     pub oldest: Position,
@@ -69,7 +68,7 @@ impl From<io::Error> for Failure {
     }
 }
 
-impl Recipient<'_> {
+impl<E: Engine> Recipient<'_, E> {
     /// Tries each of `donors` in turn, and gives the folder of a complete checkpoint.
     pub async fn fetch(&self, mut donors: Vec<(MemberId, String)>) -> Result<Option<PathBuf>, Error> {
         let begun_with = folder::load::<MemberId>(&self.incoming.join(DONOR_FILE))?;
@@ -89,7 +88,7 @@ impl Recipient<'_> {
                 }
             }
         }
-        *self.state.no_donor_at.lock() = Some(self.state.store().position());
+        *self.state.no_donor_at.lock() = Some(self.state.engine().position());
         Ok(None)
     }
 
@@ -156,15 +155,16 @@ impl Recipient<'_> {
     async fn scrub(&self, manifest: &Manifest) -> Result<(), Failure> {
         tracing::info!("the checkpoint has arrived; reading it through before it is used");
         let (dir, (read, mut progress)) = (self.dir(), mpsc::unbounded_channel());
-        let scrubbing =
-            blocking(move || match scrub_checkpoint(&dir.files(), &mut |bytes| read.send(bytes).is_ok()) {
+        let scrubbing = blocking(move || {
+            match E::scrub_checkpoint(&dir.files(), &mut |bytes| read.send(bytes).is_ok()) {
                 Ok(()) => Ok(()),
                 Err(Fault::Corrupt(why)) => {
                     dir.clear()?;
                     Err(Failure::Declined(format!("its rows are damaged ({why})")))
                 }
                 Err(fault) => Err(io::Error::other(fault).into()),
-            });
+            }
+        });
         let showing = async {
             *self.state.rebuild.lock() =
                 Some(Rebuild { position: manifest.position, meter: Meter::of(manifest.bytes()) });

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use self::admin::StoreStatus;
 use self::protocol::Call;
+use crate::Engine;
 use crate::checkpoint::Donor;
 use crate::state::State;
 use crate::verify;
@@ -30,11 +31,11 @@ const WAIT_FOR_REVOCATIONS: Duration = Duration::from_secs(1);
 const EXPIRE_EVERY: Duration = Duration::from_secs(10);
 
 /// Answers calls until dropped.
-pub(crate) async fn serve(
+pub(crate) async fn serve<E: Engine>(
     mut listener: Listener<Call>,
     credentials: Credentials,
     mut views: watch::Receiver<Option<View>>,
-    state: Arc<State>,
+    state: Arc<State<E>>,
     donor: Arc<Donor>,
 ) {
     let (mut verifies, mut transfers) = (JoinSet::new(), JoinSet::new());
@@ -71,11 +72,11 @@ pub(crate) async fn serve(
     }
 }
 
-async fn give_rows(
+async fn give_rows<E: Engine>(
     connection: Connection,
     call: Call,
     mut knows_revocations: watch::Receiver<bool>,
-    state: Arc<State>,
+    state: Arc<State<E>>,
     donor: Arc<Donor>,
 ) {
     // Rows go out only once the revocations are known, for by then a removed member's connection has been
@@ -86,25 +87,25 @@ async fn give_rows(
     }
     // The caller sees a broken connection too, and is the one who can do something about it.
     let _ = match (call, connection.peer) {
-        (Call::Verify, _) => verify::serve(connection, state.store()).await,
+        (Call::Verify, _) => verify::serve(connection, state.engine()).await,
         (Call::Checkpoint, Identity::Member(recipient)) => donor.serve(connection, recipient, &state).await,
         _ => Ok(()),
     };
 }
 
-fn status(state: &State, credentials: &Credentials) -> StoreStatus {
-    let (store, lag, pressure) = (state.store(), state.lag.lock(), state.pressure.lock());
+fn status<E: Engine>(state: &State<E>, credentials: &Credentials) -> StoreStatus {
+    let (engine, lag, pressure) = (state.engine(), state.lag.lock(), state.pressure.lock());
     StoreStatus {
         role: state.role(),
-        applied: store.position(),
-        tip: store.applied(),
-        flushed: store.flushed(),
+        applied: engine.position(),
+        tip: engine.applied(),
+        flushed: engine.flushed(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         catch_up_bytes: lag.catch_up_bytes,
         certificate: credentials.status(),
         rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
-        lacks_donor: *state.no_donor_at.lock() == Some(store.position()),
+        lacks_donor: *state.no_donor_at.lock() == Some(engine.position()),
         disk: pressure.disk,
         throttling: pressure.throttling(),
     }

@@ -8,29 +8,29 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease, Reporter, Subscription};
-use synod_store::{Fault, Store};
 use synod_types::{Epoch, Position, Tip};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use super::{Carryover, Interruption, Supervisor};
 use crate::handle::confirm;
+use crate::{Engine, Fault};
 
 /// Free disk space is checked each time this much has been applied, so a short backlog never waits for room.
 const MEASURE_DISK_EVERY_BYTES: usize = 1 << 20;
 
 /// Follows the log until this store is granted the lease and has applied everything before it.
-pub(super) async fn until_granted(
-    supervisor: &Supervisor,
+pub(super) async fn until_granted<E: Engine>(
+    supervisor: &Supervisor<E>,
     carryover: &mut Carryover,
     attachment: &mut Attachment,
 ) -> Result<Lease, Interruption> {
-    let store = supervisor.state.store();
+    let engine = supervisor.state.engine();
     let follower = Follower {
         supervisor,
         chain_checked: SetOnce::new_with(carryover.is_chain_checked.then_some(())),
         may_stand: Cell::new(carryover.may_stand),
-        store,
+        engine,
     };
     let end = tokio::select! {
         Err(interruption) = follower.apply_chosen() => Err(interruption),
@@ -42,20 +42,20 @@ pub(super) async fn until_granted(
     end
 }
 
-struct Follower<'a> {
-    supervisor: &'a Supervisor,
-    store: Store,
+struct Follower<'a, E: Engine> {
+    supervisor: &'a Supervisor<E>,
+    engine: E,
     chain_checked: SetOnce<()>,
     may_stand: Cell<bool>,
 }
 
-impl Follower<'_> {
+impl<E: Engine> Follower<'_, E> {
     async fn apply_chosen(&self) -> Result<Infallible, Interruption> {
         if !self.chain_checked.initialized() {
             self.check_chain().await?;
             let _ = self.chain_checked.set(());
         }
-        let mut subscription = self.supervisor.log.subscribe(self.store.position()).await?;
+        let mut subscription = self.supervisor.log.subscribe(self.engine.position()).await?;
         let mut unmeasured = 0;
         loop {
             let batch = subscription.next().await?;
@@ -65,7 +65,7 @@ impl Follower<'_> {
                 self.supervisor.wait_for_room().await;
             }
             self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
-            self.store.apply(batch).await?;
+            self.engine.apply(batch).await?;
             // While batches are buffered this loop never has to wait, so it yields to let renewals run on the
             // same thread.
             tokio::task::yield_now().await;
@@ -75,7 +75,7 @@ impl Follower<'_> {
     /// Checks that the rows were made from this log, by fetching their last transaction and comparing running
     /// checksums. Applying the next batch would show a mismatch too, but an idle cluster has no next batch.
     async fn check_chain(&self) -> Result<(), Interruption> {
-        let ours = self.store.applied();
+        let ours = self.engine.applied();
         if ours.position == Position(0) {
             return Ok(());
         }
@@ -133,7 +133,7 @@ impl Follower<'_> {
                 self.may_stand.set(true);
             }
             reporter.stand(true);
-            while self.store.position() >= self.supervisor.state.lag.lock().due {
+            while self.engine.position() >= self.supervisor.state.lag.lock().due {
                 sleep(period).await;
             }
             reporter.stand(false);
@@ -147,7 +147,7 @@ impl Follower<'_> {
     /// that one.
     async fn catch_up(&self, period: Duration) -> Result<(), Interruption> {
         loop {
-            let applied = self.store.position();
+            let applied = self.engine.position();
             let confirmed = confirm(&self.supervisor.log).await;
             if applied > confirmed {
                 let why = format!("they reach position {applied}, the log only {confirmed}");
@@ -155,7 +155,7 @@ impl Follower<'_> {
             }
             let confirmed_at = Instant::now();
             self.chain_checked.wait().await;
-            self.store.wait_applied(confirmed).await?;
+            self.engine.wait_applied(confirmed).await?;
             if confirmed_at.elapsed() < period {
                 return Ok(());
             }
@@ -167,14 +167,14 @@ impl Follower<'_> {
     async fn reach(&self, lease: &Lease, period: Duration) -> Result<(), Interruption> {
         let mut renewed_at = None;
         loop {
-            let applied = Some(self.store.position());
+            let applied = Some(self.engine.position());
             if std::mem::replace(&mut renewed_at, applied) != applied {
                 lease.renew();
             }
-            let reached = self.store.wait_applied(lease.tip().position);
+            let reached = self.engine.wait_applied(lease.tip().position);
             if let Ok(reached) = timeout(period / Lease::RENEWALS_PER_PERIOD, reached).await {
                 reached?;
-                return expect_same(self.store.applied(), lease.tip());
+                return expect_same(self.engine.applied(), lease.tip());
             }
         }
     }
@@ -183,12 +183,12 @@ impl Follower<'_> {
 /// Fails if a forced recovery, at or before `epoch`, went on without the rows' last transaction. This
 /// goes by the epoch table, so it works however much of the log has been trimmed. Gives `if_forgotten`
 /// if the rows are older than that table.
-pub(super) async fn check_not_given_up(
-    supervisor: &Supervisor,
+pub(super) async fn check_not_given_up<E: Engine>(
+    supervisor: &Supervisor<E>,
     epoch: Epoch,
     if_forgotten: Result<(), Interruption>,
 ) -> Result<(), Interruption> {
-    let Tip { id, position, .. } = supervisor.state.store().applied();
+    let Tip { id, position, .. } = supervisor.state.engine().applied();
     if position == Position(0) || !epoch.is_forced_since(id.epoch) {
         return Ok(());
     }

@@ -18,34 +18,32 @@ use std::time::Duration;
 
 use synod_client::{Attachment, Client, Credentials};
 use synod_config::Config;
-use synod_store::Fault;
 use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub(crate) use self::repair::EngineFiles;
-use crate::binlog::Binlog;
 use crate::checkpoint::{Donor, Recipient};
 use crate::error::blocking;
 use crate::handle::RETRY_AFTER;
 use crate::metrics::Counters;
 use crate::state::State;
-use crate::{Error, Role, scrub};
+use crate::{Binlog, Closed, Engine, Error, Fault, Role, scrub};
 
 /// How long to wait after no peer could send a checkpoint, before trying the log and then the peers again.
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// Everything that the supervisor's cycles work with.
-pub(crate) struct Supervisor {
+pub(crate) struct Supervisor<E: Engine> {
     pub config: Arc<Config>,
     pub credentials: Credentials,
     pub log: Client,
-    pub state: Arc<State>,
+    pub state: Arc<State<E>>,
     pub files: EngineFiles,
-    pub binlog: Binlog,
+    pub binlog: E::Binlog,
     pub donor: Arc<Donor>,
     pub counters: Counters,
-    /// The runtime that SQL sessions run on.
+    /// The Tokio runtime that sessions run on.
     pub sessions: tokio::runtime::Handle,
 }
 
@@ -91,16 +89,19 @@ impl From<synod_client::Error> for Interruption {
     }
 }
 
-impl From<synod_store::Error> for Interruption {
-    fn from(error: synod_store::Error) -> Self {
-        match error {
-            synod_store::Error::Fault(fault) => Self::Fault(fault),
-            other => Self::Fatal(other.into()),
-        }
+impl From<Fault> for Interruption {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
     }
 }
 
-impl Supervisor {
+impl From<Closed> for Interruption {
+    fn from(closed: Closed) -> Self {
+        Self::Fatal(Error::Disk(closed.to_string()))
+    }
+}
+
+impl<E: Engine> Supervisor<E> {
     /// Runs until the store is told to stop, or cannot go on.
     pub async fn run(self) -> Result<(), Error> {
         let end = tokio::select! {
@@ -117,7 +118,7 @@ impl Supervisor {
         loop {
             if carryover.scrubber.is_empty() {
                 let (interval, passes) = (self.config.store.scrub_interval, self.counters.scrubs.clone());
-                carryover.scrubber.spawn(scrub::run(self.state.store(), interval, passes));
+                carryover.scrubber.spawn(scrub::run(self.state.engine(), interval, passes));
             }
             match self.cycle(&mut carryover).await {
                 Ok(()) | Err(Interruption::LeaseEnded) => {}
@@ -132,7 +133,7 @@ impl Supervisor {
                 Err(Interruption::Fault(fault)) => {
                     self.state.withdraw();
                     carryover.forget_engine();
-                    self.state.replace_store(self.files.reset(self.state.store(), fault).await?);
+                    self.state.replace_engine(self.files.reset(self.state.engine(), fault).await?);
                 }
                 Err(Interruption::Stop) => return self.stop(carryover).await,
                 Err(Interruption::Fatal(error)) => return Err(error),
@@ -154,11 +155,11 @@ impl Supervisor {
 
     /// Runs `step`, unless the rows fail or the process is told to stop first.
     async fn interruptible<T>(&self, step: impl Future<Output = T>) -> Result<T, Interruption> {
-        let store = self.state.store();
+        let engine = self.state.engine();
         tokio::select! {
             biased;
             () = self.state.stop_requested() => Err(Interruption::Stop),
-            fault = store.failed() => Err(Interruption::Fault(fault)),
+            fault = engine.failed() => Err(Interruption::Fault(fault)),
             done = step => Ok(done),
         }
     }
@@ -206,8 +207,9 @@ impl Supervisor {
             return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         };
         carryover.forget_engine();
-        let store = self.files.replace(self.state.store(), checkpoint).await.map_err(Interruption::Fatal)?;
-        self.state.replace_store(store);
+        let engine =
+            self.files.replace(self.state.engine(), checkpoint).await.map_err(Interruption::Fatal)?;
+        self.state.replace_engine(engine);
         *self.state.rebuild.lock() = None;
         self.files.remove_retired();
         Ok(())
@@ -236,7 +238,7 @@ impl Supervisor {
     fn become_replica(&self) {
         if self.state.role() == Role::Recovering {
             self.state.serve(None);
-            tracing::info!("caught up at position {}; serving as a replica", self.state.store().position());
+            tracing::info!("caught up at position {}; serving as a replica", self.state.engine().position());
             *self.state.rebuild.lock() = None;
             self.files.remove_retired();
         }
@@ -259,8 +261,8 @@ impl Supervisor {
         drop(carryover);
         self.state.withdraw();
         self.binlog.sync().await;
-        let store = self.state.store();
-        Ok(blocking(move || store.close()).await?)
+        let engine = self.state.engine();
+        Ok(blocking(move || engine.close()).await?)
     }
 }
 

@@ -9,13 +9,13 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease};
-use synod_store::Tenure;
 use synod_types::{Batch, Epoch, Headroom, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::pacing::Pacer;
 use super::watchdog::{Observation, Stall, Watchdog};
 use super::{Carryover, Interruption, Supervisor, rejoin};
+use crate::{Binlog, Engine, Term};
 
 /// The least and the most batches in flight at once. Between these limits there is one for each
 /// `BATCH_SPACING` of the quickest consensus round seen, so a commit waits about that long to be sent. A
@@ -29,20 +29,20 @@ const BATCH_SPACING: Duration = Duration::from_micros(150);
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 
 /// Serves as the primary for as long as the lease lasts, and settles every commit afterwards.
-pub(super) async fn serve(
-    supervisor: &Supervisor,
+pub(super) async fn serve<E: Engine>(
+    supervisor: &Supervisor<E>,
     carryover: &mut Carryover,
     attachment: Attachment,
     lease: Lease,
 ) -> Interruption {
-    let (store, epoch, period) = (supervisor.state.store(), lease.epoch(), attachment.period());
-    let tenure = store.promote(epoch);
-    supervisor.state.serve(Some(tenure.primary()));
+    let (engine, epoch, period) = (supervisor.state.engine(), lease.epoch(), attachment.period());
+    let (term, writer) = engine.promote(epoch);
+    supervisor.state.serve(Some(writer));
     supervisor.counters.promotions.inc();
     supervisor.peers(carryover);
     tracing::info!("primary of epoch {epoch}, taking writes after position {}", lease.tip().position);
 
-    let mut pipeline = Pipeline::new(supervisor, &tenure, attachment, lease);
+    let mut pipeline = Pipeline::new(supervisor, &term, attachment, lease);
     let (interruption, why) = match pipeline.run().await {
         Ok(Ending::Planned(interruption, why)) => {
             pipeline.drain().await;
@@ -55,12 +55,12 @@ pub(super) async fn serve(
     let chosen = pipeline.finish();
     tracing::info!("no longer primary of epoch {epoch}: {why}");
 
-    let closed = match chosen == tenure.sequenced() {
+    let closed = match chosen == term.sequenced() {
         true => Some(chosen),
         false => learn_closing(supervisor, carryover, epoch, period).await,
     };
     // If settling fails the engine has failed, and the next cycle finds that out before anything else.
-    if let Some(Ok(refused)) = closed.map(|closed| tenure.settle(closed)) {
+    if let Some(Ok(refused)) = closed.map(|closed| term.settle(closed)) {
         supervisor.counters.refused.add(refused);
     }
     interruption
@@ -68,8 +68,8 @@ pub(super) async fn serve(
 
 /// Waits to hear where `epoch` was closed. A store that is stopping or has failed waits only for a
 /// period, and leaves its clients with "unknown".
-async fn learn_closing(
-    supervisor: &Supervisor,
+async fn learn_closing<E: Engine>(
+    supervisor: &Supervisor<E>,
     carryover: &mut Carryover,
     epoch: Epoch,
     period: Duration,
@@ -98,9 +98,9 @@ struct Sent {
     at: Instant,
 }
 
-struct Pipeline<'a> {
-    supervisor: &'a Supervisor,
-    tenure: &'a Tenure,
+struct Pipeline<'a, E: Engine> {
+    supervisor: &'a Supervisor<E>,
+    term: &'a E::Term,
     attachment: Attachment,
     lease: Lease,
     in_flight: VecDeque<Sent>,
@@ -115,12 +115,12 @@ struct Pipeline<'a> {
     watchdog: Watchdog,
 }
 
-impl<'a> Pipeline<'a> {
-    fn new(supervisor: &'a Supervisor, tenure: &'a Tenure, attachment: Attachment, lease: Lease) -> Self {
+impl<'a, E: Engine> Pipeline<'a, E> {
+    fn new(supervisor: &'a Supervisor<E>, term: &'a E::Term, attachment: Attachment, lease: Lease) -> Self {
         let (period, start) = (attachment.period(), lease.tip().position);
         Self {
             supervisor,
-            tenure,
+            term,
             attachment,
             lease,
             in_flight: VecDeque::new(),
@@ -135,10 +135,10 @@ impl<'a> Pipeline<'a> {
     }
 
     async fn run(&mut self) -> Result<Ending, Interruption> {
-        let (supervisor, tenure, store) = (self.supervisor, self.tenure, self.supervisor.state.store());
+        let (supervisor, term, engine) = (self.supervisor, self.term, self.supervisor.state.engine());
         let mut ticks = interval(self.attachment.period() / Lease::RENEWALS_PER_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (stop, failed) = (supervisor.state.stop_requested(), store.failed());
+        let (stop, failed) = (supervisor.state.stop_requested(), engine.failed());
         tokio::pin!(stop, failed);
         let mut chosen_at_tick = Position(0);
         loop {
@@ -155,7 +155,7 @@ impl<'a> Pipeline<'a> {
                 fault = &mut failed => return Err(Interruption::Fault(fault)),
                 () = &mut stop => Some(Ending::Planned(Interruption::Stop, "the process is stopping")),
                 event = self.attachment.next() => self.handle(event?)?,
-                Some(batch) = tenure.next_batch(), if has_room => {
+                Some(batch) = term.next_batch(), if has_room => {
                     self.send(batch);
                     None
                 }
@@ -191,7 +191,7 @@ impl<'a> Pipeline<'a> {
             binlog_has_room: self.supervisor.binlog.has_room(),
             sent: self.in_flight.back().map_or(self.chosen, |sent| sent.through),
             chosen: self.chosen,
-            written: self.supervisor.state.store().stats().written,
+            written: self.supervisor.state.engine().written(),
         };
         match self.watchdog.check(observation) {
             Some(Stall::LogNodeSilent) => return Some(Ending::Forced("the log node has fallen silent")),
@@ -201,11 +201,11 @@ impl<'a> Pipeline<'a> {
         self.pace(observation.at);
         self.throttle(observation.at);
         // This call takes the engine's commit lock, so an engine whose commit path is stuck renews nothing.
-        self.tenure.sequenced();
+        self.term.sequenced();
         self.lease.renew();
         // Send what has queued up even if that exceeds the pipeline's depth, so that every sequenced
         // transaction reaches the binlog while the log is stalled.
-        while let Some(batch) = self.may_send().then(|| self.tenure.take_batch()).flatten() {
+        while let Some(batch) = self.may_send().then(|| self.term.take_batch()).flatten() {
             self.send(batch);
         }
         None
@@ -217,7 +217,7 @@ impl<'a> Pipeline<'a> {
                 self.handle_chosen(through, successor)?;
             }
             Event::Fence(fence) => {
-                if let Some(position) = self.tenure.primary().fence(fence.id(), fence.user()) {
+                if let Some(position) = self.term.fence(fence.id(), fence.user()) {
                     fence.answer(position);
                 }
             }
@@ -239,7 +239,7 @@ impl<'a> Pipeline<'a> {
 
     fn handle_chosen(&mut self, through: Position, successor: Option<Position>) -> Result<(), Interruption> {
         if through > self.chosen {
-            self.tenure.chosen(through)?;
+            self.term.chosen(through)?;
             self.chosen = through;
         }
         let now = Instant::now();
@@ -264,7 +264,7 @@ impl<'a> Pipeline<'a> {
     fn throttle(&mut self, now: Instant) {
         let headroom = Headroom::of(self.supervisor.measure_disk()).min(self.attachment.headroom());
         let elapsed = now - std::mem::replace(&mut self.throttled_at, now);
-        let was_slowed = self.tenure.throttle(headroom.bytes(), elapsed);
+        let was_slowed = self.term.throttle(headroom.bytes(), elapsed);
         self.supervisor.state.pressure.lock().observe(headroom, was_slowed.then_some(elapsed));
     }
 
@@ -272,7 +272,7 @@ impl<'a> Pipeline<'a> {
     /// period, and the epoch's closing then decides the outcomes as it does after a crash.
     async fn drain(&mut self) {
         self.depose();
-        while let Some(batch) = self.tenure.take_batch() {
+        while let Some(batch) = self.term.take_batch() {
             self.send(batch);
         }
         self.lease.renew();
@@ -292,14 +292,14 @@ impl<'a> Pipeline<'a> {
     fn finish(self) -> Position {
         self.depose();
         self.lease.release();
-        while let Some(batch) = self.tenure.take_batch() {
+        while let Some(batch) = self.term.take_batch() {
             self.supervisor.binlog.append(batch, self.chosen);
         }
         self.chosen
     }
 
     fn depose(&self) {
-        self.tenure.depose();
+        self.term.depose();
         self.supervisor.state.withdraw();
         self.supervisor.state.pressure.lock().headroom = None;
     }

@@ -7,19 +7,20 @@ use tokio::time::sleep;
 
 use super::{Carryover, Supervisor};
 use crate::handle::RETRY_AFTER;
+use crate::{Binlog, Engine};
 
 /// Asks which of the binlog's transactions were never agreed, and cuts them off.
 ///
 /// The answer never changes and the cut is one atomic step, so a store that is killed at any point
 /// of this does the same again at its next start.
-pub(super) async fn discard_unagreed(supervisor: &Supervisor, carryover: &mut Carryover) {
-    let Some(epoch) = supervisor.binlog.audit().await else { return };
+pub(super) async fn discard_unagreed<E: Engine>(supervisor: &Supervisor<E>, carryover: &mut Carryover) {
+    let Some(epoch) = supervisor.binlog.last_epoch().await else { return };
     let Some(closed) = closed_at(supervisor, carryover, epoch).await else {
         // The rows hold only what is chosen, so nothing but the binlog depends on the answer.
         tracing::info!("rejoined: the log has forgotten where epoch {epoch} ended, so the binlog is emptied");
-        return supervisor.binlog.empty().await;
+        return supervisor.binlog.discard_all().await;
     };
-    let discarded = supervisor.binlog.cut(closed).await;
+    let discarded = supervisor.binlog.discard_after(closed).await;
     supervisor.counters.discarded.add(discarded);
     tracing::info!(
         "rejoined: discarded {discarded} unagreed transactions of epoch {epoch}, closed at position {closed}"
@@ -30,8 +31,8 @@ pub(super) async fn discard_unagreed(supervisor: &Supervisor, carryover: &mut Ca
 ///
 /// Any log node that knows gives the same answer, so all are asked: the local one may be the very
 /// reason why the lease was lost, and clients are waiting to hear what became of their commits.
-pub(super) async fn closed_at(
-    supervisor: &Supervisor,
+pub(super) async fn closed_at<E: Engine>(
+    supervisor: &Supervisor<E>,
     carryover: &mut Carryover,
     epoch: Epoch,
 ) -> Option<Position> {

@@ -3,31 +3,23 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use synod_config::{Config, Descriptors};
-use synod_store::{Fault, Options, Store};
+use synod_config::Config;
 
-use crate::Error;
 use crate::error::blocking;
 use crate::folder::{self, Folder};
 use crate::metrics::Counters;
+use crate::{Engine, Error, Fault};
 
 #[derive(Clone)]
 pub(crate) struct EngineFiles {
     folder: Arc<Folder>,
-    options: Options,
+    config: Arc<Config>,
     counters: Counters,
 }
 
 impl EngineFiles {
-    pub fn new(folder: Arc<Folder>, config: &Config, counters: Counters) -> Self {
-        let options = Options {
-            memory_bytes: config.store.memory as _,
-            flush_every: config.store.flush_interval,
-            stagger: config.member.get() - 1,
-            open_files: Descriptors::of_this_process().engine,
-            ..Options::default()
-        };
-        Self { folder, options, counters }
+    pub fn new(folder: Arc<Folder>, config: Arc<Config>, counters: Counters) -> Self {
+        Self { folder, config, counters }
     }
 
     pub fn folder(&self) -> &Folder {
@@ -35,14 +27,14 @@ impl EngineFiles {
     }
 
     /// Opens the engine on its files, or on none if they are too damaged to open.
-    pub async fn open(&self) -> Result<Store, Error> {
+    pub async fn open<E: Engine>(&self) -> Result<E, Error> {
         let this = self.clone();
         blocking(move || this.open_now()).await
     }
 
     /// Sets a failed engine's files aside and opens an empty engine, which the log or a checkpoint then
     /// fills.
-    pub async fn reset(&self, failed: Store, fault: Fault) -> Result<Store, Error> {
+    pub async fn reset<E: Engine>(&self, failed: E, fault: Fault) -> Result<E, Error> {
         let this = self.clone();
         blocking(move || {
             // A failed engine may be unable to flush, and its unflushed rows are not needed.
@@ -54,15 +46,15 @@ impl EngineFiles {
     }
 
     /// Opens a complete checkpoint in the place of `old`.
-    pub async fn replace(&self, old: Store, checkpoint: PathBuf) -> Result<Store, Error> {
+    pub async fn replace<E: Engine>(&self, old: E, checkpoint: PathBuf) -> Result<E, Error> {
         let this = self.clone();
         blocking(move || {
             let _ = old.close();
             this.folder.install(&checkpoint)?;
-            let store = this.open_now()?;
-            tracing::info!("rebuilt from a checkpoint at position {}", store.position());
+            let engine: E = this.open_now()?;
+            tracing::info!("rebuilt from a checkpoint at position {}", engine.position());
             this.counters.rebuilds.inc();
-            Ok(store)
+            Ok(engine)
         })
         .await
     }
@@ -78,11 +70,11 @@ impl EngineFiles {
         });
     }
 
-    fn open_now(&self) -> Result<Store, Error> {
-        let open = || Store::open(&self.folder.engine(), self.options.clone());
+    fn open_now<E: Engine>(&self) -> Result<E, Error> {
+        let open = || E::open(&self.folder.engine(), &self.config);
         match open() {
-            Err(synod_store::Error::Fault(fault)) => self.set_aside(fault).and_then(|()| Ok(open()?)),
-            opened => Ok(opened?),
+            Err(fault) => self.set_aside(fault).and_then(|()| Ok(open()?)),
+            Ok(engine) => Ok(engine),
         }
     }
 

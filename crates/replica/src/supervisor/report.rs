@@ -8,20 +8,20 @@ use synod_types::{Headroom, Position};
 use tokio::time::{sleep, timeout};
 
 use super::Supervisor;
-use crate::Role;
 use crate::checkpoint::Donor;
 use crate::state::State;
+use crate::{Engine, Role};
 
 /// The most reports in a lease period, sent while a replica advances. The primary's pacing can be no more
 /// precise than these reports.
 const MAX_REPORTS_PER_PERIOD: u32 = 100;
 
 /// Reports until it is dropped: often while a replica advances, and seldom otherwise.
-pub(super) fn run(
+pub(super) fn run<E: Engine>(
     reporter: Reporter,
     period: Duration,
-    supervisor: &Supervisor,
-) -> impl Future<Output = ()> + use<> {
+    supervisor: &Supervisor<E>,
+) -> impl Future<Output = ()> + use<E> {
     let (state, donor) = (supervisor.state.clone(), supervisor.donor.clone());
     let (shortest, longest) = (period / MAX_REPORTS_PER_PERIOD, period / Reporter::REPORTS_PER_PERIOD);
     reporter.report(current(&state, &donor));
@@ -30,8 +30,8 @@ pub(super) fn run(
             let report = current(&state, &donor);
             reporter.report(report);
             if state.role() == Role::Replica {
-                let store = state.store();
-                if timeout(longest, store.wait_applied(report.applied.next())).await.is_ok() {
+                let engine = state.engine();
+                if timeout(longest, engine.wait_applied(report.applied.next())).await.is_ok() {
                     sleep(shortest).await;
                 }
             } else {
@@ -41,23 +41,23 @@ pub(super) fn run(
     }
 }
 
-fn current(state: &State, donor: &Donor) -> Report {
-    let store = state.store();
-    let flushed = store.flushed();
+fn current<E: Engine>(state: &State<E>, donor: &Donor) -> Report {
+    let engine = state.engine();
+    let flushed = engine.flushed();
     // While a checkpoint is on its way here, the log is needed from there on, not from the old rows.
     let own = state.rebuild.lock().as_ref().map_or(flushed, |rebuild| rebuild.position);
     let needed = donor.oldest().map_or(own, |sent| sent.min(own));
     let is_full = Headroom::of(state.pressure.lock().disk).is_used_up();
-    Report { applied: store.position(), flushed, needed, is_full }
+    Report { applied: engine.position(), flushed, needed, is_full }
 }
 
 /// Compares the store with its log node and measures its disk, once a lease period, for status and health.
-pub(super) async fn watch_lag(supervisor: &Supervisor) -> Infallible {
+pub(super) async fn watch_lag<E: Engine>(supervisor: &Supervisor<E>) -> Infallible {
     let period = supervisor.config.lease;
     let mut chosen_before = Position(0);
     loop {
         let status = timeout(period, supervisor.log.status()).await.ok().and_then(Result::ok);
-        let applied = supervisor.state.store().position();
+        let applied = supervisor.state.engine().position();
         {
             let mut lag = supervisor.state.lag.lock();
             lag.due = chosen_before;

@@ -5,17 +5,18 @@
 //! is halved until one row is left.
 
 mod serve;
+mod snapshot;
 
 use std::fmt;
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
-use synod_store::{Digest, Key};
 use synod_types::{MemberId, Position};
 
 pub(crate) use self::serve::serve;
-use self::serve::{Request, RowRange, Sample, SnapshotState, TableList};
+use self::serve::{Request, SnapshotState};
+pub use self::snapshot::{RangeDigest, RowRange, Sample, Snapshot, TableList};
 use crate::port::protocol::Call;
 
 /// Rows hashed for one answer: tens of milliseconds of work for a round trip.
@@ -159,9 +160,9 @@ impl Participants {
         for table in contents.swap_remove(0).tables {
             let mut range = RowRange { table, after: None, rows: RANGE_ROWS };
             while range.rows > 0 {
-                let mut digests: Vec<Digest> = self.ask(&Request::Digest(range.clone())).await?;
+                let mut digests: Vec<RangeDigest> = self.ask(&Request::Digest(range.clone())).await?;
                 if all_equal(&digests) {
-                    let Digest { rows, last: Some(last), .. } = digests.swap_remove(0) else { break };
+                    let RangeDigest { rows, last: Some(last), .. } = digests.swap_remove(0) else { break };
                     *same_rows += rows;
                     range.after = Some(last);
                 } else if range.rows > 1 {
@@ -177,9 +178,9 @@ impl Participants {
     /// Names the first row of `range`. A store whose first row has a later key lacks it.
     async fn describe(&mut self, range: RowRange) -> Result<Difference, VerifyError> {
         let (database, table) = range.table.clone();
-        let samples: Vec<Option<Sample>> = self.ask(&Request::Sample(range)).await?;
+        let samples: Vec<Option<Sample>> = self.ask(&Request::FirstRow(range)).await?;
         let first = samples.iter().flatten().min_by_key(|sample| &sample.key);
-        let key: Option<&Key> = first.map(|sample| &sample.key);
+        let key = first.map(|sample| &sample.key);
         let version = |sample: &Option<Sample>| match sample {
             Some(sample) if Some(&sample.key) == key => sample.row.clone(),
             _ => "no such row".into(),

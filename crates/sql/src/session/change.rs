@@ -140,7 +140,7 @@ impl Session {
                 }
                 (StoreError::NoSuchTable(_), SchemaChange::DropTables(tables)) if tolerant => {
                     // The store names a missing table only once the catalog shows it missing.
-                    let catalog = self.admission.store().catalog();
+                    let catalog = self.admission.engine().catalog();
                     tables.retain(|(database, table)| catalog.table(database, table).is_some());
                     if tables.is_empty() {
                         return Ok(None);

@@ -40,12 +40,12 @@ impl Session {
 
     pub(super) async fn reach_min_position(&self) -> Result<()> {
         let wanted = self.variables.min_position;
-        if wanted == Position(0) || self.admission.store().position() >= wanted {
+        if wanted == Position(0) || self.admission.engine().position() >= wanted {
             return Ok(());
         }
         let reached = self.replica.wait_position(wanted, self.variables.wait);
         self.while_seated(reached, || {
-            format!("this member is at position {}, not yet {wanted}", self.admission.store().position())
+            format!("this member is at position {}, not yet {wanted}", self.admission.engine().position())
         })
         .await
     }
@@ -94,10 +94,10 @@ impl Session {
     /// The catalog; if `has` finds something missing, the latest one that can be had in time.
     /// A client that creates a database and connects to a replica should not have to wait between.
     pub(super) async fn catalog_with(&self, has: impl FnOnce(&Catalog) -> bool) -> Arc<Catalog> {
-        if !has(&self.admission.store().catalog()) {
+        if !has(&self.admission.engine().catalog()) {
             // If this fails, the caller reports what is missing, which is true of this member.
             self.wait_latest().await.ok();
         }
-        self.admission.store().catalog()
+        self.admission.engine().catalog()
     }
 }

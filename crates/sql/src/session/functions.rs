@@ -45,7 +45,7 @@ impl Session {
             Function::ConnectionId => Value::Int(self.login().connection_id.into()),
             Function::TxnId => self.txn_id()?.to_string().into(),
             Function::TxnStatus => return Err(Error::argument_count("synod_txn_status")),
-            Function::Position => snapshot.unwrap_or_else(|| self.admission.store().position()).0.into(),
+            Function::Position => snapshot.unwrap_or_else(|| self.admission.engine().position()).0.into(),
             Function::LastCommit => self.last_commit.0.into(),
             Function::Role => if self.admission.primary().is_some() { "primary" } else { "replica" }.into(),
         })
@@ -86,7 +86,7 @@ impl Session {
                     variables.set_default(name)?
                 }
                 Setting::Variable { name, value } => {
-                    let catalog = self.admission.store().catalog();
+                    let catalog = self.admission.engine().catalog();
                     let context = self.context(&catalog, Some(parameters));
                     let ((expr, slots), _charge) = work::build(|| plan::constant(&context, value)).await?;
                     let slots = self.call_functions(&slots, None).await?;

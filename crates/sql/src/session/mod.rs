@@ -101,7 +101,7 @@ impl Session {
     pub fn open(replica: Replica, admission: Admission, login: Login, sessions: &Sessions) -> Self {
         Self {
             variables: Variables::new(admission.primary().is_some()),
-            catalog: admission.store().catalog(),
+            catalog: admission.engine().catalog(),
             replica,
             admission,
             registration: sessions.register(login),
@@ -360,8 +360,8 @@ impl Session {
     }
 
     fn refresh_catalog(&mut self) {
-        if self.catalog.position() != self.admission.store().catalog_position() {
-            self.catalog = self.admission.store().catalog();
+        if self.catalog.position() != self.admission.engine().catalog_position() {
+            self.catalog = self.admission.engine().catalog();
         }
     }
 

@@ -92,7 +92,7 @@ impl Session {
             Err(error) if error.ends_transaction() => return Err(error),
             locked => self.prove(open).await.and(locked)?,
         };
-        let position = self.admission.store().position();
+        let position = self.admission.engine().position();
         for (slot, value) in plan.slots.iter().zip(&mut slots) {
             if asks_position(std::slice::from_ref(slot)) {
                 *value = position.0.into();

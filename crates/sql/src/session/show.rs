@@ -17,9 +17,9 @@ impl Session {
         let mut position = None;
         if matches!(show, Show::Databases { .. } | Show::Tables { .. } | Show::Columns(_)) {
             self.catch_up().await?;
-            position = Some(self.admission.store().position());
+            position = Some(self.admission.engine().position());
         }
-        let catalog = self.admission.store().catalog();
+        let catalog = self.admission.engine().catalog();
         let processes = match show {
             Show::Processlist => self.registration.sessions.list(self.login()),
             _ => Vec::new(),

@@ -34,7 +34,7 @@ impl Session {
         let txn = self
             .admission
             .primary()
-            .map_or_else(|| self.admission.store().begin(), |primary| primary.begin());
+            .map_or_else(|| self.admission.engine().begin(), |primary| primary.begin());
         let read_only = read_only.unwrap_or(self.variables.next_is_read_only());
         self.variables.next_read_only = None;
         Open { txn, read_only, lasting, locked: false, unconfirmed: false }
@@ -135,7 +135,7 @@ impl Session {
         if open.unconfirmed {
             Box::pin(self.confirm()).await?;
         }
-        Ok(snapshot.unwrap_or_else(|| self.admission.store().position()))
+        Ok(snapshot.unwrap_or_else(|| self.admission.engine().position()))
     }
 
     /// Waits until `commit` is chosen and visible.

@@ -32,7 +32,8 @@ impl Key {
         key
     }
 
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+    /// Undoes [`as_bytes`](Self::as_bytes).
+    pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
 

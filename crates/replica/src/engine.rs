@@ -1,0 +1,216 @@
+//! What a database engine must supply. The runtime does the rest.
+//!
+//! The runtime calls an engine once for a batch, never for a transaction, and through generics: sessions
+//! commit by the engine's own code, with nothing of the runtime in between.
+//!
+//! Methods that say "Blocks" are called on a thread where they may. All others are called on the thread
+//! that renews the lease, or on one that serves sessions, and may do no more than take a short lock.
+//! Every future may be dropped before it finishes, and must lose nothing then.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use synod_config::Config;
+use synod_telemetry::Counter;
+use synod_types::{Batch, Epoch, Position, Tip, TxnId};
+
+use crate::Snapshot;
+
+/// A handle on an open database, which shows readers a prefix of the chosen log and nothing else.
+///
+/// To repair or rebuild a database, the runtime [closes](Self::close) it, replaces its folder and
+/// [opens](Self::open) another.
+pub trait Engine: Clone + Send + Sync + 'static {
+    /// The runtime's side of a primary.
+    type Term: Term;
+    /// The sessions' side of a primary. The runtime only hands it to them, in an
+    /// [`Admission`](crate::Admission).
+    type Writer: Send + Sync + 'static;
+    /// The rows at one position, for `synod verify`.
+    type Snapshot: Snapshot;
+    /// Where transactions are stored before they are chosen, or else [`NoBinlog`].
+    type Binlog: Binlog;
+
+    /// Opens the database in `dir`, or an empty one if there is no such folder. After a crash it must be
+    /// at or beyond the last position that it gave as [`flushed`](Self::flushed). Blocks.
+    fn open(dir: &Path, config: &Config) -> Result<Self, Fault>;
+
+    /// Flushes and lets go of the folder, even while other handles exist. Blocks.
+    fn close(&self) -> Result<(), Fault>;
+
+    /// Applies the next chosen batch, or queues it to be applied. Waiting here slows the subscription,
+    /// which is how an engine bounds its queue.
+    ///
+    /// Each subscription starts at [`position`](Self::position), so an engine that queues must skip what
+    /// it has been given before. A batch that does not continue the rest is [`Fault::Diverged`].
+    fn apply(&self, batch: Batch) -> impl Future<Output = Result<(), Fault>>;
+
+    /// The last transaction that readers can see, with the running checksum up to it.
+    fn applied(&self) -> Tip;
+
+    /// The position of [`applied`](Self::applied), for an engine that can give that more cheaply.
+    fn position(&self) -> Position {
+        self.applied().position
+    }
+
+    /// Waits until readers can see `position`.
+    fn wait_applied(&self, position: Position) -> impl Future<Output = Result<(), Closed>> + Send;
+
+    /// The last position that has left the engine's own queues, durably or not. A primary on which this
+    /// stands still behind the chosen position gives up its lease.
+    fn written(&self) -> Position {
+        self.position()
+    }
+
+    /// The last position that would survive a power cut. **The log is trimmed up to here.**
+    fn flushed(&self) -> Position;
+
+    /// Resolves when the engine first meets a fault, wherever that is.
+    fn failed(&self) -> impl Future<Output = Fault>;
+
+    /// Starts sequencing transactions of `epoch` after [`applied`](Self::applied). The lease is held,
+    /// and all earlier epochs are applied.
+    fn promote(&self, epoch: Epoch) -> (Self::Term, Self::Writer);
+
+    /// Makes a new folder `dir`, of plain files that never change, which [`open`](Self::open) turns into
+    /// a database at the returned position or later. Writes go on meanwhile. Blocks.
+    fn checkpoint(&self, dir: &Path) -> io::Result<Position>;
+
+    /// Waits for the rows as they are at exactly `position`, or gives `None` if the engine was beyond it
+    /// at the time of the call.
+    fn snapshot_at(
+        &self,
+        position: Position,
+    ) -> impl Future<Output = io::Result<Option<Self::Snapshot>>> + Send + use<Self>;
+
+    /// Reads everything on disk, and reports damage through [`failed`](Self::failed). `pace` is told
+    /// of the bytes read every MiB or so; it may sleep, and returns whether to go on. Blocks.
+    fn scrub(&self, _pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// The same for a checkpoint that has arrived from a peer, before it is installed. Blocks.
+    fn scrub_checkpoint(_dir: &Path, _pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Fault> {
+        Ok(())
+    }
+}
+
+/// One term as primary, which lasts for one epoch.
+///
+/// Sessions push their transactions on a [`BatchBuilder`](synod_types::BatchBuilder) under the engine's
+/// commit lock, and wait. The runtime takes the batches and says what became of them. If the term is
+/// dropped without being [settled](Self::settle), those still waiting must be told "unknown".
+pub trait Term: Send + Sync + 'static {
+    /// The last position given to a transaction. It must take the commit lock: it is called before each
+    /// renewal, so that an engine that is stuck loses the lease.
+    fn sequenced(&self) -> Position;
+
+    /// The next batch, if there is one. The runtime paces a primary by not calling this, so commits must
+    /// wait, or be refused, once too much has queued up.
+    fn take_batch(&self) -> Option<Batch>;
+
+    /// Waits for the next batch. It may give `None` if the term is deposed and every batch is taken.
+    fn next_batch(&self) -> impl Future<Output = Option<Batch>> + Send;
+
+    /// Everything up to `through` is chosen: show it to readers, and then acknowledge it. The engine may
+    /// do both after this returns.
+    fn chosen(&self, through: Position) -> Result<(), Fault>;
+
+    /// Somebody asks for the outcome of `id`. Makes sure that it is not sequenced from now on, and gives
+    /// the last position sequenced. `None` leaves the asker with "pending", and is the answer if `id`
+    /// belongs to an open transaction of somebody other than `user`.
+    fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position>;
+
+    /// Limits commits to the `headroom` bytes that the disks can still take, and refuses them at zero.
+    /// It is called at each renewal with the time since the last, and returns whether any were held back.
+    fn throttle(&self, headroom: u64, elapsed: Duration) -> bool;
+
+    /// Stops sequencing for good. What was sequenced can still be taken, and goes on waiting for its
+    /// outcome. It may be called more than once.
+    fn depose(&self);
+
+    /// The epoch was closed at `last_chosen`. Treats everything up to there as [`chosen`](Self::chosen),
+    /// refuses the rest, and returns how many transactions were refused.
+    fn settle(&self, last_chosen: Position) -> Result<u64, Fault>;
+}
+
+/// A primary's own record of what it has sequenced, which therefore can end in transactions that were
+/// never agreed. The runtime has those discarded at each start and after each term, before anything else.
+pub trait Binlog: Sized + Send + 'static {
+    /// Opens the binlog in `dir`. It adds to `damage` whenever it finds itself damaged, and calls `failed`
+    /// if its disk fails, which stops the store.
+    fn open(
+        dir: &Path,
+        config: &Config,
+        damage: Counter,
+        failed: impl FnOnce(io::Error) + Send + 'static,
+    ) -> io::Result<Self>;
+
+    /// Whether it can take another batch. While it cannot, none is sent to the log.
+    fn has_room(&self) -> bool;
+
+    /// Records a batch, without waiting. What lies at or below `chosen` may be trimmed.
+    fn append(&self, batch: Batch, chosen: Position);
+
+    /// The epoch of its last transaction, if it has any.
+    fn last_epoch(&self) -> impl Future<Output = Option<Epoch>>;
+
+    /// Removes the transactions after `closed`, atomically and durably, and counts them.
+    fn discard_after(&self, closed: Position) -> impl Future<Output = u64>;
+
+    /// Removes everything, because the log no longer knows which part was agreed.
+    fn discard_all(&self) -> impl Future<Output = ()>;
+
+    /// Makes everything that was appended durable.
+    fn sync(&self) -> impl Future<Output = ()>;
+}
+
+/// The [`Binlog`] of an engine that stores nothing before it is chosen, and so has no tail to discard.
+pub struct NoBinlog;
+
+impl Binlog for NoBinlog {
+    fn open(_: &Path, _: &Config, _: Counter, _: impl FnOnce(io::Error)) -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    fn has_room(&self) -> bool {
+        true
+    }
+
+    fn append(&self, _: Batch, _: Position) {}
+
+    async fn last_epoch(&self) -> Option<Epoch> {
+        None
+    }
+
+    async fn discard_after(&self, _: Position) -> u64 {
+        0
+    }
+
+    async fn discard_all(&self) {}
+
+    async fn sync(&self) {}
+}
+
+/// Why an engine cannot go on, which decides what the runtime does next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// Its files are damaged. They are replaced from the log or from a peer.
+    #[error("the store's files are damaged: {0}")]
+    Corrupt(String),
+    /// It holds transactions that the log does not. Its files are replaced too, but kept for the operator.
+    #[error("the store has diverged from the log: {0}")]
+    Diverged(String),
+    /// The disk is full or failing. The store stops.
+    #[error("the store's disk failed: {0}")]
+    Disk(String),
+    /// Its files or the log are in a format that this build does not know. The store stops.
+    #[error("{0}; run a version of Synod that knows it")]
+    Incompatible(String),
+}
+
+/// The engine was closed during a wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the store is closed")]
+pub struct Closed;
