@@ -6,12 +6,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use synod_config::{Config, Descriptors};
+use synod_runtime::{Closed, Engine, Fault, Term};
 use synod_store::{self as store, Options, Primary, Store, Tenure};
 use synod_types::{Batch, Epoch, Position, Tip, TxnId};
 
 use crate::binlog::FileBinlog;
 use crate::snapshot::RowSnapshot;
-use crate::{Closed, Engine, Fault, Term};
 
 /// A [`Store`] that the runtime can drive. Sessions use it as the store that it derefs to.
 #[derive(Clone)]

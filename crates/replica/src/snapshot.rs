@@ -3,9 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
+use synod_runtime::{RangeDigest, RowRange, Sample, Snapshot, TableList};
 use synod_store::{Digest, Error, Key, KeyRange, Table};
-
-use crate::{RangeDigest, RowRange, Sample, Snapshot, TableList};
 
 /// A row is shown up to this many characters.
 const SHOWN_CHARACTERS: usize = 1000;

@@ -14,13 +14,13 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use synod_config::Config;
+use synod_runtime::Binlog;
 use synod_segments::{Options, RealFolder};
 use synod_telemetry::Counter;
 use synod_types::{Batch, Epoch, Position};
 use tokio::sync::oneshot;
 
 use self::files::Files;
-use crate::Binlog;
 
 /// The binlog is read whole at each rejoin, and two or three files of this size take milliseconds.
 const MAX_FILE_BYTES: u64 = 16 << 20;

@@ -20,7 +20,7 @@ pub async fn run(args: Args) -> Result<()> {
     survey.best_log_node()?;
     let mut stores = Vec::new();
     for (id, seen) in survey.members() {
-        let is_ready = seen.store.as_ref().is_ok_and(|store| store.role != synod_replica::Role::Recovering);
+        let is_ready = seen.store.as_ref().is_ok_and(|store| store.role != synod_runtime::Role::Recovering);
         if is_ready || !args.skip_unready {
             stores.push((id, seen.addresses.store.clone()));
         } else {
@@ -28,7 +28,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     ensure!(!stores.is_empty(), "no store is ready: see `synod status`");
-    let verdict = synod_replica::verify(&remote.credentials, &stores).await?;
+    let verdict = synod_runtime::verify(&remote.credentials, &stores).await?;
     say!("{verdict}");
     ensure!(verdict.is_same(), "the stores differ: see \"Stores that differ\" in docs/runbook.md");
     Ok(())

@@ -1,7 +1,7 @@
 //! What `synod status` says about disks that are filling.
 
 use serde::{Deserialize, Serialize};
-use synod_replica::Throttling;
+use synod_runtime::Throttling;
 use synod_types::DiskSpace;
 
 use super::{MemberReport, Sighting};

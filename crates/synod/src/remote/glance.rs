@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use synod_client::Status;
-use synod_replica::admin;
+use synod_runtime::admin;
 use synod_types::Member;
 use tokio::time::{Instant, timeout};
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use synod_replica::Throttling;
+use synod_runtime::Throttling;
 use synod_types::{Epoch, MemberId, Position};
 
 use super::{
@@ -230,8 +230,8 @@ fn role(id: MemberId, seen: &Sighting, survey: &Survey) -> Role {
     };
     let holds_lease = log.view.epoch == best.view.epoch && log.view.primary == Some(id);
     match store.role {
-        synod_replica::Role::Primary if holds_lease => Role::Primary,
-        synod_replica::Role::Replica => Role::Replica,
+        synod_runtime::Role::Primary if holds_lease => Role::Primary,
+        synod_runtime::Role::Replica => Role::Replica,
         _ => Role::Recovering,
     }
 }
@@ -246,7 +246,7 @@ impl Progress {
             seconds_left: None,
             is_closing: None,
         };
-        let reported = |name, job: synod_replica::Progress| Self {
+        let reported = |name, job: synod_runtime::Progress| Self {
             seconds_left: job.time_left.map(|left| left.as_secs()),
             ..task(name, job.done, job.total)
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use synod_client::{Client, Error, Status};
-use synod_replica::admin::{self, StoreStatus};
+use synod_runtime::admin::{self, StoreStatus};
 use synod_types::{Addresses, Epoch, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};

@@ -1,0 +1,51 @@
+//! Everything that a database engine needs in order to commit through a Synod log, written once.
+//!
+//! A *store* is an engine together with this runtime. The engine implements [`Engine`]; [`Runtime::start`]
+//! then rejoins, follows the log, stands for primary, renews the lease, pipelines and paces commits,
+//! throttles them as disks fill, repairs the database from a peer's checkpoint, and serves status, verify,
+//! metrics and health. This crate imports no engine. `examples/guestbook.rs` is a whole one, and
+//! `docs/attach-an-engine.md` is the guide.
+//!
+//! ```text
+//!             rejoin, catch up            grant, apply up to it
+//! Recovering ------------------> Replica -----------------------> Primary
+//!     ^  ^                          |                                |
+//!     |  +---- behind or damaged ---+                                |
+//!     +------------- lease ended, switchover, log node lost ---------+
+//! ```
+//!
+//! - A store serves nothing until it has discarded its unagreed transactions and applied up to a confirmed
+//!   position, so the positions that it reports never go backward, whatever its disk lost.
+//! - Only chosen transactions reach the rows: they come from the log, or from a peer's checkpoint.
+//! - A session holds an [`Admission`], which ends when the store leaves the role that it was given in.
+//!
+//! Read `engine` first, and then `supervisor`, which moves a store between its roles. `port` is what peers
+//! and operators call: for status ([`admin`]), for a `checkpoint`, and to compare rows ([`verify()`]).
+
+mod checkpoint;
+mod engine;
+mod error;
+mod folder;
+mod handle;
+mod metrics;
+mod port;
+mod pressure;
+mod process;
+mod progress;
+mod scrub;
+#[cfg(feature = "solo")]
+mod solo;
+mod state;
+mod supervisor;
+mod verify;
+
+pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
+pub use error::Error;
+pub use handle::{PrimaryAddress, Recovering, Runtime, WaitError};
+pub use port::admin;
+pub use pressure::Throttling;
+pub use progress::Progress;
+pub use state::{Admission, Role};
+pub use verify::{
+    Comparison, Difference, RangeDigest, RowRange, Sample, Snapshot, TableList, VerifyError, verify,
+};
