@@ -122,7 +122,7 @@ impl Client {
         let mut control = self.0.endpoint.dial(Call::Attach, Some(PATIENCE)).await?;
         let (attachment, period) = match control.receiver.recv().await? {
             ToStore::Attached { attachment, lease } => (attachment, lease),
-            ToStore::Refused(reason) => return Err(Error::Refused(reason)),
+            ToStore::AlreadyAttached => return Err(Error::AlreadyAttached),
             _ => return Err(Error::unexpected_answer()),
         };
         let appends = self.0.endpoint.dial(Call::Append { attachment }, None).await?;
@@ -203,8 +203,7 @@ impl Attachment {
             ToStore::HandOver { epoch } => Event::HandOver { epoch },
             ToStore::LeaseEnded { epoch } => Event::LeaseEnded { epoch },
             ToStore::Closed { epoch, at } => Event::Closed { epoch, at },
-            ToStore::Refused(reason) => return Err(Error::Refused(reason)),
-            ToStore::Attached { .. } => return Err(Error::unexpected_answer()),
+            ToStore::Attached { .. } | ToStore::AlreadyAttached => return Err(Error::unexpected_answer()),
         }))
     }
 }

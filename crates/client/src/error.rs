@@ -1,6 +1,8 @@
 //! Why a call failed.
 
-use synod_types::{Epoch, Position};
+use synod_types::{Epoch, Identity, Position};
+
+use crate::protocol::Refusal;
 
 /// Why a call failed. None of these says anything about a transaction's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -8,9 +10,25 @@ pub enum Error {
     /// The log node could not be reached, or the connection to it ended. Try again.
     #[error("no connection to the log node: {0}")]
     Disconnected(String),
-    /// The log node will not do that; the text says why.
+    /// The two ends do not belong together: another cluster, member or protocol version, or a certificate
+    /// that is not accepted. Trying again is of no use until the set-up changes; the text says how.
     #[error("{0}")]
-    Refused(String),
+    Handshake(String),
+    /// A log node takes one store at a time. Try again: one that has died is let go within a lease period.
+    #[error("another store is attached to this log node; stop that one first")]
+    AlreadyAttached,
+    /// Too many questions are open on this connection. Ask again when some have been answered.
+    #[error("too many questions are open; ask again later")]
+    Overloaded,
+    /// An order was given with the credentials of this holder, who is not an administrator.
+    #[error("only an administrator gives orders, and this is {0}: use admin.toml")]
+    NotAdministrator(Identity),
+    /// An order was not completed in time, and may still take effect. Look at the cluster, or repeat it.
+    #[error("no leader saw this through in time, though one may yet; `synod status` shows what is wrong")]
+    OrderTimedOut,
+    /// An order cannot be carried out as things stand. The text tells the operator why.
+    #[error("{0}")]
+    OrderRefused(String),
     /// A removal would leave too few copies of the data. Ask again: it waits for them, but only for
     /// a lease period after it was last asked for.
     #[error("too few of the remaining voters hold a copy of the data yet")]
@@ -33,8 +51,19 @@ pub enum Error {
 impl From<synod_net::Error> for Error {
     fn from(error: synod_net::Error) -> Self {
         match error {
-            synod_net::Error::Refused(reason) | synod_net::Error::Setup(reason) => Self::Refused(reason),
+            synod_net::Error::Refused(reason) | synod_net::Error::Setup(reason) => Self::Handshake(reason),
             other => Self::Disconnected(other.to_string()),
+        }
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Overloaded => Self::Overloaded,
+            Refusal::NotAdministrator(caller) => Self::NotAdministrator(caller),
+            Refusal::OrderTimedOut => Self::OrderTimedOut,
+            Refusal::OrderRefused(why) => Self::OrderRefused(why),
         }
     }
 }

@@ -39,7 +39,7 @@ pub enum Call {
     },
     /// The node sends `(`[`View`]`, Duration)` at each change, and again within that duration.
     Watch,
-    /// Numbered questions: `(u64, `[`Question`]`)` in, `(u64, Result<`[`Answer`]`, String>)` out.
+    /// Numbered questions: `(u64, `[`Question`]`)` in, `(u64, Result<`[`Answer`]`, `[`Refusal`]`>)` out.
     Ask,
 }
 
@@ -79,7 +79,7 @@ pub enum FromStore {
 #[allow(missing_docs)]
 pub enum ToStore {
     Attached { attachment: u64, lease: Duration },
-    Refused(String),
+    AlreadyAttached,
     Granted { epoch: Epoch, tip: Tip },
     Chosen { epoch: Epoch, through: Position, successor: Option<Position> },
     TurnedAway { epoch: Epoch, after: Position, through: Position, reason: TurnedAway },
@@ -183,4 +183,14 @@ pub enum Answer {
     TooFewCopies,
     /// The order must go to this member, whose log node is at this address.
     AskLeader(MemberId, String),
+}
+
+/// Why a [`Question`] got no answer. Each stands for the [`Error`](crate::Error) of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    Overloaded,
+    NotAdministrator(Identity),
+    OrderTimedOut,
+    OrderRefused(String),
 }

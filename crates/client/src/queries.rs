@@ -10,12 +10,12 @@ use tokio::sync::oneshot;
 
 use crate::Error;
 use crate::client::Endpoint;
-use crate::protocol::{Answer, Call, Question};
+use crate::protocol::{Answer, Call, Question, Refusal};
 
 /// A log node always reads questions, so one left unacknowledged this long means a dead link.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-type Reply = Result<Answer, String>;
+type Reply = Result<Answer, Refusal>;
 
 #[derive(Default)]
 pub(crate) struct Queries(tokio::sync::Mutex<Option<Arc<Line>>>);
@@ -42,7 +42,7 @@ impl Queries {
         let _waiting = Waiting { open: &line.open, number };
         line.sender.post(&(number, question));
         match replied.await {
-            Ok(reply) => reply.map_err(Error::Refused),
+            Ok(reply) => reply.map_err(Error::from),
             Err(_) => Err(line.open.lock().ended.clone().unwrap_or_else(Error::unexpected_answer)),
         }
     }

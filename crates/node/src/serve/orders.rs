@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use synod_client::Client;
-use synod_client::protocol::{Answer, Order, Question};
+use synod_client::protocol::{Answer, Order, Question, Refusal};
 use synod_paxos::{Change, ChangeRefused};
 use synod_types::{Epoch, MemberId, NodeId, TxnId};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,7 +52,7 @@ impl Relay {
 }
 
 /// Tries an administrator's order until it is done or refused, or another node is known to lead.
-pub async fn route(node: &Shared, order: Order) -> Result<Answer, String> {
+pub async fn route(node: &Shared, order: Order) -> Result<Answer, Refusal> {
     let deadline = Instant::now() + node.config.lease * ORDER_PERIODS;
     while Instant::now() < deadline {
         let leader = node.look(|node, _| {
@@ -63,7 +63,7 @@ pub async fn route(node: &Shared, order: Order) -> Result<Answer, String> {
             Some((leader, address)) if leader != node.config.member => {
                 return Ok(Answer::AskLeader(leader, address));
             }
-            Some(_) => match carry_out(node, order.clone()).await? {
+            Some(_) => match carry_out(node, order.clone()).await.map_err(Refusal::OrderRefused)? {
                 Answer::NotYet => {}
                 answer => return Ok(answer),
             },
@@ -71,7 +71,7 @@ pub async fn route(node: &Shared, order: Order) -> Result<Answer, String> {
         }
         sleep(node.config.lease / 20).await;
     }
-    Err("no leader saw this through in time, though one may yet; `synod status` shows what is wrong".into())
+    Err(Refusal::OrderTimedOut)
 }
 
 /// One try at an order, here.

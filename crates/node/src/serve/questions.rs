@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use synod_client::protocol::{Answer, Question};
+use synod_client::protocol::{Answer, Question, Refusal};
 use synod_net::{Caller, Connection, Error, Identity};
 use synod_types::{Closing, Position, Serial};
 use tokio::task::JoinSet;
@@ -30,10 +30,9 @@ pub async fn serve(node: &Shared, relay: &Rc<Relay>, caller: Caller) -> Result<(
         while open.try_join_next().is_some() {}
         // Strong reads must not fail because of a crowd of other questions; a client asks one at a time.
         if open.len() >= MAX_OPEN_QUESTIONS + usize::from(question == Question::Confirm) * 16 {
-            sender.post(&(number, Err::<Answer, _>("too many questions are open; ask again later")));
+            sender.post(&(number, Err::<Answer, _>(Refusal::Overloaded)));
         } else if question.is_order() && peer != Identity::Admin {
-            let refusal = format!("only an administrator gives orders, and this is {peer}: use admin.toml");
-            sender.post(&(number, Err::<Answer, _>(refusal)));
+            sender.post(&(number, Err::<Answer, _>(Refusal::NotAdministrator(peer))));
         } else {
             let (node, relay, sender) = (node.clone(), relay.clone(), sender.clone());
             open.spawn_local(
@@ -50,7 +49,7 @@ async fn answer(
     relay: &Relay,
     shown: Option<Serial>,
     question: Question,
-) -> Result<Answer, String> {
+) -> Result<Answer, Refusal> {
     Ok(match question {
         Question::Confirm => Answer::Position(confirm(node).await),
         Question::ClosedAt { epoch, wait } => {
@@ -70,9 +69,9 @@ async fn answer(
                 state.core.survivor(node.history.positions(state.core.base().tip.position))
             })))
         }
-        Question::Force { keep } => orders::force(node, relay, keep).await?,
+        Question::Force { keep } => orders::force(node, relay, keep).await.map_err(Refusal::OrderRefused)?,
         Question::Order(order) => {
-            vetting::check(node, relay, shown, &order).await?;
+            vetting::check(node, relay, shown, &order).await.map_err(Refusal::OrderRefused)?;
             orders::route(node, order).await?
         }
         Question::Fence(id, user) => orders::fence(node, id, user).await,

@@ -25,8 +25,7 @@ pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Conn
     let is_free =
         |node: &Node, now| node.seat.as_ref().is_none_or(|seat| now > seat.heard_at + lease).then_some(());
     if node.wait_for(WAIT_FOR_SEAT, is_free).await.is_none() {
-        let reason = "another store is attached to this log node; stop that one first";
-        return sender.send(&ToStore::Refused(reason.into())).await;
+        return sender.send(&ToStore::AlreadyAttached).await;
     }
     sender.post(&ToStore::Attached { attachment: number, lease });
     node.update(|node, now| {

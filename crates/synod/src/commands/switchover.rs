@@ -41,7 +41,9 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
 
     // Sent once only: a repeat might move the lease twice. If the answer is lost, the survey tells.
     let answer = tokio::time::timeout(PATIENCE, log.switchover(to)).await;
-    if let Ok(Err(refusal @ synod_client::Error::Refused(_))) = answer {
+    if let Ok(Err(refusal)) = answer
+        && !matches!(refusal, synod_client::Error::Disconnected(_))
+    {
         return Err(refusal.into());
     }
     let deadline = Instant::now() + PATIENCE;

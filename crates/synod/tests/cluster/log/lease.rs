@@ -48,7 +48,7 @@ async fn a_log_node_has_one_store_and_its_death_ends_the_lease() {
     let engine = Engine::attach(&cluster, 1).await;
     let (lease, _) = engine.acquire().await;
     let second = cluster.client(1).attach().await.err();
-    assert!(matches!(second, Some(Error::Refused(reason)) if reason.contains("another store")));
+    assert_eq!(second, Some(Error::AlreadyAttached));
 
     drop(engine);
     cluster.wait_for_output(log(1), "the store went away").await;

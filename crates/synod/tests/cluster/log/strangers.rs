@@ -1,6 +1,6 @@
 //! Nobody gets into a log node who does not belong, and nothing that arrives harms it.
 
-use synod_client::protocol::{Call, ToStore};
+use synod_client::protocol::Call;
 use synod_client::{Client, Credentials, Identity};
 use synod_net::{Authority, Connection, Error, Purpose, frame};
 use synod_types::{ClusterId, MemberId, Position};
@@ -118,7 +118,7 @@ async fn bad_frames_each_get_a_clear_error_and_do_no_harm() {
     provoke(&cluster, raw_peer(&cluster).await, &whole, "no valid message").await;
 
     let asker = call(&cluster, &cluster.credentials(2), Call::Ask).await.unwrap();
-    asker.sender.post(&ToStore::Refused("x".repeat(1 << 20)));
+    asker.sender.post(&"x".repeat(1 << 20));
     cluster.wait_for_output(log(1), "but the limit here is").await;
 
     let foreign = Client::new(Credentials::plaintext(ClusterId(1), TWO), cluster.config(1).store.log);
