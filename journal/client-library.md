@@ -6,8 +6,8 @@ Built in 40f023d. The options not taken were reasoned about, not built.
 order". On a pipeline that is go-back-N: one refusal makes every batch behind it out of order too, and all are sent twice
 just when the log has least to spare. Instead the log node keeps the refused batch and stops reading that connection. TCP
 slows the store, renewals go on over the other connection, and nothing is sent twice. Batches that reach `append` out of
-order wait there for their turn. The log still judges every send by itself: the raw `Lease::send` is how the tests lose,
-re-split and reorder batches.
+order wait there for their turn. The log still judges every send by itself: the tests lose, re-split and reorder
+batches through `Lease::append_unordered`, which exists only under a feature that they turn on.
 
 **An attachment never reconnects.** An epoch belongs to one run of one store. If the library reconnected, the log node would
 have to tell the same run from a new one, and could no longer release the lease the moment the socket closes, which is what

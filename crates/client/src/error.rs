@@ -48,6 +48,11 @@ pub enum Error {
     },
 }
 
+/// A batch was not sent, because its lease's [`Attachment`](crate::Attachment) has been dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the batch was not sent: the attachment to the log node has been dropped")]
+pub struct Detached;
+
 impl From<synod_net::Error> for Error {
     fn from(error: synod_net::Error) -> Self {
         match error {

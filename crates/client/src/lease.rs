@@ -6,8 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use synod_types::{Batch, Epoch, Position, Tip};
 
-use crate::Reporter;
+use crate::attachment::Links;
 use crate::protocol::FromStore;
+use crate::{Detached, Reporter};
 
 /// [`Lease::room`] waits while more than this has not left the process: a few milliseconds' worth.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
@@ -30,7 +31,8 @@ struct Order {
 }
 
 impl Lease {
-    /// How often a lease period to [`renew`](Self::renew). Half of that will do while nothing commits.
+    /// How many times in a lease period to call [`renew`](Self::renew). An idle primary may call it half as
+    /// often.
     pub const RENEWALS_PER_PERIOD: u32 = 20;
 
     pub(crate) fn new(reporter: Reporter, epoch: Epoch, tip: Tip) -> Self {
@@ -62,15 +64,18 @@ impl Lease {
 
     /// Appends a batch, without waiting for earlier ones to be chosen.
     ///
-    /// It never needs sending again: a batch that comes too early is held until its turn, and an
-    /// overloaded log reads more slowly instead of turning it away. Bound what you have in flight,
-    /// or wait for [`room`](Self::room).
-    pub fn append(&self, batch: Batch) {
-        let Some(links) = self.reporter.0.upgrade() else { return };
+    /// It never needs sending again: a batch that comes too early is held until its turn, and an overloaded
+    /// log reads more slowly instead of turning it away. Bound what you have in flight, or wait for
+    /// [`room`](Self::room).
+    ///
+    /// After `Ok`, [`Attachment::next`](crate::Attachment::next) tells what became of the batch, or that the
+    /// connection has failed. If the attachment has been dropped, nobody could be told, so this fails.
+    pub fn append(&self, batch: Batch) -> Result<(), Detached> {
+        let links = self.links()?;
         let mut order = self.order.lock();
         if batch.after().position > order.sent {
             order.hold(batch);
-            return;
+            return Ok(());
         }
         let mut next = Some(batch);
         while let Some(batch) = next {
@@ -79,21 +84,25 @@ impl Lease {
             next = order.take_due();
         }
         links.appends.flush();
+        Ok(())
     }
 
-    /// Sends a batch as it is, whatever it follows, and leaves all judgement to the log.
-    pub fn send(&self, batch: &Batch) {
-        if let Some(links) = self.reporter.0.upgrade() {
-            links.appends.post(batch);
-        }
+    /// Sends a batch at once, whatever it follows. This is for testing the log's own append check.
+    #[cfg(feature = "unordered-appends")]
+    pub fn append_unordered(&self, batch: &Batch) -> Result<(), Detached> {
+        self.links().map(|links| links.appends.post(batch))
     }
 
     /// Waits until the log has taken most of what was appended, or the connection has ended.
     pub async fn room(&self) {
-        if let Some(links) = self.reporter.0.upgrade() {
+        if let Ok(links) = self.links() {
             // `Attachment::next` reports a failure.
             let _ = links.appends.drain_to(MAX_UNSENT_BYTES).await;
         }
+    }
+
+    fn links(&self) -> Result<Arc<Links>, Detached> {
+        self.reporter.0.upgrade().ok_or(Detached)
     }
 }
 

@@ -31,7 +31,7 @@ mod watch;
 
 pub use attachment::{Attachment, Event, Fence, Reporter};
 pub use client::Client;
-pub use error::Error;
+pub use error::{Detached, Error};
 pub use lease::Lease;
 pub use status::{Report, Status, View};
 pub use subscription::Subscription;

@@ -78,7 +78,7 @@ impl Pen {
         let batch = self.batches.take().context("nothing was written")?;
         let last = batch.through().position;
         self.lease.renew();
-        self.lease.append(batch);
+        self.lease.append(batch)?;
         loop {
             match self.attachment.next().await? {
                 Event::Chosen { through, .. } if through >= last => return Ok(()),

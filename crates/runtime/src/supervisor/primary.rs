@@ -179,7 +179,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         let (through, count, bytes) = (batch.through().position, batch.count(), batch.body().len());
         self.in_flight.push_back(Sent { through, count, bytes, at: Instant::now() });
         self.in_flight_bytes += bytes;
-        self.lease.append(batch.clone());
+        self.lease.append(batch.clone()).expect("the pipeline holds the attachment");
         self.supervisor.binlog.append(batch, self.chosen);
         self.supervisor.counters.batch_size.observe(count);
     }

@@ -133,7 +133,7 @@ async fn write(client: Client, args: &Args) -> Result<(Tip, Histogram<u64>)> {
                 batches.push(number, fill(&mut payload, number));
             }
             sent.push_back((batches.tip(), began));
-            lease.append(batches.take().expect("something was pushed"));
+            lease.append(batches.take().expect("something was pushed"))?;
         }
         tokio::select! {
             _ = renewals.tick() => {

@@ -19,7 +19,7 @@ async fn nothing_is_chosen_without_a_majority(members: u8) {
 
     let frozen: Vec<u8> = (members / 2 + 1..=members).collect();
     frozen.iter().for_each(|&member| cluster.freeze(log(member)));
-    (0..100).for_each(|_| lease.append(chain.next(10)));
+    (0..100).for_each(|_| lease.append(chain.next(10)).unwrap());
     assert!(timeout(A_WHILE, engine.client.confirm()).await.is_err(), "a minority confirmed a position");
     assert_eq!(engine.tenure.borrow().chosen, Position(10));
 
@@ -74,8 +74,8 @@ async fn an_append_must_name_the_exact_previous_transaction() {
     assert_eq!(engine.refusal_of(&lease, &second).await, TurnedAway::OutOfOrder { tip });
 
     // Unlike a raw send, `append` puts batches in order.
-    lease.append(second);
-    lease.append(first);
+    lease.append(second).unwrap();
+    lease.append(first).unwrap();
     engine.wait_until_chosen(chain.end()).await;
     assert_logs_are(&cluster, &chain.ids(chain.end())).await;
 }
@@ -88,7 +88,7 @@ async fn overload_slows_the_primary_and_loses_nothing() {
     let batches: Vec<_> = (0..200).map(|_| chain.next(1000)).collect();
 
     [2, 3].into_iter().for_each(|member| cluster.freeze(log(member)));
-    batches.into_iter().for_each(|batch| lease.append(batch));
+    batches.into_iter().for_each(|batch| lease.append(batch).unwrap());
     let overloads = async || cluster.metric(log(1), "synod_log_refusals_total{reason=\"overloaded\"}").await;
     wait_until("the log to push back", async || overloads().await > 0.0).await;
     [2, 3].into_iter().for_each(|member| cluster.wake(log(member)));
@@ -156,7 +156,7 @@ async fn outcomes_in_the_open_epoch_are_settled_by_the_primary() {
     let delayed = chain.next(1);
     engine.tenure.send_modify(|tenure| tenure.sequenced = chain.end());
     assert_eq!(asker.outcome(id(2), A_WHILE).await, Ok(Outcome::Pending));
-    lease.append(delayed);
+    lease.append(delayed).unwrap();
     assert_eq!(asker.outcome(id(2), PATIENCE).await, Ok(Outcome::Committed));
 
     // Never sequenced: aborted, but only on the primary's word.
@@ -181,6 +181,6 @@ async fn the_largest_transaction_gets_through() {
     builder.push(1, &vec![7; synod_types::MAX_TXN_BYTES]);
     let batch = builder.take().unwrap();
     lease.renew();
-    lease.append(batch.clone());
+    lease.append(batch.clone()).unwrap();
     assert!(timeout(PATIENCE, subscription.next()).await.unwrap().unwrap() == batch);
 }

@@ -66,7 +66,7 @@ impl Engine {
 
     /// Appends `count` more transactions as one batch, and waits until they are chosen.
     pub async fn commit(&self, lease: &Lease, chain: &mut Chain, count: u64) {
-        lease.append(chain.next(count));
+        lease.append(chain.next(count)).unwrap();
         self.wait_until_chosen(chain.end()).await;
     }
 
@@ -77,7 +77,7 @@ impl Engine {
     /// Sends one batch, and returns why it was turned away.
     pub async fn refusal_of(&self, lease: &Lease, batch: &Batch) -> TurnedAway {
         let earlier = self.tenure.borrow().turned_away.len();
-        lease.send(batch);
+        lease.append_unordered(batch).unwrap();
         self.wait_for("a refusal", |tenure| Some(tenure.turned_away.get(earlier)?.1)).await
     }
 

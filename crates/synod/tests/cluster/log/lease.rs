@@ -102,3 +102,13 @@ async fn a_leader_that_is_told_to_stop_hands_over_first() {
             .contains(&format!("the lease of epoch {} has ended: the store released it", lease.epoch()))
     );
 }
+
+#[tokio::test]
+async fn an_append_without_its_attachment_is_an_error() {
+    let cluster = patient_logs(1).await;
+    let mut attachment = eventually("an attachment", async || cluster.client(1).attach().await.ok()).await;
+    let lease = attachment.acquire(Default::default).await.unwrap();
+    drop(attachment);
+    let batch = Chain::new(lease.epoch(), lease.tip()).next(1);
+    assert_eq!(lease.append(batch), Err(synod_client::Detached));
+}

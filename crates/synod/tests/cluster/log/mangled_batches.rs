@@ -54,7 +54,7 @@ async fn the_chain_holds(members: u8) {
         (engine, lease, chain) = (next, next_lease, next_chain);
     }
     network.run(&engine, &lease, &mut chain).await;
-    lease.send(&chain.again(lease.tip().position, chain.end()));
+    lease.append_unordered(&chain.again(lease.tip().position, chain.end())).unwrap();
     engine.wait_until_chosen(chain.end()).await;
     expected.extend(chain.ids(chain.end()));
 
@@ -84,7 +84,7 @@ impl Mangler {
             }
         }
         // So that every epoch adds something, however slow the machine.
-        lease.send(&chain.again(first, first.next()));
+        lease.append_unordered(&chain.again(first, first.next())).unwrap();
         engine.wait_until_chosen(first.next()).await;
     }
 
@@ -102,15 +102,17 @@ impl Mangler {
         match self.random.random_range(0..100) {
             0..3 => {}
             3..10 => self.delayed.push(batch),
-            10..20 => (0..2).for_each(|_| lease.send(&batch)),
+            10..20 => (0..2).for_each(|_| lease.append_unordered(&batch).unwrap()),
             20..30 => {
-                lease.send(&batch);
+                lease.append_unordered(&batch).unwrap();
                 self.delayed.push(batch);
             }
-            _ => lease.send(&batch),
+            _ => lease.append_unordered(&batch).unwrap(),
         }
         if !self.delayed.is_empty() && self.random.random_bool(0.2) {
-            lease.send(&self.delayed.swap_remove(self.random.random_range(0..self.delayed.len())));
+            lease
+                .append_unordered(&self.delayed.swap_remove(self.random.random_range(0..self.delayed.len())))
+                .unwrap();
         }
     }
 }

@@ -49,7 +49,7 @@ async fn wakes_to_find_itself_deposed(members: u8, log_node_too: bool) {
 
     // A frozen log node finds the renewal and the batches waiting, before it can know any better.
     lease.renew();
-    in_flight.iter().for_each(|batch| lease.append(batch.clone()));
+    in_flight.iter().for_each(|batch| lease.append(batch.clone()).unwrap());
     old.set_frozen(false);
     if log_node_too {
         cluster.wake(log(1));
@@ -92,7 +92,7 @@ async fn run_at_peak_from(engine: &Engine) -> (Lease, Chain) {
         let mut due = interval(Duration::from_millis(1));
         for _ in 0..1000 {
             due.tick().await;
-            lease.append(chain.next(PER_MILLISECOND));
+            lease.append(chain.next(PER_MILLISECOND)).unwrap();
         }
         let settled = |tenure: &engine::Tenure| {
             (tenure.has_ended || tenure.chosen == chain.end()).then_some(tenure.has_ended)
