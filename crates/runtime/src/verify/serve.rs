@@ -68,6 +68,10 @@ async fn take<E: Engine>(
     wanted: &mut Option<(Position, Stage<E::Snapshot>)>,
 ) -> io::Result<SnapshotState> {
     wanted.take_if(|(earlier, _)| *earlier != position);
+    // The first request is for position 0. An engine that can go back there must not be compared there.
+    if wanted.is_none() && engine.position() > position {
+        return Ok(SnapshotState::Passed);
+    }
     let (_, stage) =
         wanted.get_or_insert_with(|| (position, Stage::Awaited(Box::pin(engine.snapshot_at(position)))));
     if let Stage::Awaited(snapshot) = stage {
