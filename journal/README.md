@@ -36,6 +36,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [store-snapshots](store-snapshots.md): layers over a frozen engine
 - [change-records](change-records.md): records that can be read without a store
 - [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
+- [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
 - [keeping-the-lease](keeping-the-lease.md): when a store renews, and when it lets go
 - [checkpoints](checkpoints.md): rebuilding a store, and comparing stores
 

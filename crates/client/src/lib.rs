@@ -15,7 +15,7 @@
 //! returns an error, and the next call dials again. Calls that need a majority do wait for one, so
 //! give them a timeout; all are safe to cancel.
 //!
-//! `crates/node/examples/guestbook.rs` is a small engine; `docs/attach-an-engine.md` walks through it.
+//! An engine rarely needs to call this itself: the `synod-runtime` crate takes these steps for it.
 
 mod admin;
 mod attachment;
