@@ -48,3 +48,4 @@ file lists those changes.
 | `a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote` | `force` now takes the time of day, and the script passes one in 2065 | Stricter: with a time of zero it missed that kept members ignored a real forced epoch as implausible. Its steps and assertions are the same |
 | the Python in `crates/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (f308725). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | pending |
 | `log/*` (the test engine, `mangled_batches`, `lease`, `strangers`), `advice` | They follow the client library and the new words: `send` is `append_unordered`, each append must now succeed, a second attachment is matched by type and not by text, the oversized frame is a plain string, and status says "sent" for "lent". Steps, timing and seeds are the same | pending |
+| `access::removal`: the store without its log node, the member that slept, and the new router | A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs | pending |

@@ -30,6 +30,30 @@ too little, never too much.
 Only a *chosen* removal counts. While it is unchosen, the leaver may hold the only copy of that record, and an election
 can need its answer.
 
+## And a copy lies beside the certificates
+
+The log alone was not enough. A member with an empty disk knew of no revocation until it had caught up, and a removed
+member that reached it first was believed. On real processes one false accusation, given to such a member, was passed on and
+stopped writes until `member force`. It could as well have been a forged log.
+
+| option | what goes wrong |
+|---|---|
+| An empty disk listens only to the members in its `[[peers]]` | A number that is used again lets its former holder in, and a file that is out of date shuts out a new leader |
+| Replace the authority after each removal | That was the runbook's advice. It takes three deployments, and waits for every member |
+| **A list in each `tls/` folder** | It is only as new as the last deployment |
+
+Only the last was built. An empty disk gets its certificate from the administrator's folder, so the list arrives with the key
+that it needs anyway, and the runbook's commands stay as they were. A process adds up what the file and the log tell it, and
+forgets nothing until it exits. Before, each report from the log *replaced* the list, which with an empty log would have wiped
+out the file's. A file that cannot be parsed stops a start, and is ignored with a warning at a reload.
+
+The files only grow too, so a lie written there would last. A command records what it has itself ordered, and what two log
+nodes report. Processes do not write the file: the next deployment would overwrite it, and their keys may be mounted read-only.
+
+**`member force` can undo a removal,** as it can any recent record. If the number had been used again, removing it once more
+raised the generation only to that of the newer holder, which stayed valid; a test showed it. So `member remove --dir` also
+revokes the generation of the certificate in the folder, and `member add` issues above both the file and the log.
+
 ## One place cuts connections
 
 A check in the handshake leaves a subscription from before the removal open for ever. Checks in each server would be
@@ -58,14 +82,12 @@ clock set back stops a running cluster. A clock more than a year *ahead* does ke
 
 ## What is left
 
-- A node that is cut off, or has an empty disk, does not know of a revocation until it has caught up. Until then a
-  removed member can [lie to it](absurd-messages.md#what-this-is-not) as a present one can. We tried it on real processes:
-  one false accusation, given to an empty disk, was passed on and stopped writes until `member force`.
-- A router that has just started follows a removed member in its file until two others have answered. Two removed members
-  in its file can tell it that the others were removed.
-- Both gaps exist because the log must be heard first. The list of trusted authorities is in a file, so the runbook says to
-  replace the authority after removing a machine that may be in hostile hands.
+- A node that was cut off, or whose `tls/` is from before a revocation, does not know of it until it has caught up or is
+  deployed to. Until then a removed member can [lie to it](absurd-messages.md#what-this-is-not) as a present one can.
+- A router that starts with such a folder follows a removed member in its file until two others have answered. Two removed
+  members in its file can tell it that the others were removed.
+- A removal with `--config` reaches no folder until the next `cert renew` or `member add`, and then only if two log nodes answer.
 - `synod status` believes any member in its file. Removing with `--dir` deletes the entry; with `--config` you must.
-- `member force` can undo a revocation, as it can any recent record. `synod cert status` lists those in force. If it
-  undoes a removal whose number was used again, removing that number once more does not revoke the newer holder.
+- A revocation that `member force` undid stays in the files, but not in the log, whose list `synod cert status` shows. After
+  such a recovery, remove with `--dir`: `--config` can still miss the newer holder of a number.
 - Without TLS nothing is proved, and so nothing is revoked.

@@ -23,7 +23,7 @@ use tracing::{info, warn};
 
 use crate::socket::{Socket, WeakSocket};
 use crate::tls::Tls;
-use crate::{CertificateStatus, Details, Error};
+use crate::{CertificateStatus, Details, Error, revocation_list};
 
 /// A process's cluster, its identity and the means to prove both. Clones share all changes.
 #[derive(Clone)]
@@ -60,7 +60,8 @@ impl Credentials {
         Ok(Self::new(cluster, identity, Tls::new(cluster, identity, [authority, certificate, key])?, None))
     }
 
-    /// As [`from_pem`](Self::from_pem), from three files. The certificate must be valid now.
+    /// As [`from_pem`](Self::from_pem), from three files and the [`revocation_list`] beside the first.
+    /// The certificate must be valid now.
     pub fn from_files(
         cluster: ClusterId,
         identity: Identity,
@@ -69,7 +70,10 @@ impl Credentials {
         key: &Path,
     ) -> Result<Self, Error> {
         let files = [authority, certificate, key].map(PathBuf::from);
-        Ok(Self::new(cluster, identity, read(cluster, identity, &files)?, Some(files)))
+        let (tls, revoked) = read(cluster, identity, &files)?;
+        let credentials = Self::new(cluster, identity, tls, Some(files));
+        credentials.revoke(&revoked);
+        Ok(credentials)
     }
 
     fn new(cluster: ClusterId, identity: Identity, tls: Tls, files: Option<[PathBuf; 3]>) -> Self {
@@ -94,10 +98,12 @@ impl Credentials {
     }
 
     /// Refuses these certificates from now on, and cuts the connections that were made with them.
-    pub fn set_revoked(&self, revoked: &Revocations) {
+    /// Those revoked before stay so, for `revoked` may come from a log or a file that is out of date.
+    pub fn revoke(&self, revoked: &Revocations) {
         let Some(mut trust) = self.trust.as_ref().map(|trust| trust.lock()) else { return };
-        if trust.revoked != *revoked {
-            trust.revoked = revoked.clone();
+        let all = trust.revoked.union(revoked);
+        if trust.revoked != all {
+            trust.revoked = all;
             trust.cut_invalid();
         }
     }
@@ -106,9 +112,10 @@ impl Credentials {
     pub fn reload(&self) -> Result<(), Error> {
         let Some(trust) = &self.trust else { return Ok(()) };
         let Some(files) = trust.lock().files.clone() else { return Ok(()) };
-        let tls = Arc::new(read(self.cluster, self.identity, &files)?);
+        let (tls, revoked) = read(self.cluster, self.identity, &files)?;
         let mut trust = trust.lock();
-        trust.tls = tls;
+        trust.tls = Arc::new(tls);
+        trust.revoked = trust.revoked.union(&revoked);
         trust.cut_invalid();
         Ok(())
     }
@@ -182,14 +189,14 @@ impl Trust {
     }
 }
 
-fn read(cluster: ClusterId, identity: Identity, files: &[PathBuf; 3]) -> Result<Tls, Error> {
+fn read(cluster: ClusterId, identity: Identity, files: &[PathBuf; 3]) -> Result<(Tls, Revocations), Error> {
     let [ca, cert, key] = files.each_ref().map(|path| {
         std::fs::read_to_string(path)
             .map_err(|error| Error::Setup(format!("cannot read {}: {error}", path.display())))
     });
     let tls = Tls::new(cluster, identity, [&ca?, &cert?, &key?])?;
     tls.check_own()?;
-    Ok(tls)
+    Ok((tls, revocation_list::read(&revocation_list::beside(&files[0]))?))
 }
 
 impl ResolvesServerCert for Credentials {

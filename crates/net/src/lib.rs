@@ -20,6 +20,7 @@ mod handshake;
 mod knock;
 mod listener;
 mod receiver;
+pub mod revocation_list;
 mod sender;
 mod socket;
 mod tls;

@@ -54,7 +54,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let metrics = Metrics::new();
     credentials.maintain(&metrics)?;
     let Opened { storage, recovered, .. } = open(&config)?;
-    credentials.set_revoked(recovered.durable.base.membership.revoked());
+    credentials.revoke(recovered.durable.base.membership.revoked());
     metrics.watch_disk(&config.log.dir);
     let meters = Meters::new(&metrics);
 

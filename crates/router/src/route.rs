@@ -39,12 +39,11 @@ impl Route {
 
 /// Keeps `publish` up to date, for ever.
 pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Sender<Route>) {
-    let (mut directory, mut revoked) = (Directory::new(peers), Revocations::default());
+    let mut directory = Directory::new(peers);
     let mut watches = Watches::new();
     loop {
         let views = newest_views(&mut watches);
-        learn_revocations(&mut revoked, &views);
-        credentials.set_revoked(&revoked);
+        credentials.revoke(&agreed_revocations(&views));
         let route = directory.route(views);
         if *publish.borrow() != route {
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
@@ -85,15 +84,10 @@ fn newest_views(watches: &mut Watches) -> Vec<View> {
     heard.into_iter().map(|(_, view)| view).collect()
 }
 
-/// Adds the revocations that at least two log nodes report. A removed member could otherwise name
+/// The revocations that at least two log nodes report. A removed member could otherwise name
 /// itself primary; and if one node's word were enough, it could say that the others were removed.
-pub fn learn_revocations(known: &mut Revocations, views: &[View]) {
-    for (holder, serial) in views.iter().flat_map(|view| view.membership.revoked().iter()) {
-        let agree = views.iter().filter(|view| view.membership.revoked().oldest_valid(holder) >= serial);
-        if agree.count() >= 2 {
-            known.revoke_before(holder, serial);
-        }
-    }
+pub fn agreed_revocations(views: &[View]) -> Revocations {
+    Revocations::seconded(&views.iter().map(|view| view.membership.revoked()).collect::<Vec<_>>())
 }
 
 /// Every member heard of, which is nine at most. One that has left stays: it costs a dial now and then.

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
-use crate::route::Directory;
+use crate::route::{Directory, agreed_revocations};
 
 const A: MemberId = MemberId::new(1);
 const B: MemberId = MemberId::new(2);
@@ -156,9 +156,6 @@ fn a_revocation_counts_once_two_log_nodes_report_it() {
         membership: both.removing(member),
         lease: Duration::from_secs(1),
     };
-    let mut known = Default::default();
-    crate::route::learn_revocations(&mut known, &[without(A), without(B)]);
-    assert_eq!(known, Default::default());
-    crate::route::learn_revocations(&mut known, &[without(A), without(B), without(B)]);
-    assert_eq!(&known, both.removing(B).revoked());
+    assert_eq!(agreed_revocations(&[without(A), without(B)]), Default::default());
+    assert_eq!(&agreed_revocations(&[without(A), without(B), without(B)]), both.removing(B).revoked());
 }

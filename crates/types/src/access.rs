@@ -42,6 +42,11 @@ impl Serial {
     pub fn renewed(self) -> Self {
         Self { renewal: self.renewal.saturating_add(1), ..self }
     }
+
+    /// The first serial of whoever gets the holder's number after its removal.
+    pub fn next_generation(self) -> Self {
+        Self { generation: self.generation.saturating_add(1), renewal: 0 }
+    }
 }
 
 impl fmt::Display for Serial {
@@ -73,12 +78,32 @@ impl Revocations {
     /// Revokes every certificate that the present holder of a member's number can have.
     pub fn revoke_generation(&mut self, member: MemberId) {
         let holder = Identity::Member(member);
-        let generation = self.oldest_valid(holder).generation.saturating_add(1);
-        self.revoke_before(holder, Serial { generation, renewal: 0 });
+        self.revoke_before(holder, self.oldest_valid(holder).next_generation());
+    }
+
+    /// The revocations that at least two of `lists` hold, for a reader who may not trust any one of them.
+    pub fn seconded(lists: &[&Self]) -> Self {
+        let is_seconded = |&(holder, serial): &(Identity, Serial)| {
+            lists.iter().filter(|list| list.oldest_valid(holder) >= serial).count() >= 2
+        };
+        lists.iter().flat_map(|list| list.iter()).filter(is_seconded).collect()
+    }
+
+    /// These revocations and those of `other` together.
+    pub fn union(&self, other: &Self) -> Self {
+        self.iter().chain(other.iter()).collect()
     }
 
     /// The identities that have had a certificate revoked, each with its oldest valid serial.
     pub fn iter(&self) -> impl Iterator<Item = (Identity, Serial)> + '_ {
         self.0.iter().map(|(&holder, &serial)| (holder, serial))
+    }
+}
+
+impl FromIterator<(Identity, Serial)> for Revocations {
+    fn from_iter<I: IntoIterator<Item = (Identity, Serial)>>(oldest_valid: I) -> Self {
+        let mut revoked = Self::default();
+        oldest_valid.into_iter().for_each(|(holder, serial)| revoked.revoke_before(holder, serial));
+        revoked
     }
 }

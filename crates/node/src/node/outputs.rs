@@ -107,7 +107,7 @@ impl Node {
         self.disk.submit(Vec::new(), base.slot);
 
         // Only what is chosen: a member whose removal may yet be undone is still needed in elections.
-        shared.credentials.set_revoked(base.membership.revoked());
+        shared.credentials.revoke(base.membership.revoked());
         let peers = self.peers(config);
         self.links.connect(&peers, &shared.credentials, config.lease, shared);
 

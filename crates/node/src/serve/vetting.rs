@@ -13,8 +13,8 @@ use crate::node::Shared;
 /// The longest DNS name, and a port. Addresses travel in every membership, view and election.
 const MAX_ADDRESS_BYTES: usize = 253 + 6;
 
-/// Nobody can say which certificate the routers use, so one order may skip only so many.
-const MAX_ROUTER_RENEWALS: u32 = 1000;
+/// Nobody can say which certificate the routers or a former member use, so one order may skip only so many.
+const MAX_SKIPPED: u32 = 1000;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
@@ -38,8 +38,11 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
             let in_use = match holder {
                 _ if keep <= oldest => return Ok(()),
                 Identity::Admin => shown,
-                Identity::Router => {
-                    Serial { renewal: oldest.renewal.saturating_add(MAX_ROUTER_RENEWALS), ..oldest }
+                Identity::Router => Serial { renewal: oldest.renewal.saturating_add(MAX_SKIPPED), ..oldest },
+                Identity::Member(member)
+                    if node.look(|node, _| node.core.membership().get(member).is_none()) =>
+                {
+                    Serial { generation: oldest.generation.saturating_add(MAX_SKIPPED), renewal: 0 }
                 }
                 Identity::Member(member) => serial_in_use(node, relay, member).await.ok_or_else(|| {
                     format!(

@@ -61,7 +61,7 @@ pub(crate) async fn serve<E: Engine>(
                 // A log node with an empty disk has no membership yet, and knows nothing of revocations.
                 let membership = views.borrow_and_update().as_ref().map(|view| view.membership.clone());
                 if let Some(membership) = membership.filter(|membership| !membership.members().is_empty()) {
-                    credentials.set_revoked(membership.revoked());
+                    credentials.revoke(membership.revoked());
                     knows_revocations.send_replace(true);
                 }
             }

@@ -13,7 +13,7 @@ use synod_types::MemberId;
 
 use super::{Target, Usage};
 use crate::layout::{Folder, Host};
-use crate::remote::{ANSWER_WITHIN, Remote};
+use crate::remote::{ANSWER_WITHIN, Remote, Survey};
 
 /// For a revocation to be chosen, through a failover or two.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -115,14 +115,16 @@ async fn renew(holders: Vec<Identity>, lifetime: Duration, step: &Step) -> Resul
         let trusts = |status: &CertificateStatus| status.trusted.contains(&authority.id());
         require(&remote(&folder)?, None, "trust the new authority", trusts).await?;
     }
-    let membership = match remote(&folder) {
-        Ok(remote) => remote.survey(ANSWER_WITHIN).await.membership().cloned().unwrap_or_default(),
-        Err(_) => Default::default(),
+    let survey = match remote(&folder) {
+        Ok(remote) => remote.survey(ANSWER_WITHIN).await,
+        Err(_) => Survey(Default::default()),
     };
+    let membership = survey.membership().cloned().unwrap_or_default();
+    let revoked = folder.record_revocations(&survey.agreed_revocations())?.union(membership.revoked());
     for &holder in &holders {
         // A folder that a removed member has left here must not get back in by a renewal.
         let belongs = !matches!(holder, Identity::Member(id) if membership.get(id).is_none());
-        let at_least = if belongs { membership.revoked().oldest_valid(holder) } else { Default::default() };
+        let at_least = if belongs { revoked.oldest_valid(holder) } else { Default::default() };
         folder.renew(&authority, holder, at_least, lifetime)?;
         let new = folder.certificate(holder)?;
         let until = humantime::format_rfc3339_seconds(new.expires);
@@ -142,7 +144,33 @@ async fn revoke(folder: &Folder, holders: &[Identity]) -> Result<()> {
             require(&remote, Some(member), "use its newest certificate", uses_it).await?;
         }
         remote.insist(PATIENCE, async |log| log.revoke(holder, keep).await).await?;
+        folder.record_revocations(&[(holder, keep)].into_iter().collect())?;
         say!("The certificates of {holder} before {keep} are revoked.");
+    }
+    advise_to_deploy_revocations(folder)
+}
+
+/// Revokes every certificate that a member was issued, once it has been removed, and records that.
+pub async fn revoke_removed(folder: &Folder, remote: &Remote, id: MemberId) -> Result<()> {
+    if remote.credentials.status().is_none() {
+        return Ok(());
+    }
+    let (holder, survey) = (Identity::Member(id), remote.survey(ANSWER_WITHIN).await);
+    let mut keep = survey.membership().map(|it| it.revoked().oldest_valid(holder)).unwrap_or_default();
+    // The removal revoked the generation that the log knew of. But a forced recovery may have made the
+    // log forget the member, or an earlier holder of its number.
+    if folder.has_certificate(holder) {
+        keep = keep.max(folder.certificate(holder)?.serial.next_generation());
+    }
+    remote.insist(PATIENCE, async |log| log.revoke(holder, keep).await).await?;
+    folder.record_revocations(&survey.agreed_revocations().iter().chain([(holder, keep)]).collect())?;
+    advise_to_deploy_revocations(folder)
+}
+
+/// Running processes hear of a revocation from the log. The files matter at their next start.
+fn advise_to_deploy_revocations(folder: &Folder) -> Result<()> {
+    if folder.admin()?.peers.iter().any(|peer| !Host::of(&peer.log).is_loopback()) {
+        say!("The tls folders in {folder} now list this. Copy them to the members and the routers.");
     }
     Ok(())
 }

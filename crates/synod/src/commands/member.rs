@@ -10,7 +10,7 @@ use synod_config::{Ports, units};
 use synod_types::{Addresses, Identity, MemberId};
 
 use super::options::parse_ports;
-use super::{Target, Usage, force, switchover};
+use super::{Target, Usage, cert, force, switchover};
 use crate::layout::{Folder, Host, Process};
 use crate::remote::{ANSWER_WITHIN, MemberReport, Remote, Report, Survey};
 
@@ -172,8 +172,10 @@ fn prepare(folder: Option<&Folder>, survey: &Survey, id: MemberId, newcomer: &Ne
     let Some(folder) = folder else {
         return Ok(host.peer(id, newcomer.port.unwrap_or(Ports(4400))).addresses());
     };
-    let serial = survey.membership().map(|it| it.revoked().oldest_valid(Identity::Member(id)));
-    folder.lay_out_member(id, &host, &newcomer.aliases, serial.unwrap_or_default())?;
+    // The folder may know of a removal that a forced recovery undid, and the log of one made without --dir.
+    let recorded = folder.record_revocations(&survey.agreed_revocations())?;
+    let revoked = recorded.union(survey.membership().cloned().unwrap_or_default().revoked());
+    folder.lay_out_member(id, &host, &newcomer.aliases, revoked.oldest_valid(Identity::Member(id)))?;
     Ok(host.peer(id, folder.ports()?).addresses())
 }
 
@@ -214,10 +216,9 @@ async fn remove(target: &Target, id: MemberId, patience: Duration) -> Result<()>
     check_majority_without(&Report::of(&survey), id)?;
     leave(&remote, id, patience).await?;
     say!("Member {id} is out of the cluster.");
-    match folder {
-        Some(folder) => retire(&folder, id).await,
-        None => Ok(()),
-    }
+    let Some(folder) = folder else { return Ok(()) };
+    cert::revoke_removed(&folder, &remote, id).await?;
+    retire(&folder, id).await
 }
 
 /// Removing a live member while another is down can leave too few votes even to undo it.

@@ -1,7 +1,8 @@
 //! The certificate files in a cluster's folder.
 //!
 //! `tls/authority/` holds the key and certificate of the authority that issues, and in `ca.pem` all
-//! that are trusted. Each holder's folder has a copy of that file beside its own certificate and key.
+//! that are trusted. Each holder's folder has a copy of that file beside its own certificate and key,
+//! and a copy of the list of revocations once there is one.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -11,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
-use synod_net::{Authority, Certificate, Details, Identity, Terms};
-use synod_types::{ClusterId, Serial};
+use synod_net::{Authority, Certificate, Details, Identity, Terms, revocation_list};
+use synod_types::{ClusterId, Revocations, Serial};
 
 use super::Folder;
 
@@ -72,6 +73,25 @@ impl Folder {
         write_secret(&self.files_of(holder).ca, &read(&self.authority_files().ca)?)
     }
 
+    /// The revocations that are recorded here.
+    pub fn revocations(&self) -> Result<Revocations> {
+        Ok(revocation_list::read(&self.revocation_file(Identity::Admin))?)
+    }
+
+    /// Adds to the recorded revocations, in the folder of every holder. Returns all that there are now.
+    pub fn record_revocations(&self, revoked: &Revocations) -> Result<Revocations> {
+        let all = self.revocations()?.union(revoked);
+        for holder in self.holders().into_iter().filter(|&holder| self.has_certificate(holder)) {
+            self.write_revocations(holder, &all)?;
+        }
+        Ok(all)
+    }
+
+    /// Whether a certificate of `holder` is kept here.
+    pub fn has_certificate(&self, holder: Identity) -> bool {
+        self.files_of(holder).cert.exists()
+    }
+
     /// What the certificate that is kept here for `holder` says.
     pub fn certificate(&self, holder: Identity) -> Result<Details> {
         Ok(Details::from_pem(&read(&self.files_of(holder).cert)?)?)
@@ -92,6 +112,7 @@ impl Folder {
     pub(super) fn issue(&self, authority: &Authority, holder: Identity, terms: &Terms) -> Result<()> {
         let (issued, files) = (authority.issue(holder, terms)?, self.files_of(holder));
         self.hand_out_trust(holder)?;
+        self.write_revocations(holder, &self.revocations()?)?;
         write_secret(&files.cert, &issued.certificate)?;
         write_secret(&files.key, &issued.key)
     }
@@ -108,7 +129,19 @@ impl Folder {
             };
             [config, ca, cert, key]
         };
-        files(self).iter().zip(files(to)).try_for_each(|(from, to)| write_secret(&to, &read(from)?))
+        files(self).iter().zip(files(to)).try_for_each(|(from, to)| write_secret(&to, &read(from)?))?;
+        to.write_revocations(holder, &self.revocations()?)
+    }
+
+    fn write_revocations(&self, holder: Identity, revoked: &Revocations) -> Result<()> {
+        if *revoked == Revocations::default() {
+            return Ok(());
+        }
+        write_secret(&self.revocation_file(holder), &revocation_list::format(revoked))
+    }
+
+    fn revocation_file(&self, holder: Identity) -> PathBuf {
+        revocation_list::beside(&self.files_of(holder).ca)
     }
 
     fn files_of(&self, holder: Identity) -> TlsFiles {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use synod_client::{Client, Error, Status};
 use synod_runtime::admin::{self, StoreStatus};
-use synod_types::{Addresses, Epoch, MemberId, Membership, Position};
+use synod_types::{Addresses, Epoch, MemberId, Membership, Position, Revocations};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -113,6 +113,13 @@ impl Survey {
     pub fn membership(&self) -> Option<&Membership> {
         let (_, status) = self.best_log_node().ok()?;
         Some(&status.view.membership).filter(|membership| !membership.members().is_empty())
+    }
+
+    /// The revocations that at least two log nodes report. They are kept in files for good, so one
+    /// node's word is not enough: it may be a removed member, which says that the others were removed.
+    pub fn agreed_revocations(&self) -> Revocations {
+        let answered = self.0.values().filter_map(|seen| seen.log.as_ref().ok());
+        Revocations::seconded(&answered.map(|status| status.view.membership.revoked()).collect::<Vec<_>>())
     }
 
     /// Those in the membership, or if that is unknown, everyone who was asked.

@@ -79,7 +79,9 @@ async fn no_step_and_no_order_locks_out_a_member_or_the_administrator() {
     let cluster = Cluster::start().await;
     let (admin, two) = (cluster.admin(1), MemberId::new(2));
     let last = Serial { generation: u32::MAX, renewal: u32::MAX };
-    for holder in [Identity::Admin, Identity::Router, Identity::Member(two)] {
+    for holder in
+        [Identity::Admin, Identity::Router, Identity::Member(two), Identity::Member(MemberId::new(9))]
+    {
         assert!(admin.revoke(holder, last).await.unwrap_err().to_string().contains("still uses"));
     }
     let huge =
