@@ -48,6 +48,28 @@ We looked for a rule by which one message can condemn only a minority, and built
 All but the last would also be defeated by a second message. `member force` mends the harm, and loses nothing if every
 member answers.
 
+### First-hand knowledge and hearsay
+
+One more rule looked as if it would confine a message's harm to its recipient. A node keeps what it has seen itself apart
+from what it was told. It passes on only the first, and hearsay merely stops it from counting that peer. The survey's argument
+needs no more, since whoever cancels a forgotten vote has seen the new boot. We tried it as a change of ten lines, in the
+scripted simulator, and did not keep it.
+
+| story | as it is | with hearsay kept apart |
+|---|---|---|
+| Of three, one message misstates the third member | It takes a new identity, and the leader stays | Nobody does. The recipient goes on distrusting it |
+| One message misstates its sender and the third member | No leader after 30 lease periods | The same: the sender gives up its vote, and the other two cannot count each other |
+| One message misstates its sender and its recipient | No leader | The same. Both accounts are first-hand, so two votes go |
+| Of five, B is rolled back, and the leader that saw it further on loses its disk | B takes a new identity and catches up | After 60 lease periods B is still shunned and behind, and nobody has told it |
+| The two stories in `scripts/disks.rs` in which only hearsay knows better, and no survey is made | Pass | **An acknowledged commit is lost** |
+| One number inflated, in each field of each message | The cluster recovers | One altered nonce in a survey's answer stops it |
+
+So the rule does not keep its promise, and it costs commits. Followers hear little from each other, so what they know of one
+another comes mostly through the leader, and the leader's failure is just when it is needed. Distrust also needs an end, and the
+only safe one is that the accused takes a new identity. As things are, one wrong field belongs to one account and costs one vote,
+which comes back by itself. A majority takes two wrong accounts, and a bug that makes those would make them in the next
+message too.
+
 ## Epochs that look forced
 
 A forced recovery takes its epoch from the time of day, and must be heard at once. So epochs up to `Epoch::LAST_FROM_CLOCK`
