@@ -52,6 +52,18 @@ turn, two or three of each. The machine was shared, at load averages of 35 to 12
 | store port, likewise | | 87%, 70% |
 | SQL port, as many as it takes: 3,000 before, 900 after | 5% | 74%, 79% |
 
-Two figures are two series of runs. **The last three rows miss the aim of a tenth** on so few cores. Each flood is confined to one
+On 32 quiet cores (f7ec31d; `bench/crowds --rounds 1 --cores 0-27 --crowd-cores 28-31`, three times, 10 s each) the cluster was
+saturated at 95,000 to 104,000 payments a second. The run with no crowd always came first, on the emptiest tables.
+
+| crowd at the primary | share of the rate, in each run | p99, against 5.7 to 5.9 ms |
+|---|--:|--:|
+| 5,000 routers | 91%, 94%, 98% | 6.4 to 6.6 ms |
+| log port, 11,000 to 13,000 hellos a second | 87%, 87%, 95% | 7.6 to 7.8 ms |
+| store port, 11,000 to 14,000 | 85%, 90%, 96% | 7.1 to 7.8 ms |
+| SQL port, about 900 | 79%, 88%, 96% | 7.6 to 8.3 ms |
+
+So routers are within a tenth, and **unthrottled floods are not**, in two runs of three.
+
+In the first table, two figures are two series of runs. **The last three rows miss the aim of a tenth** on so few cores. Each flood is confined to one
 thread, which took a quarter to a half of a core, and that is much of three. At the cluster's ports the cost is now accepting
 and closing sockets, which only a filter in the kernel would remove. A flood at the SQL port also still slows TLS logins.
