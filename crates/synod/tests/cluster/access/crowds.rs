@@ -105,5 +105,7 @@ async fn handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments() 
     let (before, niceness) = thread_named(&cluster, store(1), "sql-handshakes");
     assert!(niceness == 19 || niceness > thread_named(&cluster, store(1), "worker").1);
     assert!(logs_in_trusting(&cluster, &cluster.folder.path().join("tls/admin/ca.pem")).await);
-    assert!(thread_named(&cluster, store(1), "sql-handshakes").0 > before);
+    // On a busy machine a thread that gives way may take a while to get back to sleep.
+    let has_worked = async || thread_named(&cluster, store(1), "sql-handshakes").0 > before;
+    wait_until("that thread to have worked", has_worked).await;
 }
