@@ -7,33 +7,15 @@ file lists those changes.
 | test | what changed, and why | checked |
 |---|---|---|
 | `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | Checked by a reviewer who did not write it, against 5b3795b. Three lines differ, each only in whose certificate it shows. The same nodes are asked, a follower among them, and faults, timing and assertions are unchanged. The first test's watcher now has the administrator's certificate too, which takes the same path as a member's. As strict |
-| `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | pending |
-| `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | pending |
-| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after, and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter |
-| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | As strict: the properties and actions are the same. `--led --changes 2` has 4,672 states, against 6,146, since the core now refuses a removal before followers have reported; `--changes 1 --crashes 1` has 677 in both. Copies are not checked here |
-| the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | pending |
-| `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
-| `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
-| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
-| the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
-| `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | pending |
-| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass |
-| `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | pending |
-| `faults`, seeds that set `log.rejoin=strict` | The setting is gone. Those seeds delete the receipt at every stop, which has the same effect. A power cut deletes it too, and so does every other rollback | pending |
-| `every_crash_leaves_a_prefix_of_the_writes_and_the_vote` | Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write | pending |
-| `force_ends_the_wait_of_members_that_have_rebooted`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | pending |
-| `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | pending |
-| `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | pending |
-| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
 | `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | As strict: it tests the purpose of the old assertion, that neither old disk can vote, and also that both keep their logs. The rest is unchanged |
 | `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | As strict: seeds, faults, byte limits and assertions are the same. The helper `transfer` now does nothing if the import is refused, but both logs hold the whole chain in the random test, so it never is |
-| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | pending |
-| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | pending |
+| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after, and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter |
+| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | As strict: the properties and actions are the same. `--led --changes 2` has 4,672 states, against 6,146, since the core now refuses a removal before followers have reported; `--changes 1 --crashes 1` has 677 in both. Copies are not checked here |
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who does |
 | `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
 | `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
 | `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | pending |
-| the simulator's oracle and database | A base keeps only the last 1,024 epochs, so it is compared with that many rows of the true table, which the oracle works out from its entries. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
+| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed ever forgets an epoch; only the scripts and one cluster test do |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)) |
 | `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass |
 | `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | Stricter: the story now has all four kinds of old disk, each with and without a reboot |
@@ -41,7 +23,6 @@ file lists those changes.
 | `every_crash_leaves_a_prefix_of_the_writes_and_the_vote` | Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write | Stricter: the assertion that no crash costs the vote now covers receipts too. Seeds and faults are the same |
 | `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | As strict: every restart that surveyed in the message being tested still does, and the assertions are the same, including the count of twenty kinds of message |
 | `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | As strict without a reboot: a copy that is the same as what it replaces has forgotten nothing. Across a reboot the survey takes over, which `files_restored_in_place_before_a_reboot_cost_no_commit` tests on real processes |
-| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | pending |
 | `filling_disks`: the leader's disk, and the primary store's | They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands. These two first kill the other stores, so that nobody can take over; their assertions are the same | pending |
 | `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | pending |
 | `sim`, the size of the epoch table | One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same | pending |
@@ -49,3 +30,4 @@ file lists those changes.
 | the Python in `crates/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (f308725). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | pending |
 | `log/*` (the test engine, `mangled_batches`, `lease`, `strangers`), `advice` | They follow the client library and the new words: `send` is `append_unordered`, each append must now succeed, a second attachment is matched by type and not by text, the oversized frame is a plain string, and status says "sent" for "lent". Steps, timing and seeds are the same | pending |
 | `access::removal`: the store without its log node, the member that slept, and the new router | A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs | pending |
+| `access::crowds::handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments` | It read a thread's count of sleeps straight after a login, and failed once on a busy machine, where that low-priority thread had not slept again yet. It now waits for the count to rise | pending |
