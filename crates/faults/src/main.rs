@@ -53,12 +53,12 @@ enum Task {
         #[command(flatten)]
         shape: Shape,
     },
-    /// Play a named scenario at full size (needs root, for a network namespace)
+    /// Play a named scenario (needs root, for a network namespace)
     Scenario {
         /// How many members
         #[arg(long, global = true, default_value_t = 3)]
         members: u8,
-        /// Payments a second
+        /// Payments a second, in the first four scenarios
         #[arg(long, global = true, default_value_t = 30_000)]
         rate: u64,
         #[command(subcommand)]
@@ -107,6 +107,14 @@ enum Scenario {
         #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
         duration: Duration,
     },
+    /// The cluster shrinks to three members of which one has the data, and then loses that one
+    Shrink,
+    /// Disks are rolled back beneath their file systems, while every member that knows better is down
+    UnseenRollback,
+    /// The primary's disk fills up, and then everybody's
+    FullDisks,
+    /// Clocks are set days ahead, and outcomes must still be known
+    WrongClock,
 }
 
 #[derive(Args)]
@@ -160,7 +168,7 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
                 lease: "1s",
                 settings: vec![],
             };
-            play(&Stage { rig, rate, out }, scenario).map(announce)
+            play(Stage { rig, rate, out }, scenario).map(announce)
         }
         Task::Record(recording) => record(synod()?, &out, recording).map(announce),
         Task::Check { history } => {
@@ -193,14 +201,18 @@ fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
     passed
 }
 
-fn play(stage: &Stage, scenario: Scenario) -> Result<Summary> {
+fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
     enter_namespaces()?;
     raise_file_limit();
     match scenario {
-        Scenario::StalePrimary => scenario::stale_primary(stage),
-        Scenario::ReturningPrimary => scenario::returning_primary(stage),
-        Scenario::Failover { failures, trials } => scenario::failover(stage, &failures, trials),
-        Scenario::Steady { duration } => scenario::steady(stage, duration),
+        Scenario::StalePrimary => scenario::stale_primary(&stage),
+        Scenario::ReturningPrimary => scenario::returning_primary(&stage),
+        Scenario::Failover { failures, trials } => scenario::failover(&stage, &failures, trials),
+        Scenario::Steady { duration } => scenario::steady(&stage, duration),
+        Scenario::Shrink => scenario::shrink(stage),
+        Scenario::UnseenRollback => scenario::unseen_rollback(stage),
+        Scenario::FullDisks => scenario::full_disks(stage),
+        Scenario::WrongClock => scenario::wrong_clock(stage),
     }
 }
 

@@ -18,6 +18,8 @@ use crate::recorder::wait_until;
 
 /// `synod status` promises an answer in 2 s; the rest is for a busy machine.
 const STATUS_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a system tool may take.
+pub const TOOL_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Where the cluster is, and how to get in.
 pub struct Target {
@@ -174,7 +176,7 @@ pub fn finish_or_interrupt(
 
 /// Runs a system tool, such as `mount`, that must succeed.
 pub fn tool(command: &mut Command) -> Result<()> {
-    let output = finish(command, Duration::from_secs(120))?;
+    let output = finish(command, TOOL_PATIENCE)?;
     output.into_result().map(drop).with_context(|| format!("{command:?}"))
 }
 

@@ -14,7 +14,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Process;
-use crate::target::tool;
+use crate::target::{TOOL_PATIENCE, finish, tool};
 
 /// Sparse, and several times what a run writes.
 const IMAGE_BYTES: u64 = 2 << 30;
@@ -74,6 +74,15 @@ impl Disk {
     /// Leaves the bare image.
     pub fn unmount(&self) -> Result<()> {
         tool(Command::new("umount").arg(&self.0))
+    }
+
+    /// Takes up all of the file system's room but `spared` bytes, until the file that it returns is removed.
+    pub fn fill(&self, spared: u64) -> Result<PathBuf> {
+        let room = finish(Command::new("df").args(["--output=avail", "-B1"]).arg(&self.0), TOOL_PATIENCE)?;
+        let room: u64 = room.into_result()?.split_whitespace().last().unwrap_or_default().parse()?;
+        let filler = self.0.join("filler");
+        tool(Command::new("fallocate").args(["-l", &room.saturating_sub(spared).to_string()]).arg(&filler))?;
+        Ok(filler)
     }
 
     /// Empties a process's folder.

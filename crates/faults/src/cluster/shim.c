@@ -1,8 +1,8 @@
 // Preloaded into each process under test, so that faults need no hooks in the system itself.
 //
 // It gives the process's connections a source address that names it, or sends them through the harness's relay.
-// And it lets the harness slow the process's disk, fail it, kill the process at a chosen disk operation, or hide
-// from it that time has passed.
+// And it lets the harness slow the process's disk, fail it, kill the process at a chosen disk operation, hide
+// from it that time has passed, or set its clock ahead.
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -21,7 +21,7 @@
 // A file shared with the harness; the order is that of `Knob` in shim.rs.
 static struct {
     atomic_int process, first_port, relay_port, sync_delay_ms, sync_error, write_error, sync_skipped, clock_lag_s,
-        operations_left;
+        clock_ahead_h, operations_left;
 } unset, *knobs = &unset;
 
 enum { CLUSTER_PORTS = 50 };
@@ -59,6 +59,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         result = REAL(clock_gettime)(clock, time);
     } while (lag != knobs->clock_lag_s);
     if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)) time->tv_sec -= lag;
+    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE))
+        time->tv_sec += knobs->clock_ahead_h * 3600L;
     return result;
 }
 

@@ -31,6 +31,8 @@ pub enum Knob {
     SyncSkipped,
     /// How far the monotonic clock is behind.
     ClockLagSeconds,
+    /// How far the time of day is ahead.
+    ClockAheadHours,
     /// Counts fsyncs, renames, truncations and removals down; the last is a SIGKILL instead.
     OperationsLeft,
 }

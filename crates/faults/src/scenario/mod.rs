@@ -1,25 +1,34 @@
-//! The named scenarios, at full size. `synod load` supplies the peak rate, while the recorded workload runs beside it.
+//! The named scenarios, each played under the recorded workload. In those at full size, `synod load` adds the peak rate.
 
+mod clock;
 mod failover;
+mod full;
 mod load;
 mod pipeline;
 mod returning;
+mod rollback;
+mod shrink;
 mod stale;
 mod steady;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 
 use crate::cluster::{Cluster, Rig};
 use crate::history::Member;
+use crate::recorder::wait_until;
 use crate::report::Summary;
 use crate::trial::Trial;
-use crate::workload::{Context, Mix, WRITE_PATIENCE};
+use crate::workload::{Context, HEALTH_PATIENCE, Mix, WRITE_PATIENCE};
 
+pub use self::clock::wrong_clock;
 pub use self::failover::{Failure, failover};
+pub use self::full::full_disks;
 pub use self::returning::returning_primary;
+pub use self::rollback::unseen_rollback;
+pub use self::shrink::shrink;
 pub use self::stale::stale_primary;
 pub use self::steady::steady;
 
@@ -43,9 +52,30 @@ impl Stage {
         mix: Mix,
         play: impl FnOnce(&Cluster, &Context) -> Result<()>,
     ) -> Result<Summary> {
-        let title = format!("{name}, {} members, beside {} payments a second", self.rig.members, self.rate);
+        let title = format!("{name}, {} members", self.rig.members);
         Trial { title, dir: &self.out.join(name), rig: self.rig.clone(), mix, seed: 0 }.conduct(play)
     }
+
+    /// The same, with these settings.
+    fn with(mut self, settings: &[&str]) -> Stage {
+        self.rig.settings.extend(settings.iter().map(|&setting| setting.into()));
+        self
+    }
+
+    /// The same, with a file system for each member.
+    fn with_images(mut self) -> Stage {
+        self.rig.images = true;
+        self
+    }
+}
+
+/// Waits until a log that keeps little has been trimmed beyond all that it holds now.
+fn outgrow_retention(context: &Context) -> Result<()> {
+    const TRANSACTIONS: u64 = 10_000;
+    let enough = context.recorder.highest_acknowledged() + TRANSACTIONS;
+    let grown = || context.recorder.highest_acknowledged() >= enough;
+    ensure!(wait_until(HEALTH_PATIENCE, Duration::from_millis(50), grown), "the log hardly grows");
+    Ok(())
 }
 
 fn primary(context: &Context) -> Result<Member> {

@@ -1,7 +1,6 @@
 //! The planned changes. A command may fail while another fault is in place, but must succeed if it is repeated.
 
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::Result;
 
@@ -10,11 +9,8 @@ use super::inject::Injector;
 use crate::cluster::Process;
 use crate::history::Member;
 use crate::promise::Promise;
-use crate::recorder::wait_until;
-use crate::target::{Output, finish};
-use crate::workload::HEALTH_PATIENCE;
+use crate::workload::COMMAND_PATIENCE;
 
-const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
 const HIGHEST_MEMBER: Member = 9;
 
 impl Injector<'_> {
@@ -47,7 +43,7 @@ impl Injector<'_> {
     pub(super) fn add_member(&self) -> Result<()> {
         let newcomer = self.newcomer();
         let mut add = self.context.target.command(&["member", "add", &newcomer.to_string(), "--no-start"]);
-        if self.change(&mut add, |members| members.contains(&newcomer)) {
+        if self.context.change_members(&mut add, |members| members.contains(&newcomer)) {
             self.cluster.run_newcomer(newcomer)?;
         }
         Ok(())
@@ -61,7 +57,7 @@ impl Injector<'_> {
         // With --dir the command would stop them.
         let mut remove = Command::new(&self.context.target.synod);
         remove.args(["member", "remove", &leaver.to_string(), "--config"]).arg(self.cluster.admin_config());
-        if self.change(&mut remove, |members| !members.contains(&leaver)) {
+        if self.context.change_members(&mut remove, |members| !members.contains(&leaver)) {
             std::thread::sleep(self.fault.lasts);
             self.context.target.members.write().remove(&leaver);
             self.cluster.supervisor.stop(&processes, libc::SIGKILL);
@@ -81,17 +77,5 @@ impl Injector<'_> {
         let mut last_added = self.ledger.last_added.lock();
         *last_added = highest.max(*last_added);
         *last_added + 1
-    }
-
-    /// Repeats a command until it succeeds, or until the list of members shows that an earlier try did.
-    fn change(&self, command: &mut Command, done: impl Fn(&[Member]) -> bool) -> bool {
-        let mut last = Ok(String::new());
-        let changed = wait_until(HEALTH_PATIENCE, Duration::from_millis(500), || {
-            last = finish(command, COMMAND_PATIENCE).and_then(Output::into_result);
-            let listed = || self.context.target.status().ok().filter(|status| status.primary.is_some());
-            last.is_ok()
-                || listed().is_some_and(|status| done(&Vec::from_iter(status.members.iter().map(|m| m.id))))
-        });
-        self.context.recorder.require(Promise::Recovers, changed, || format!("{command:?}: {last:?}"))
     }
 }

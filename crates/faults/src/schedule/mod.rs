@@ -157,7 +157,7 @@ pub struct Plan {
 }
 
 /// Small enough that a run trims its logs many times, and a member that is down for seconds needs a checkpoint.
-const SMALL_RETENTION: [&str; 5] = [
+pub const SMALL_RETENTION: [&str; 5] = [
     "log.segment_size=128KiB",
     "log.retention_minimum=1MiB",
     "log.retention_budget=2MiB",
@@ -166,7 +166,7 @@ const SMALL_RETENTION: [&str; 5] = [
 ];
 
 /// For [`Mix::Heavy`]: a few seconds of its log.
-const MIDDLING_RETENTION: [&str; 4] = [
+pub const MIDDLING_RETENTION: [&str; 4] = [
     "log.segment_size=4MiB",
     "log.retention_minimum=32MiB",
     "log.retention_budget=96MiB",

@@ -9,6 +9,7 @@ mod tail;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{Scope, ScopedJoinHandle};
@@ -23,13 +24,15 @@ use self::session::{Failure, Session};
 use self::writer::{Manner, Route};
 use crate::history::{Answer, Member, Position, Transaction};
 use crate::promise::Promise;
-use crate::recorder::Recorder;
-use crate::target::Target;
+use crate::recorder::{Recorder, wait_until};
+use crate::target::{Output, Target, finish};
 
 /// How long a healed cluster gets to take a write. Generous, because this asks whether it does, not how soon.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a healed cluster gets to bring every member back, rebuilds included.
 pub const HEALTH_PATIENCE: Duration = Duration::from_secs(90);
+/// How long one try of a switchover or a member change may take.
+pub const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A scenario asks about 70,000 IDs, which would keep one session busy for half a minute.
 const LOOKUPS_PER_SESSION: usize = 4000;
@@ -113,6 +116,18 @@ impl Context {
             let health = self.target.await_health(self.recorder.highest_acknowledged(), HEALTH_PATIENCE);
             self.recorder.observe(Promise::Recovers, health)
         }
+    }
+
+    /// Repeats a command until it succeeds, or until the list of members shows that an earlier try did.
+    pub fn change_members(&self, command: &mut Command, done: impl Fn(&[Member]) -> bool) -> bool {
+        let mut last = Ok(String::new());
+        let changed = wait_until(HEALTH_PATIENCE, Duration::from_millis(500), || {
+            last = finish(command, COMMAND_PATIENCE).and_then(Output::into_result);
+            let listed = || self.target.status().ok().filter(|status| status.primary.is_some());
+            last.is_ok()
+                || listed().is_some_and(|status| done(&Vec::from_iter(status.members.iter().map(|m| m.id))))
+        });
+        self.recorder.require(Promise::Recovers, changed, || format!("{command:?}: {last:?}"))
     }
 
     fn running(&self) -> bool {
