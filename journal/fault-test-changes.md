@@ -32,3 +32,4 @@ file lists those changes.
 | `access::removal`: the store without its log node, the member that slept, and the new router | A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs | pending |
 | `access::crowds::handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments` | It read a thread's count of sleeps straight after a login, and failed once on a busy machine, where that low-priority thread had not slept again yet. It now waits for the count to rise | pending |
 | `synod-faults`, and its stories | Only additions: four scenarios, and `--races`. What a seed or a story draws, does and checks is unchanged. The retry of a member change moved so that a scenario can use it, the preloaded library has one more knob, which seeds leave off, and plots no longer have the rate in their titles | pending |
+| `forgotten_epochs::a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch` | It failed in about two runs of three, waiting for the returning store to be told that its epoch was forgotten. The store was told the true end of the epoch instead: the test had seen only one log node forget it, and had restarted both since. It now waits until both have. Its faults and assertions are the same | pending |

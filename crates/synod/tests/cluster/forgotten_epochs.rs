@@ -42,6 +42,11 @@ async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
     }
 
     set_lease(&cluster, Duration::from_secs(1)).await;
+    // Each node forgets in its own time, and after a restart only once it has heard of the stores' flushes.
+    for log in &logs {
+        let has_forgotten = async || matches!(log.closed_at(epoch).await, Err(Error::Forgotten { .. }));
+        wait_until("both to have forgotten the epoch", has_forgotten).await;
+    }
 
     cluster.restart_member(1).await;
     cluster.wait_for_output(store(1), "the log has forgotten").await;
