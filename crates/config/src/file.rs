@@ -13,7 +13,7 @@ use toml::{Table, Value};
 /// The `version` of the files that this build reads and writes.
 pub const VERSION: u32 = 2;
 
-/// A configuration that cannot be used, and how to mend it.
+/// A configuration that cannot be used, and how to fix it.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", path.display())]
 pub struct ConfigError {
@@ -23,7 +23,7 @@ pub struct ConfigError {
 
 /// What every kind of configuration file can do.
 pub trait ConfigFile: Serialize + DeserializeOwned {
-    /// Refuses values that are out of range or do not fit together, saying how to mend them.
+    /// Refuses values that are out of range or do not fit together, saying how to fix them.
     fn check(&self) -> Result<(), String>;
 
     /// Makes every relative path start at `folder`.

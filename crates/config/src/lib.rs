@@ -3,7 +3,7 @@
 //!
 //! What [`ConfigFile::load`] returns has been checked: its version is ours, it has no unknown key,
 //! every value is in range, its paths are absolute, and it listens beyond loopback only with
-//! credentials. Every refusal names the file and the key, and says how to mend it.
+//! credentials. Every refusal names the file and the key, and says how to fix it.
 //!
 //! `docs/configuration.md` describes each key.
 

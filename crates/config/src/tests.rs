@@ -45,7 +45,7 @@ fn settings_need_no_quotes() {
 }
 
 #[test]
-fn each_refusal_says_how_to_mend_it() {
+fn each_refusal_says_how_to_fix_it() {
     for (setting, advice) in [
         ("version=1", "run the Synod that wrote the file"),
         ("leese=1s", "expected one of `version`"),

@@ -7,7 +7,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::drive::Run;
 use crate::servers::Errand;
 use crate::workload::OPENING_BALANCE;
-use crate::{Args, Report};
+use crate::{Args, LoadReport};
 
 const EVERY: Duration = Duration::from_secs(1);
 
@@ -47,7 +47,7 @@ impl Alongside {
         this
     }
 
-    pub fn conclude(self, report: &mut Report) {
+    pub fn conclude(self, report: &mut LoadReport) {
         (report.large_transactions, report.scans) = (self.large_transactions.0, self.scans.0);
         for (what, fault) in [("a large transaction", self.large_transactions.1), ("a scan", self.scans.1)] {
             fault.into_iter().for_each(|fault| report.check.fault(format!("{what} failed: {fault}")));

@@ -12,7 +12,7 @@ use serde::Serialize;
 use synod_wire::Value;
 
 use crate::servers::{Errand, Servers};
-use crate::tally::{Fate, Ledger};
+use crate::tally::{Ledger, Outcome};
 use crate::workload::{Tables, Workload};
 use crate::{PaymentKind, block_on};
 
@@ -110,14 +110,14 @@ impl<'a> Audit<'a> {
         let (mut rest, mut due_entries) = (rows.iter().peekable(), Vec::new());
         let (mut missing, mut unknown) = (0, 0);
         for id in ids.clone() {
-            let (fate, row) = (self.ledger.fate(id), rest.next_if(|row| row.first() == Some(&int(id))));
-            unknown += u64::from(fate == Fate::Unknown);
-            match (fate, row) {
-                (Fate::Committed, None) => {
+            let (outcome, row) = (self.ledger.outcome(id), rest.next_if(|row| row.first() == Some(&int(id))));
+            unknown += u64::from(outcome == Outcome::Unknown);
+            match (outcome, row) {
+                (Outcome::Committed, None) => {
                     missing += 1;
                     self.fault(format!("payment {id} was acknowledged, but is not there"));
                 }
-                (Fate::Absent, Some(_)) => {
+                (Outcome::Absent, Some(_)) => {
                     self.fault(format!("payment {id} is there, but was refused or never sent"))
                 }
                 (_, Some(row)) => self.payment(id, row, &mut due_entries),
@@ -193,7 +193,7 @@ fn int(number: u64) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tally::Fates;
+    use crate::tally::Outcomes;
     use crate::workload::tests::workload;
 
     const OPENING_BALANCE: i64 = 1000;
@@ -202,10 +202,10 @@ mod tests {
     /// in `present`, until `spoil` has been at the payments, entries and accounts.
     fn faults(present: &[u64], spoil: impl Fn(&mut [Vec<Vec<Value>>; 3])) -> String {
         let workload = workload("--accounts 5 --payment double-entry");
-        let mut fates = Fates::default();
+        let mut outcomes = Outcomes::default();
         (0..)
-            .zip([Fate::Committed, Fate::Committed, Fate::Unknown])
-            .for_each(|(id, fate)| fates.set(id, fate));
+            .zip([Outcome::Committed, Outcome::Committed, Outcome::Unknown])
+            .for_each(|(id, outcome)| outcomes.set(id, outcome));
 
         let (payments, entries): (Vec<_>, Vec<_>) = present.iter().map(|&id| rows_of(&workload, id)).unzip();
         let changes = || present.iter().flat_map(|&id| workload.payment(id).changes());
@@ -214,7 +214,7 @@ mod tests {
         let mut tables = [payments, entries.concat(), accounts];
         spoil(&mut tables);
 
-        let (ledger, mut verdict) = (Ledger(vec![fates]), Verdict::default());
+        let (ledger, mut verdict) = (Ledger(vec![outcomes]), Verdict::default());
         let audit = Audit::new(&workload, &ledger, &[OPENING_BALANCE; 5], &mut verdict);
         audit.payments(0..ledger.end(), &tables[0], &tables[1]);
         audit.accounts(1..6, &tables[2]);

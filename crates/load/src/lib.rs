@@ -28,7 +28,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::args::{Args, PaymentKind, Rate, Skew, Style, Target};
 pub use crate::check::Verdict;
-pub use crate::report::{Gap, Latency, Report, Second};
+pub use crate::report::{Gap, Latency, LoadReport, Second};
 use crate::servers::Servers;
 use crate::workload::Workload;
 
@@ -58,7 +58,7 @@ pub fn run(args: &Args, target: &Target) -> anyhow::Result<()> {
 
 /// Makes the tables, pays for the duration or until `stop` is set, and checks. It blocks, on
 /// runtimes of its own: call it from a plain thread.
-pub fn measure(args: &Args, target: &Target, stop: &AtomicBool) -> anyhow::Result<Report> {
+pub fn measure(args: &Args, target: &Target, stop: &AtomicBool) -> anyhow::Result<LoadReport> {
     let progress = |line: String| {
         if !args.quiet {
             eprintln!("{line}");

@@ -17,7 +17,7 @@ const VERSION: u32 = 1;
 
 /// One run. Apart from `series` and `check`, it leaves out the warm-up.
 #[derive(Clone, Debug, Serialize)]
-pub struct Report {
+pub struct LoadReport {
     /// Of this layout.
     pub version: u32,
     /// What each payment wrote.
@@ -112,7 +112,7 @@ impl Second {
     }
 }
 
-impl Report {
+impl LoadReport {
     pub(crate) fn new(args: &Args, workload: &Workload, unix_time: Duration) -> Self {
         Self {
             version: VERSION,
@@ -162,7 +162,7 @@ impl fmt::Display for Second {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for LoadReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (payment, skew, style) = (spelled(self.payment), spelled(self.skew), spelled(self.style));
         let offered = self.offered.map_or("closed loop".into(), |rate| format!("{rate}/s offered"));

@@ -72,7 +72,7 @@ pub fn milliseconds(span: Duration) -> f64 {
 
 /// What the servers have said about a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum Outcome {
     /// It was never sent, or refused every time: it must not be there.
     Absent,
     /// An answer was lost: it may be there or not.
@@ -81,37 +81,37 @@ pub enum Fate {
     Committed,
 }
 
-/// The fates of one thread's payments, in two bits each.
+/// The outcomes of one thread's payments, in two bits each.
 #[derive(Default)]
-pub struct Fates(Vec<u8>);
+pub struct Outcomes(Vec<u8>);
 
-impl Fates {
-    pub fn get(&self, index: u64) -> Fate {
+impl Outcomes {
+    pub fn get(&self, index: u64) -> Outcome {
         match self.0.get((index / 4) as usize).map_or(0, |four| four >> (index % 4 * 2) & 3) {
-            0 => Fate::Absent,
-            1 => Fate::Unknown,
-            _ => Fate::Committed,
+            0 => Outcome::Absent,
+            1 => Outcome::Unknown,
+            _ => Outcome::Committed,
         }
     }
 
-    pub fn set(&mut self, index: u64, fate: Fate) {
+    pub fn set(&mut self, index: u64, outcome: Outcome) {
         let (at, shift) = ((index / 4) as usize, index % 4 * 2);
         self.0.resize(self.0.len().max(at + 1), 0);
-        self.0[at] = self.0[at] & !(3 << shift) | (fate as u8) << shift;
+        self.0[at] = self.0[at] & !(3 << shift) | (outcome as u8) << shift;
     }
 }
 
-/// The fate of every payment. Of `n` threads, thread `t` made payments `t`, `t + n` and so on.
-pub struct Ledger(pub Vec<Fates>);
+/// The outcome of every payment. Of `n` threads, thread `t` made payments `t`, `t + n` and so on.
+pub struct Ledger(pub Vec<Outcomes>);
 
 impl Ledger {
-    pub fn fate(&self, id: u64) -> Fate {
+    pub fn outcome(&self, id: u64) -> Outcome {
         let threads = self.0.len() as u64;
         self.0[(id % threads) as usize].get(id / threads)
     }
 
     /// Every payment from here on is absent.
     pub fn end(&self) -> u64 {
-        (self.0.iter().map(|fates| fates.0.len()).max().unwrap_or(0) * 4 * self.0.len()) as u64
+        (self.0.iter().map(|outcomes| outcomes.0.len()).max().unwrap_or(0) * 4 * self.0.len()) as u64
     }
 }

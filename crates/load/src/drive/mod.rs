@@ -17,10 +17,10 @@ use crate::alongside::Alongside;
 use crate::servers::Servers;
 use crate::tally::{Ledger, Tally};
 use crate::workload::Workload;
-use crate::{Args, Report, Second, block_on};
+use crate::{Args, LoadReport, Second, block_on};
 
 /// How often a thread that waits for the run to start or end looks.
-const GLANCE: Duration = Duration::from_millis(10);
+const POLL_EVERY: Duration = Duration::from_millis(10);
 
 /// How long all the connections may take to open.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
@@ -64,14 +64,14 @@ impl Run {
     /// Waits for the start, and says whether there is anything to run.
     pub async fn started(&self) -> bool {
         while self.start.get().is_none() {
-            tokio::time::sleep(GLANCE).await;
+            tokio::time::sleep(POLL_EVERY).await;
         }
         !self.end().is_zero()
     }
 
     pub async fn ended(&self) {
         while self.now() < self.end() {
-            tokio::time::sleep(GLANCE).await;
+            tokio::time::sleep(POLL_EVERY).await;
         }
     }
 
@@ -91,14 +91,14 @@ impl Run {
             && began.elapsed() < CONNECT_PATIENCE
             && !stop.load(Relaxed)
         {
-            sleep(GLANCE);
+            sleep(POLL_EVERY);
         }
         let connected = self.connected.load(Relaxed);
         if connected < wanted {
             self.end_now();
         }
         // Far enough ahead for every thread to have seen it.
-        self.start.get_or_init(|| Instant::now() + 3 * GLANCE);
+        self.start.get_or_init(|| Instant::now() + 3 * POLL_EVERY);
         if connected < wanted {
             bail!(
                 "only {connected} of {wanted} connections opened ({}); lower --connections",
@@ -109,14 +109,14 @@ impl Run {
     }
 
     /// Adds a second to `report` as each passes, and returns the sum of those after the warm-up.
-    fn watch(&self, report: &mut Report, stop: &AtomicBool, progress: &impl Fn(String)) -> Tally {
+    fn watch(&self, report: &mut LoadReport, stop: &AtomicBool, progress: &impl Fn(String)) -> Tally {
         let (mut measured, mut from) = (Tally::default(), Duration::ZERO);
         while from < self.end() {
             let warming_up = from < self.args.warmup;
             let next =
                 if warming_up { self.args.warmup } else { Duration::MAX }.min(from + Duration::from_secs(1));
             while let Some(left) = next.min(self.end()).checked_sub(self.now()) {
-                sleep(left.min(GLANCE));
+                sleep(left.min(POLL_EVERY));
                 if stop.load(Relaxed) {
                     self.end_now();
                 }
@@ -141,7 +141,7 @@ pub fn pay(
     servers: &Servers,
     stop: &AtomicBool,
     progress: &impl Fn(String),
-) -> anyhow::Result<(Report, Ledger)> {
+) -> anyhow::Result<(LoadReport, Ledger)> {
     let threads = u64::from(args.thread_count());
     let run = Arc::new(Run {
         args: args.clone(),
@@ -163,16 +163,16 @@ pub fn pay(
         let alongside = scope.spawn(|| block_on(Alongside::run(run, args)));
 
         run.start_when_connected(stop)?;
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed()? + 3 * GLANCE;
-        let mut report = Report::new(args, workload, unix_time);
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed()? + 3 * POLL_EVERY;
+        let mut report = LoadReport::new(args, workload, unix_time);
         let mut measured = run.watch(&mut report, stop, progress);
         report.measured_s = run.end().saturating_sub(args.warmup).as_secs_f64();
         report.rate = measured.committed as f64 / report.measured_s.max(1e-3);
 
-        let mut fates = Vec::new();
+        let mut outcomes = Vec::new();
         for worker in workers {
             let (its_fates, unsent) = worker.join().expect("a worker panicked")?;
-            fates.push(its_fates);
+            outcomes.push(its_fates);
             report.unsent += unsent;
         }
         measured.add(&run.collect());
@@ -184,6 +184,6 @@ pub fn pay(
                 .check
                 .fault(format!("{count} payments were there although every attempt had been refused"));
         }
-        Ok((report, Ledger(fates)))
+        Ok((report, Ledger(outcomes)))
     })
 }

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::worker::{Due, Worker};
 use crate::Style;
 use crate::servers::{code, within};
-use crate::tally::Fate;
+use crate::tally::Outcome;
 use crate::workload::SEPARATOR;
 
 /// Waits before connecting again are drawn from this range, so that connections do not move in step.
@@ -82,13 +82,13 @@ impl Payer {
     /// Makes one attempt. Fails if the connection is of no more use.
     async fn try_payment(&mut self, due: Due, connection: &mut Connection) -> Result<(), Error> {
         let (worker, limit) = (&*self.worker, self.worker.run.servers.timeout);
-        let record = |fate| worker.fates.borrow_mut().set(due.index, fate);
-        let before = worker.fates.borrow().get(due.index);
+        let record = |outcome| worker.outcomes.borrow_mut().set(due.index, outcome);
+        let before = worker.outcomes.borrow().get(due.index);
         // First, because this attempt may be abandoned at any point.
-        record(Fate::Unknown);
+        record(Outcome::Unknown);
 
         let Err(error) = within(limit, self.send(connection)).await else {
-            record(Fate::Committed);
+            record(Outcome::Committed);
             worker.acknowledge(due);
             self.payment = None;
             return Ok(());
@@ -96,7 +96,7 @@ impl Payer {
         *worker.tally().errors.entry(error.code()).or_default() += 1;
         match error.code() {
             Some(code::DUPLICATE_KEY) => {
-                record(Fate::Committed);
+                record(Outcome::Committed);
                 worker.recover(due, before);
                 self.payment = None;
             }

@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use super::pace::{Alarm, Share};
 use super::payer::Payer;
-use super::{GLANCE, Run};
-use crate::tally::{Fate, Fates, Tally};
+use super::{POLL_EVERY, Run};
+use crate::tally::{Outcome, Outcomes, Tally};
 
 /// Payments due within this long of each other share one wake-up. The delay counts against them.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
@@ -41,7 +41,7 @@ const UNSENT_GROUPS: u64 = 10_000;
 pub struct Worker {
     pub run: Arc<Run>,
     pub share: Share,
-    pub fates: RefCell<Fates>,
+    pub outcomes: RefCell<Outcomes>,
     /// The index of the server to use.
     pub server: watch::Sender<usize>,
     /// Whether a connection waits to hear that this server takes writes again.
@@ -59,14 +59,14 @@ pub struct Due {
     pub at: Duration,
 }
 
-/// Returns the fates of this thread's payments, and how many were due but never sent.
-pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Fates, u64)> {
+/// Returns the outcomes of this thread's payments, and how many were due but never sent.
+pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Outcomes, u64)> {
     let alarm = Alarm::new()?;
     let worker = Rc::new(Worker {
         server: watch::Sender::new(run.servers.first),
         run,
         share,
-        fates: RefCell::default(),
+        outcomes: RefCell::default(),
         is_awaited: Cell::new(false),
         reopened: Notify::new(),
         backlog: Semaphore::new(0),
@@ -78,7 +78,7 @@ pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Fates, u64)> {
         payers.spawn_local(Payer::new(worker.clone()).run());
     }
     if !worker.run.started().await {
-        return Ok((Fates::default(), 0));
+        return Ok((Outcomes::default(), 0));
     }
 
     let unsent = match worker.run.args.rate.per_second() {
@@ -87,7 +87,7 @@ pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Fates, u64)> {
     };
     // Whatever is still in flight after this stays unknown in the ledger.
     let _ = timeout(SETTLE_PATIENCE, payers.join_all()).await;
-    Ok((worker.fates.take(), unsent))
+    Ok((worker.outcomes.take(), unsent))
 }
 
 impl Worker {
@@ -132,8 +132,8 @@ impl Worker {
     }
 
     /// Notes that a payment turned out to be there already. That is no sign that writes are flowing.
-    pub fn recover(&self, due: Due, believed: Fate) {
-        self.run.resurrected.fetch_add((believed == Fate::Absent).into(), Relaxed);
+    pub fn recover(&self, due: Due, believed: Outcome) {
+        self.run.resurrected.fetch_add((believed == Outcome::Absent).into(), Relaxed);
         let mut tally = self.tally();
         tally.committed += 1;
         tally.recovered += 1;
@@ -154,11 +154,11 @@ impl Worker {
                 break;
             }
             alarm
-                .sleep(self.share.due(released, rate).saturating_sub(now).clamp(SHORTEST_SLEEP, GLANCE))
+                .sleep(self.share.due(released, rate).saturating_sub(now).clamp(SHORTEST_SLEEP, POLL_EVERY))
                 .await?;
         }
         while self.taken.get() < released && self.run.now() < self.run.end() + BACKLOG_GRACE {
-            sleep(GLANCE).await;
+            sleep(POLL_EVERY).await;
         }
         self.backlog.close();
         Ok(self.abandon(released, rate))
@@ -195,7 +195,7 @@ impl Worker {
     async fn scout(self: Rc<Self>, server: usize) {
         loop {
             let silence = || self.run.now().saturating_sub(self.run.last_acknowledged());
-            sleep(if silence() > OUTAGE { ASK_IN_OUTAGE_EVERY } else { GLANCE }).await;
+            sleep(if silence() > OUTAGE { ASK_IN_OUTAGE_EVERY } else { POLL_EVERY }).await;
             let is_worth_asking = match *self.server.borrow() == server {
                 true => self.is_awaited.get(),
                 false => self.run.start.get().is_none() || silence() > SUSPICIOUS,

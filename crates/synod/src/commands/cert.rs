@@ -13,7 +13,7 @@ use synod_types::MemberId;
 
 use super::{Target, Usage};
 use crate::layout::{Folder, Host};
-use crate::remote::{ANSWER_WITHIN, Remote, Survey};
+use crate::remote::{ANSWER_WITHIN, ClusterPoll, Remote};
 
 /// For a revocation to be chosen, through a failover or two.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -88,8 +88,8 @@ pub async fn run(command: Command) -> Result<()> {
 async fn status(remote: &Remote) -> Result<()> {
     let own = remote.credentials.status();
     ensure!(own.is_some(), "this cluster uses no certificates");
-    let survey = remote.survey(ANSWER_WITHIN).await;
-    let members = survey.certificates().map(|(_, process, status)| (process.to_string(), status.cloned()));
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let members = poll.certificates().map(|(_, process, status)| (process.to_string(), status.cloned()));
     say!("{:<20}  {:<6}  {:<20}  {:<16}  trusts", "process", "serial", "expires", "authority");
     for (process, status) in members.chain([("this command".into(), own)]) {
         let Some(CertificateStatus { own, trusted }) = status else {
@@ -100,7 +100,7 @@ async fn status(remote: &Remote) -> Result<()> {
         let trusted: Vec<String> = trusted.iter().map(ToString::to_string).collect();
         say!("{process:<20}  {serial:<6}  {expires}  {}  {}", own.issuer, trusted.join(" "));
     }
-    for (holder, serial) in survey.membership().iter().flat_map(|membership| membership.revoked().iter()) {
+    for (holder, serial) in poll.membership().iter().flat_map(|membership| membership.revoked().iter()) {
         say!("Revoked: the certificates of {holder} before {serial}.");
     }
     Ok(())
@@ -115,12 +115,12 @@ async fn renew(holders: Vec<Identity>, lifetime: Duration, step: &Step) -> Resul
         let trusts = |status: &CertificateStatus| status.trusted.contains(&authority.id());
         require(&remote(&folder)?, None, "trust the new authority", trusts).await?;
     }
-    let survey = match remote(&folder) {
-        Ok(remote) => remote.survey(ANSWER_WITHIN).await,
-        Err(_) => Survey(Default::default()),
+    let poll = match remote(&folder) {
+        Ok(remote) => remote.poll(ANSWER_WITHIN).await,
+        Err(_) => ClusterPoll(Default::default()),
     };
-    let membership = survey.membership().cloned().unwrap_or_default();
-    let revoked = folder.record_revocations(&survey.agreed_revocations())?.union(membership.revoked());
+    let membership = poll.membership().cloned().unwrap_or_default();
+    let revoked = folder.record_revocations(&poll.agreed_revocations())?.union(membership.revoked());
     for &holder in &holders {
         // A folder that a removed member has left here must not get back in by a renewal.
         let belongs = !matches!(holder, Identity::Member(id) if membership.get(id).is_none());
@@ -155,15 +155,15 @@ pub async fn revoke_removed(folder: &Folder, remote: &Remote, id: MemberId) -> R
     if remote.credentials.status().is_none() {
         return Ok(());
     }
-    let (holder, survey) = (Identity::Member(id), remote.survey(ANSWER_WITHIN).await);
-    let mut keep = survey.membership().map(|it| it.revoked().oldest_valid(holder)).unwrap_or_default();
+    let (holder, poll) = (Identity::Member(id), remote.poll(ANSWER_WITHIN).await);
+    let mut keep = poll.membership().map(|it| it.revoked().oldest_valid(holder)).unwrap_or_default();
     // The removal revoked the generation that the log knew of. But a forced recovery may have made the
     // log forget the member, or an earlier holder of its number.
     if folder.has_certificate(holder) {
         keep = keep.max(folder.certificate(holder)?.serial.next_generation());
     }
     remote.insist(PATIENCE, async |log| log.revoke(holder, keep).await).await?;
-    folder.record_revocations(&survey.agreed_revocations().iter().chain([(holder, keep)]).collect())?;
+    folder.record_revocations(&poll.agreed_revocations().iter().chain([(holder, keep)]).collect())?;
     advise_to_deploy_revocations(folder)
 }
 
@@ -227,8 +227,8 @@ async fn require(
 ) -> Result<()> {
     let deadline = Instant::now() + RELOAD_WITHIN;
     loop {
-        let survey = remote.survey(ANSWER_WITHIN).await;
-        let mut asked = survey.certificates().filter(|(id, ..)| only.is_none_or(|only| only == *id));
+        let poll = remote.poll(ANSWER_WITHIN).await;
+        let mut asked = poll.certificates().filter(|(id, ..)| only.is_none_or(|only| only == *id));
         let Some((_, process, status)) = asked.find(|(.., status)| !status.is_some_and(&is_ready)) else {
             return Ok(());
         };

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::Target;
 use crate::layout::{Folder, Process};
-use crate::remote::{Survey, list};
+use crate::remote::{ClusterPoll, list};
 
 /// Longer than usual: a member that is merely slow must not be given up.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -27,19 +27,19 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
-    let recovery = plan(&remote.survey(ANSWER_WITHIN).await).await?;
+    let recovery = plan(&remote.poll(ANSWER_WITHIN).await).await?;
     explain(&recovery);
     ensure!(args.yes || is_confirmed()?, "nothing was changed; to accept the loss, repeat with --yes");
 
     // The operator may have thought for a long time, and a member may have come back meanwhile.
-    let survey = remote.survey(ANSWER_WITHIN).await;
-    let again = plan(&survey).await?;
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let again = plan(&poll).await?;
     let end = |it: &Recovery| it.safe.0 + it.in_doubt.len() as u64;
     let is_same = again.keep == recovery.keep && end(&again) == end(&recovery) && again.safe >= recovery.safe;
     ensure!(is_same, "the members that answer have changed: run this again");
 
     let keep = kept(&recovery);
-    let forced = timeout(PATIENCE, survey.0[&again.source].client.force(keep.clone())).await;
+    let forced = timeout(PATIENCE, poll.0[&again.source].client.force(keep.clone())).await;
     let view = forced.context("there was no answer: see `synod status` before trying again")??;
     say!("The cluster goes on in epoch {}, with the votes of {}.", view.epoch, list(&keep));
     if let Some(folder) = args.target.folder()? {
@@ -52,15 +52,14 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Asks every log node that is up what it holds, and decides from that and from what its store said.
-async fn plan(survey: &Survey) -> Result<Recovery> {
-    survey.best_log_node()?;
+async fn plan(poll: &ClusterPoll) -> Result<Recovery> {
+    poll.best_log_node()?;
     let mut survivors = Vec::new();
-    for (member, sighting) in survey.0.iter().filter(|(_, sighting)| sighting.log.is_ok()) {
-        let answer = timeout(ANSWER_WITHIN, sighting.client.survivor()).await.ok().and_then(Result::ok);
+    for (member, polled) in poll.0.iter().filter(|(_, polled)| polled.log.is_ok()) {
+        let answer = timeout(ANSWER_WITHIN, polled.client.survivor()).await.ok().and_then(Result::ok);
         let survivor =
             answer.with_context(|| format!("member {member} has stopped answering: run this again"))?;
-        let store =
-            sighting.store.as_ref().ok().map(|it| StoreState { applied: it.tip, flushed: it.flushed });
+        let store = polled.store.as_ref().ok().map(|it| StoreState { applied: it.tip, flushed: it.flushed });
         survivors.push(Survivor { store, ..survivor });
     }
     Ok(Recovery::plan(&survivors)?)

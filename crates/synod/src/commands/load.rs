@@ -14,7 +14,7 @@ use crate::layout::Folder;
 use crate::remote::{ANSWER_WITHIN, Remote};
 use crate::system;
 
-const SURVEY_PAUSE: Duration = Duration::from_millis(200);
+const POLL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("servers").args(["dir", "config", "address"]).required(true).multiple(true))]
@@ -71,14 +71,14 @@ fn follow_members(remote: Remote, peers: Vec<Peer>) -> watch::Receiver<Vec<Strin
     let (publish, addresses) = watch::channel(peers.into_iter().map(|peer| peer.sql).collect::<Vec<_>>());
     let follow = async move {
         loop {
-            let survey = remote.survey(ANSWER_WITHIN).await;
-            for (_, seen) in survey.members() {
+            let poll = remote.poll(ANSWER_WITHIN).await;
+            for (_, seen) in poll.members() {
                 if !publish.borrow().contains(&seen.addresses.sql) {
                     publish.send_modify(|known| known.push(seen.addresses.sql.clone()));
                 }
             }
-            // A survey costs every member two handshakes, so the next waits until something changes.
-            if let Ok((leader, Status { view: known, .. })) = survey.best_log_node()
+            // A poll costs every member two handshakes, so the next waits until something changes.
+            if let Ok((leader, Status { view: known, .. })) = poll.best_log_node()
                 && known.primary.is_some()
             {
                 let mut views = leader.watch();
@@ -86,7 +86,7 @@ fn follow_members(remote: Remote, peers: Vec<Peer>) -> watch::Receiver<Vec<Strin
                     views.wait_for(|view| view.as_ref() != Some(known)).await.ok();
                 }
             }
-            sleep(SURVEY_PAUSE).await;
+            sleep(POLL_PAUSE).await;
         }
     };
     std::thread::spawn(|| system::run(1, follow));

@@ -12,7 +12,7 @@ use synod_types::{Addresses, Identity, MemberId};
 use super::options::parse_ports;
 use super::{Target, Usage, cert, force, switchover};
 use crate::layout::{Folder, Host, Process};
-use crate::remote::{ANSWER_WITHIN, MemberReport, Remote, Report, Survey};
+use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport, MemberReport, Remote};
 
 /// For one change of membership to be chosen, through a failover or two.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -103,7 +103,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Remove { member, target, wait } => remove(&target, member, wait).await,
         Command::Replace { member, with, target, newcomer } => {
             ensure!(with != Some(member), Usage("--with must name another member".into()));
-            survey(&target.remote()?).await?.member(member)?;
+            poll(&target.remote()?).await?.member(member)?;
             let (id, _) = add(&target, with, &newcomer).await?;
             say!("If this is interrupted, finish with `synod member replace {member} --with {id}`.");
             wait_for_vote(&target.remote()?, id, newcomer.wait).await?;
@@ -114,20 +114,20 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-/// A survey that knows the membership.
-async fn survey(remote: &Remote) -> Result<Survey> {
-    let survey = remote.survey(ANSWER_WITHIN).await;
-    survey.best_log_node()?;
-    survey.membership().context("no log node that answers has caught up yet: see `synod status`")?;
-    Ok(survey)
+/// A poll that knows the membership.
+async fn poll(remote: &Remote) -> Result<ClusterPoll> {
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    poll.best_log_node()?;
+    poll.membership().context("no log node that answers has caught up yet: see `synod status`")?;
+    Ok(poll)
 }
 
 /// Returns the newcomer's number, and whether its processes were started here.
 async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<(MemberId, bool)> {
     let (remote, folder) = (target.remote()?, target.folder()?);
-    let survey = survey(&remote).await?;
-    let id = wanted.or(next_number(&survey)).context("a cluster has at most 9 members: remove one first")?;
-    let addresses = match survey.member(id) {
+    let poll = poll(&remote).await?;
+    let id = wanted.or(next_number(&poll)).context("a cluster has at most 9 members: remove one first")?;
+    let addresses = match poll.member(id) {
         Ok(seen) => {
             let is_same_host =
                 newcomer.host.as_ref().is_none_or(|host| *host == Host::of(&seen.addresses.log));
@@ -140,7 +140,7 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
             seen.addresses.clone()
         }
         Err(_) => {
-            let addresses = prepare(folder.as_ref(), &survey, id, newcomer)?;
+            let addresses = prepare(folder.as_ref(), &poll, id, newcomer)?;
             remote.insist(PATIENCE, async |log| log.add_member(id, addresses.clone()).await).await?;
             say!("Member {id} is a learner, at {}.", addresses.log);
             addresses
@@ -159,22 +159,27 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
 }
 
 /// Old numbers are used again only when they must be: files on other machines may still give their address.
-fn next_number(survey: &Survey) -> Option<MemberId> {
-    let highest = survey.members().map(|(id, _)| id.get()).max()?;
-    (highest + 1..=MemberId::MAX).chain(1..highest).map(MemberId::new).find(|&id| survey.member(id).is_err())
+fn next_number(poll: &ClusterPoll) -> Option<MemberId> {
+    let highest = poll.members().map(|(id, _)| id.get()).max()?;
+    (highest + 1..=MemberId::MAX).chain(1..highest).map(MemberId::new).find(|&id| poll.member(id).is_err())
 }
 
 /// Settles where a new member will listen, and writes its files if there is a folder for them.
-fn prepare(folder: Option<&Folder>, survey: &Survey, id: MemberId, newcomer: &Newcomer) -> Result<Addresses> {
-    let is_local = survey.members().all(|(_, seen)| Host::of(&seen.addresses.log).is_loopback());
+fn prepare(
+    folder: Option<&Folder>,
+    poll: &ClusterPoll,
+    id: MemberId,
+    newcomer: &Newcomer,
+) -> Result<Addresses> {
+    let is_local = poll.members().all(|(_, seen)| Host::of(&seen.addresses.log).is_loopback());
     let host = newcomer.host.clone().or((is_local && folder.is_some()).then(Host::loopback));
     let host = host.ok_or_else(|| Usage("give the new member's machine with --host".into()))?;
     let Some(folder) = folder else {
         return Ok(host.peer(id, newcomer.port.unwrap_or(Ports(4400))).addresses());
     };
     // The folder may know of a removal that a forced recovery undid, and the log of one made without --dir.
-    let recorded = folder.record_revocations(&survey.agreed_revocations())?;
-    let revoked = recorded.union(survey.membership().cloned().unwrap_or_default().revoked());
+    let recorded = folder.record_revocations(&poll.agreed_revocations())?;
+    let revoked = recorded.union(poll.membership().cloned().unwrap_or_default().revoked());
     folder.lay_out_member(id, &host, &newcomer.aliases, revoked.oldest_valid(Identity::Member(id)))?;
     Ok(host.peer(id, folder.ports()?).addresses())
 }
@@ -209,11 +214,11 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Res
 async fn remove(target: &Target, id: MemberId, patience: Duration) -> Result<()> {
     let (remote, folder) = (target.remote()?, target.folder()?);
     let is_laid_out = folder.as_ref().is_some_and(|folder| folder.members().contains(&id));
-    let survey = survey(&remote).await?;
+    let poll = poll(&remote).await?;
     if !is_laid_out {
-        survey.member(id)?;
+        poll.member(id)?;
     }
-    check_majority_without(&Report::of(&survey), id)?;
+    check_majority_without(&ClusterReport::of(&poll), id)?;
     leave(&remote, id, patience).await?;
     say!("Member {id} is out of the cluster.");
     let Some(folder) = folder else { return Ok(()) };
@@ -222,14 +227,14 @@ async fn remove(target: &Target, id: MemberId, patience: Duration) -> Result<()>
 }
 
 /// Removing a live member while another is down can leave too few votes even to undo it.
-fn check_majority_without(report: &Report, id: MemberId) -> Result<()> {
+fn check_majority_without(report: &ClusterReport, id: MemberId) -> Result<()> {
     let others = report.members.iter().filter(|member| member.id != id && member.voter);
     let (voters, present) =
         (others.clone().count(), others.filter(|member| member.log_error.is_none()).count());
     ensure!(voters > 0, "member {id} is the only voter: add another first");
     ensure!(
         present > voters / 2,
-        "without member {id}, only {present} of {voters} voters would answer: mend or remove those that are down first"
+        "without member {id}, only {present} of {voters} voters would answer: fix or remove those that are down first"
     );
     Ok(())
 }
@@ -253,7 +258,7 @@ async fn leave(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> 
 async fn try_to_leave(remote: &Remote, id: MemberId) -> Result<bool> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let outcome = if Report::of(&remote.survey(ANSWER_WITHIN).await).primary == Some(id) {
+        let outcome = if ClusterReport::of(&remote.poll(ANSWER_WITHIN).await).primary == Some(id) {
             switchover::switch(remote, None).await
         } else {
             match remote.insist(PATIENCE, async |log| keep_asking_to_remove(log, id).await).await {
@@ -281,7 +286,7 @@ async fn keep_asking_to_remove(log: &Client, id: MemberId) -> Result<bool, Error
 }
 
 /// What the removal of `id` is waiting for, and how long that may take.
-fn awaited_copies(report: &Report, id: MemberId) -> String {
+fn awaited_copies(report: &ClusterReport, id: MemberId) -> String {
     let staying: Vec<_> = report.members.iter().filter(|member| member.id != id && member.voter).collect();
     let (wanted, voters) = (staying.len() / 2 + 1, staying.len());
     let mut lines = vec![format!(

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::Target;
-use crate::remote::{MemberReport, Report};
+use crate::remote::{ClusterReport, MemberReport};
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -40,7 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-pub fn describe(report: &Report) -> String {
+pub fn describe(report: &ClusterReport) -> String {
     let primary = report.primary.map_or("no primary".into(), |id| format!("member {id} is primary"));
     let lease = report.lease_ms.map(|ms| format!(" in epoch {}, lease {ms} ms", report.epoch));
     let mut lines = vec![

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use synod_types::MemberId;
 
 use super::Target;
-use crate::remote::{ANSWER_WITHIN, Remote, Report};
+use crate::remote::{ANSWER_WITHIN, ClusterReport, Remote};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -25,12 +25,12 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Moves the lease, and returns once the new primary takes writes.
 pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
-    let survey = remote.survey(ANSWER_WITHIN).await;
-    let (log, _) = survey.best_log_node()?;
-    let before = Report::of(&survey);
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let (log, _) = poll.best_log_node()?;
+    let before = ClusterReport::of(&poll);
     let from = before.primary.context("there is no primary to take over from: see `synod status`")?;
     if let Some(to) = to {
-        survey.member(to)?;
+        poll.member(to)?;
         if to == from {
             say!("Member {to} is primary already.");
             return Ok(());
@@ -39,7 +39,7 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
         ensure!(is_ready, "member {to} is down, behind or without a vote: see `synod status`");
     }
 
-    // Sent once only: a repeat might move the lease twice. If the answer is lost, the survey tells.
+    // Sent once only: a repeat might move the lease twice. If the answer is lost, the poll tells.
     let answer = tokio::time::timeout(PATIENCE, log.switchover(to)).await;
     if let Ok(Err(refusal)) = answer
         && !matches!(refusal, synod_client::Error::Disconnected(_))
@@ -48,7 +48,7 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
     }
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {
-        let after = Report::of(&remote.survey(ANSWER_WITHIN).await);
+        let after = ClusterReport::of(&remote.poll(ANSWER_WITHIN).await);
         if let Some(primary) = after.primary.filter(|_| after.epoch > before.epoch) {
             let is_as_asked = to.map_or(primary != from, |to| primary == to);
             ensure!(is_as_asked, "member {primary} won the election instead; nothing is lost, so try again");

@@ -71,11 +71,11 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn source(remote: &Remote, member: Option<MemberId>) -> Result<(Client, Status)> {
-    let survey = remote.survey(ANSWER_WITHIN).await;
+    let poll = remote.poll(ANSWER_WITHIN).await;
     let Some(member) = member else {
-        return survey.best_log_node().map(|(log, status)| (log.clone(), status.clone()));
+        return poll.best_log_node().map(|(log, status)| (log.clone(), status.clone()));
     };
-    let seen = survey.member(member)?.clone();
+    let seen = poll.member(member)?.clone();
     Ok((
         seen.client,
         seen.log.map_err(|error| anyhow!("member {member}'s log node does not answer: {error}"))?,

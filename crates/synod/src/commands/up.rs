@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::options::{ClusterOptions, parse_ports};
 use crate::layout::{Folder, Plan, Process, edit};
-use crate::remote::{ANSWER_WITHIN, MemberReport, Remote, Report};
+use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport, Remote};
 
 const DEFAULT_MEMBERS: u8 = 3;
 const DEFAULT_PORTS: Ports = Ports(4400);
@@ -87,7 +87,7 @@ async fn let_replicas_settle(folder: &Folder, started: &[Process]) -> Result<()>
     let is_started = |member: &&MemberReport| Process::of(member.id).iter().any(|it| started.contains(it));
     let mut goal = None;
     while !started.is_empty() && Instant::now() < deadline {
-        let members = Report::of(&remote.survey(ANSWER_WITHIN).await).members;
+        let members = ClusterReport::of(&remote.poll(ANSWER_WITHIN).await).members;
         goal = goal.or(members.iter().filter_map(|member| member.chosen).max());
         if members.iter().filter(is_started).all(|member| member.is_healthy() && member.applied >= goal) {
             break;

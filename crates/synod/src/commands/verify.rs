@@ -16,10 +16,10 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
-    let survey = remote.survey(ANSWER_WITHIN).await;
-    survey.best_log_node()?;
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    poll.best_log_node()?;
     let mut stores = Vec::new();
-    for (id, seen) in survey.members() {
+    for (id, seen) in poll.members() {
         let is_ready = seen.store.as_ref().is_ok_and(|store| store.role != synod_runtime::Role::Recovering);
         if is_ready || !args.skip_unready {
             stores.push((id, seen.addresses.store.clone()));

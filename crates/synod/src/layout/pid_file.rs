@@ -27,7 +27,7 @@ pub struct PidFile {
 impl PidFile {
     /// Locks the file and writes this process's ID to it.
     pub fn claim(path: &Path) -> Result<Self> {
-        let cannot = || format!("cannot write {}; mend `pid_file` in the configuration", path.display());
+        let cannot = || format!("cannot write {}; fix `pid_file` in the configuration", path.display());
         let file = OpenOptions::new()
             .read(true)
             .write(true)

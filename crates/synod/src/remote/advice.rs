@@ -76,7 +76,7 @@ fn on_waiting(member: &MemberReport, members: &[MemberReport]) -> Option<String>
 
 fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
     let id = member.id;
-    let mend = match has_majority {
+    let fix = match has_majority {
         true => format!("Start it again, or if its machine is lost, run `synod member replace {id}`."),
         false => "Start it again: it takes a majority to replace a member.".into(),
     };
@@ -86,7 +86,7 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
         return Some(advice);
     }
     Some(match (&member.log_error, &member.store_error, &member.progress) {
-        (Some(error), Some(_), _) => format!("Member {id} does not answer ({error}). {mend}"),
+        (Some(error), Some(_), _) => format!("Member {id} does not answer ({error}). {fix}"),
         (Some(error), None, _) => {
             format!("Member {id}'s log node does not answer ({error}). Start it again.")
         }

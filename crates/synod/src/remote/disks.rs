@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use synod_runtime::Throttling;
 use synod_types::DiskSpace;
 
-use super::{MemberReport, Sighting};
+use super::{MemberReport, PolledMember};
 
 /// A member's two disks, which may be the same one.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct Disks {
 }
 
 impl Disks {
-    pub(super) fn of(seen: &Sighting) -> Self {
+    pub(super) fn of(seen: &PolledMember) -> Self {
         let store = seen.store.as_ref().ok();
         Self {
             log: seen.log.as_ref().ok().and_then(|log| log.history.disk),

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use synod_client::CertificateStatus;
 use synod_types::MemberId;
 
-use super::Survey;
+use super::ClusterPoll;
 use crate::layout::Process;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -13,7 +13,7 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The same as the alert `SynodCertificateExpiring`.
 const WARN_BEFORE: Duration = DAY.saturating_mul(30);
 
-impl Survey {
+impl ClusterPoll {
     /// Both processes of every member, each with the certificate that it uses, if it answered.
     pub fn certificates(&self) -> impl Iterator<Item = (MemberId, Process, Option<&CertificateStatus>)> {
         self.members().flat_map(|(id, seen)| {
@@ -25,10 +25,10 @@ impl Survey {
 }
 
 /// Names the first to expire among the members' certificates and the asker's, if that is soon.
-pub(super) fn warning(survey: &Survey) -> Option<String> {
+pub(super) fn warning(poll: &ClusterPoll) -> Option<String> {
     let members =
-        survey.certificates().filter_map(|(_, process, it)| Some((it?.own.expires, process.to_string())));
-    let asker = survey.0.values().next().map(|seen| seen.client.credentials());
+        poll.certificates().filter_map(|(_, process, it)| Some((it?.own.expires, process.to_string())));
+    let asker = poll.0.values().next().map(|seen| seen.client.credentials());
     let asker = asker.and_then(|it| Some((it.status()?.own.expires, it.identity().to_string())));
     let (expires, holder) = members.chain(asker).min()?;
     let left = expires.duration_since(SystemTime::now()).unwrap_or_default();

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use synod_types::{Holdings, MemberId};
 
-use super::{MemberReport, Obstacle, Survey};
+use super::{ClusterPoll, MemberReport, Obstacle};
 
 /// How many more members can be lost, whichever they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,14 +19,14 @@ pub struct Margin {
 
 impl Margin {
     /// `voters` is how many the membership has, those that do not answer included.
-    pub(super) fn of(survey: &Survey, voters: usize, members: &[MemberReport]) -> Self {
+    pub(super) fn of(poll: &ClusterPoll, voters: usize, members: &[MemberReport]) -> Self {
         let is_heard = |member: &&MemberReport| {
             member.voter && member.log_error.is_none() && member.obstacle != Some(Obstacle::CutOff)
         };
         let majority = voters / 2 + 1;
-        let held: Vec<_> = members.iter().filter_map(|member| holdings(survey, member)).collect();
+        let held: Vec<_> = members.iter().filter_map(|member| holdings(poll, member)).collect();
         // However many copies there are, the very latest commit may be on only a majority.
-        let data = Holdings::failures_survived(&held, survey.head()).map(|data| data.min(majority - 1));
+        let data = Holdings::failures_survived(&held, poll.head()).map(|data| data.min(majority - 1));
         Self { votes: members.iter().filter(is_heard).count().checked_sub(majority), data }
     }
 
@@ -77,22 +77,22 @@ impl std::fmt::Display for Margin {
 }
 
 /// Whether that member alone could rebuild every commit. `None` if its log node does not answer.
-pub(super) fn holds_a_copy(survey: &Survey, member: &MemberReport) -> Option<bool> {
-    Some(Holdings::rebuildable_through([&holdings(survey, member)?]) >= survey.head())
+pub(super) fn holds_a_copy(poll: &ClusterPoll, member: &MemberReport) -> Option<bool> {
+    Some(Holdings::rebuildable_through([&holdings(poll, member)?]) >= poll.head())
 }
 
 /// The members answer at slightly different moments. One that keeps up with the leader is taken to
 /// have what was chosen in between. One whose disk is stuck answers the leader too, but what it lacks
 /// is safe only for as long as no log has been trimmed beyond it.
-fn holdings(survey: &Survey, member: &MemberReport) -> Option<Holdings> {
-    let log = survey.0.get(&member.id)?.log.as_ref().ok()?;
+fn holdings(poll: &ClusterPoll, member: &MemberReport) -> Option<Holdings> {
+    let log = poll.0.get(&member.id)?.log.as_ref().ok()?;
     let mut holdings = log.holdings.clone();
     let is_following =
         log.leader.is_some() && !matches!(member.obstacle, Some(Obstacle::CutOff | Obstacle::NoLeader));
-    let mut logs = survey.0.values().filter_map(|seen| seen.log.as_ref().ok());
+    let mut logs = poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
     let is_left_behind = logs.any(|other| other.history.trimmed > log.chosen);
-    if is_following && !is_left_behind && log.view.epoch == survey.epoch() && !member.disks.is_full() {
-        holdings.log.push((log.history.whole_after, survey.head()));
+    if is_following && !is_left_behind && log.view.epoch == poll.epoch() && !member.disks.is_full() {
+        holdings.log.push((log.history.whole_after, poll.head()));
     }
     Some(holdings)
 }

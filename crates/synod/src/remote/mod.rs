@@ -5,11 +5,11 @@
 mod advice;
 mod disks;
 mod expiry;
-mod glance;
 mod margin;
 mod obstacle;
+mod poll;
+mod quick_report;
 mod report;
-mod survey;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,8 +24,8 @@ use tokio::time::{sleep, timeout};
 pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
 pub use self::obstacle::Obstacle;
-pub use self::report::{Health, MemberReport, Progress, Report, Role};
-pub use self::survey::{Sighting, Survey};
+pub use self::poll::{ClusterPoll, PolledMember};
+pub use self::report::{ClusterReport, Health, MemberReport, Progress, Role};
 
 /// How long a healthy member may take to say how it is. It includes a TLS handshake under load.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -96,8 +96,8 @@ impl Remote {
     ) -> Result<T> {
         let deadline = Instant::now() + patience;
         loop {
-            let survey = self.survey(ANSWER_WITHIN).await;
-            let (client, status) = survey.best_log_node()?;
+            let poll = self.poll(ANSWER_WITHIN).await;
+            let (client, status) = poll.best_log_node()?;
             // Long enough for an election, short enough to get past a node that froze.
             let attempt = status.view.lease * 3 + ANSWER_WITHIN;
             let problem = match timeout(attempt, request(client)).await {

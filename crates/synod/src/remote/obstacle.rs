@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use synod_client::Status;
 use synod_types::MemberId;
 
-use super::{Sighting, Survey};
+use super::{ClusterPoll, PolledMember};
 
 /// Why a member whose log node answers may stay as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,9 +24,9 @@ pub enum Obstacle {
 }
 
 impl Obstacle {
-    pub(super) fn of(id: MemberId, seen: &Sighting, survey: &Survey) -> Option<Self> {
+    pub(super) fn of(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Option<Self> {
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
-        let logs = || survey.0.values().filter_map(|seen| seen.log.as_ref().ok());
+        let logs = || poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
         let leads = |log: &&Status| log.leader == Some(log.node.member);
         match logs().filter(leads).max_by_key(|leader| leader.promised) {
             Some(leader) if leader.node.member != id && !leader.followers.contains(&id) => {

@@ -1,4 +1,4 @@
-//! What `synod status` says, worked out from surveys. `--json` prints these types as they are.
+//! What `synod status` says, worked out from polls. `--json` prints these types as they are.
 
 use std::time::{Duration, Instant};
 
@@ -7,17 +7,17 @@ use synod_runtime::Throttling;
 use synod_types::{Epoch, MemberId, Position};
 
 use super::{
-    ANSWER_WITHIN, Disks, Margin, Obstacle, Remote, Sighting, Survey, advice, disks, expiry, margin,
+    ANSWER_WITHIN, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks, expiry, margin,
 };
 
-/// The time between two surveys, and the second one's limit. With the first that makes 1.7 s at most.
-const SECOND_LOOK: Duration = Duration::from_millis(600);
+/// The time between two polls, and the second one's limit. With the first that makes 1.7 s at most.
+const SECOND_POLL: Duration = Duration::from_millis(600);
 /// At peak a healthy replica trails by up to 3,000 transactions, and the answers are not simultaneous.
 pub(super) const BEHIND: u64 = 10_000;
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
+pub struct ClusterReport {
     /// The highest epoch that any log node knows to be open.
     pub epoch: Epoch,
     /// The member that takes writes.
@@ -114,39 +114,39 @@ pub struct Progress {
 
 impl Remote {
     /// The cluster's state, within two seconds whatever its members do.
-    pub async fn report(&self) -> Report {
+    pub async fn report(&self) -> ClusterReport {
         let began = Instant::now();
-        let first = Report::of(&self.survey(ANSWER_WITHIN).await);
+        let first = ClusterReport::of(&self.poll(ANSWER_WITHIN).await);
         let first_took = began.elapsed();
         if first_took < ANSWER_WITHIN && first.members.iter().all(|member| member.progress.is_none()) {
             return first;
         }
         // Look again: pace takes two samples, and while we waited for a frozen primary it was replaced.
-        tokio::time::sleep(SECOND_LOOK.saturating_sub(first_took)).await;
+        tokio::time::sleep(SECOND_POLL.saturating_sub(first_took)).await;
         let between = began.elapsed();
-        let survey = self.survey(SECOND_LOOK).await;
-        let mut members = Report::of(&survey).members;
+        let poll = self.poll(SECOND_POLL).await;
+        let mut members = ClusterReport::of(&poll).members;
         for member in &mut members {
             let before = first.member(member.id).and_then(|member| member.progress.as_ref());
             if let (Some(before), Some(now)) = (before, &mut member.progress) {
                 now.estimate(before, between);
             }
         }
-        Report::with(&survey, members)
+        ClusterReport::with(&poll, members)
     }
 }
 
-impl Report {
-    /// What one survey shows.
-    pub fn of(survey: &Survey) -> Self {
-        Self::with(survey, survey.members().map(|(id, seen)| MemberReport::of(id, seen, survey)).collect())
+impl ClusterReport {
+    /// What one poll shows.
+    pub fn of(poll: &ClusterPoll) -> Self {
+        Self::with(poll, poll.members().map(|(id, seen)| MemberReport::of(id, seen, poll)).collect())
     }
 
-    fn with(survey: &Survey, members: Vec<MemberReport>) -> Self {
-        let best = survey.best_log_node().ok().map(|(_, status)| status);
+    fn with(poll: &ClusterPoll, members: Vec<MemberReport>) -> Self {
+        let best = poll.best_log_node().ok().map(|(_, status)| status);
         let primary = members.iter().find(|member| member.role == Role::Primary).map(|member| member.id);
-        let votes = survey.membership().map_or(members.len(), |membership| membership.voters().count());
-        let margin = Margin::of(survey, votes, &members);
+        let votes = poll.membership().map_or(members.len(), |membership| membership.voters().count());
+        let margin = Margin::of(poll, votes, &members);
         let health = match primary {
             None => Health::Unavailable,
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
@@ -157,13 +157,13 @@ impl Report {
             Some(_) => Health::Degraded,
         };
         Self {
-            epoch: survey.epoch(),
+            epoch: poll.epoch(),
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
             advice: [
                 disks::advice(&members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
-                Vec::from_iter(expiry::warning(survey)),
+                Vec::from_iter(expiry::warning(poll)),
             ]
             .concat(),
             primary,
@@ -180,19 +180,19 @@ impl Report {
 }
 
 impl MemberReport {
-    fn of(id: MemberId, seen: &Sighting, survey: &Survey) -> Self {
+    fn of(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Self {
         let (log, store) = (seen.log.as_ref().ok(), seen.store.as_ref().ok());
-        let head = survey.head();
-        let voter = match (survey.membership(), log) {
+        let head = poll.head();
+        let voter = match (poll.membership(), log) {
             (Some(membership), Some(log)) => log.voter && membership.is_voter(log.node),
             (Some(membership), None) => membership.get(id).is_some_and(|member| member.vote.is_some()),
             (None, log) => log.is_none_or(|log| log.voter),
         };
-        let obstacle = Obstacle::of(id, seen, survey);
+        let obstacle = Obstacle::of(id, seen, poll);
         let awaited = log.and_then(|log| log.awaited.clone());
         let report = Self {
             id,
-            role: role(id, seen, survey),
+            role: role(id, seen, poll),
             voter: voter && awaited.is_none(),
             copy: None,
             awaited,
@@ -206,10 +206,10 @@ impl MemberReport {
             disks: Disks::of(seen),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
-            progress: Progress::of(seen, survey, head),
+            progress: Progress::of(seen, poll, head),
             obstacle,
         };
-        Self { copy: margin::holds_a_copy(survey, &report), ..report }
+        Self { copy: margin::holds_a_copy(poll, &report), ..report }
     }
 
     /// Whether it votes, serves and is up to date.
@@ -224,8 +224,8 @@ impl MemberReport {
 }
 
 /// A deposed primary may not know it yet, so its word counts only in the highest epoch seen.
-fn role(id: MemberId, seen: &Sighting, survey: &Survey) -> Role {
-    let (Ok(log), Ok(store), Ok((_, best))) = (&seen.log, &seen.store, survey.best_log_node()) else {
+fn role(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Role {
+    let (Ok(log), Ok(store), Ok((_, best))) = (&seen.log, &seen.store, poll.best_log_node()) else {
         return Role::Down;
     };
     let holds_lease = log.view.epoch == best.view.epoch && log.view.primary == Some(id);
@@ -237,7 +237,7 @@ fn role(id: MemberId, seen: &Sighting, survey: &Survey) -> Role {
 }
 
 impl Progress {
-    fn of(seen: &Sighting, survey: &Survey, head: Position) -> Option<Self> {
+    fn of(seen: &PolledMember, poll: &ClusterPoll, head: Position) -> Option<Self> {
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
         let task = |task: &str, done, total| Self {
             task: task.into(),
@@ -256,7 +256,7 @@ impl Progress {
         // The store can apply only what its log node has, so its lag is the measure of the whole.
         if let Some(store) = store.filter(|store| head.since(store.applied) > BEHIND) {
             // In bytes where it can be, since a million payments may weigh less than one bulk update.
-            let logs = survey.0.values().filter_map(|seen| seen.log.as_ref().ok());
+            let logs = poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
             if let Some(left) = logs.filter_map(|log| log.history.bytes_after(store.applied)).max() {
                 let seconds_left = store.catch_up.and_then(|job| job.time_left).map(|left| left.as_secs());
                 return Some(Self {

@@ -56,7 +56,8 @@ async fn a_removal_waits_until_the_remaining_voters_hold_the_data() {
 #[tokio::test]
 async fn status_counts_copies_and_not_only_votes() {
     let (cluster, payments) = trimmed(3).await;
-    let survives = |votes, data| move |report: &Report| report.survives == Some(Margin { votes, data });
+    let survives =
+        |votes, data| move |report: &ClusterReport| report.survives == Some(Margin { votes, data });
     cluster.wait_for("a failure to spare", survives(Some(1), Some(1))).await;
     let ledger = payments.finish().await;
 

@@ -4,8 +4,8 @@ use synod_wire::client::Connection;
 
 use crate::support::*;
 
-/// Harms the primary under load, sees payments go on without it, mends it, and checks the books.
-async fn fail_over(harm: impl Fn(&Cluster, u8), mend: impl AsyncFn(&Cluster, u8)) {
+/// Harms the primary under load, sees payments go on without it, repairs it, and checks the books.
+async fn fail_over(harm: impl Fn(&Cluster, u8), repair: impl AsyncFn(&Cluster, u8)) {
     let cluster = Cluster::of(3).proxied().start().await;
     let payments = cluster.pay().await;
     // Twice, so that the second successor is chosen among members of which one has just rejoined.
@@ -15,7 +15,7 @@ async fn fail_over(harm: impl Fn(&Cluster, u8), mend: impl AsyncFn(&Cluster, u8)
         harm(&cluster, former);
         cluster.primary_other_than(former).await;
         payments.wait_for_more(200).await;
-        mend(&cluster, former).await;
+        repair(&cluster, former).await;
     }
     let ledger = payments.finish().await;
     println!("longest gap: {:?}", ledger.longest_gap);

@@ -128,7 +128,7 @@ async fn the_cluster_waits_when_one_holder_of_a_commit_is_down_and_the_other_ret
 }
 
 #[tokio::test]
-async fn the_scrubber_finds_a_flipped_bit_a_truncated_file_and_a_missing_one_and_peers_mend_them() {
+async fn the_scrubber_finds_a_flipped_bit_a_truncated_file_and_a_missing_one_and_peers_repair_them() {
     let cluster = with_small_files().await;
     let payments = cluster.pay_with(4, 1000).await;
     payments.wait_for_more(1000).await;
@@ -145,7 +145,7 @@ async fn the_scrubber_finds_a_flipped_bit_a_truncated_file_and_a_missing_one_and
 }
 
 #[tokio::test]
-async fn damage_to_the_newest_file_of_a_stopped_log_node_is_noticed_and_mended() {
+async fn damage_to_the_newest_file_of_a_stopped_log_node_is_noticed_and_repaired() {
     let cluster = Cluster::start().await;
     let payments = cluster.pay().await;
     for harm in [flip_a_bit, truncate, delete] {
@@ -164,7 +164,7 @@ async fn damage_to_the_newest_file_of_a_stopped_log_node_is_noticed_and_mended()
 }
 
 #[tokio::test]
-async fn a_full_disk_stops_its_log_node_which_rejoins_with_its_vote_once_mended() {
+async fn a_full_disk_stops_its_log_node_which_rejoins_with_its_vote_once_repaired() {
     let cluster = Cluster::start().await;
     cluster.kill(log(1));
     cluster.spawn_with(log(1), |command| {

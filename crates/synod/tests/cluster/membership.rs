@@ -6,7 +6,7 @@ use synod_types::MemberId;
 
 use crate::support::*;
 
-fn voters(report: &Report) -> Vec<u8> {
+fn voters(report: &ClusterReport) -> Vec<u8> {
     report.members.iter().filter(|member| member.voter).map(|member| member.id.get()).collect()
 }
 

@@ -131,7 +131,7 @@ async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it(
     }
     cluster.restart_member(1).await;
     cluster.restart_member(2).await;
-    let awaits_3 = |report: &Report| {
+    let awaits_3 = |report: &ClusterReport| {
         report.members[..2].iter().all(|member| member.awaited == Some(vec![MemberId::new(3)]))
     };
     let advice = cluster.wait_for("both to wait for member 3", awaits_3).await.advice.join("\n");

@@ -96,7 +96,8 @@ async fn load_carries_on_past_a_frozen_primary_and_reports_the_gap() {
     for path in ["", "--router"] {
         let cluster = Cluster::start().await;
         let freeze_midway = async {
-            let chosen = |report: &Report| report.members.iter().filter_map(|member| member.chosen).max();
+            let chosen =
+                |report: &ClusterReport| report.members.iter().filter_map(|member| member.chosen).max();
             let busy =
                 cluster.wait_for("payments", |report| chosen(report).is_some_and(|at| at.0 > 200)).await;
             cluster.freeze_member(busy.primary.unwrap().get());

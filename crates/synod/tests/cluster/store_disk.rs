@@ -247,7 +247,7 @@ async fn a_store_whose_disk_is_full_stops_and_rejoins_once_there_is_room() {
         cluster.stop(store(member)).await;
         cluster.spawn_with(store(member), limit_files);
     };
-    let expect_a_stop_and_mend = async |payments: &Payments| {
+    let expect_a_stop_and_repair = async |payments: &Payments| {
         assert_eq!(cluster.exit_status(store(member)).await.code(), Some(1));
         let last_words = cluster.output(store(member)).lines().last().unwrap().to_owned();
         assert!(last_words.contains("disk failed") && last_words.contains("too large"), "{last_words}");
@@ -261,9 +261,9 @@ async fn a_store_whose_disk_is_full_stops_and_rejoins_once_there_is_room() {
     cluster.wait_until_settled().await;
     cluster.synod(&format!("switchover --to {member}")).await.ok();
     let payments = cluster.pay_with(4, 16 << 10).await;
-    expect_a_stop_and_mend(&payments).await;
+    expect_a_stop_and_repair(&payments).await;
     restart_with_a_limit().await;
-    expect_a_stop_and_mend(&payments).await;
+    expect_a_stop_and_repair(&payments).await;
     payments.finish().await.check(&cluster).await;
 }
 

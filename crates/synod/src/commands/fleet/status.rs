@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::commands::status::{or_dash, word};
 use crate::layout::Folder;
-use crate::remote::{Health, MemberReport, Remote, Report, Role, Survey};
+use crate::remote::{ClusterPoll, ClusterReport, Health, MemberReport, Remote, Role};
 
 /// One limit for all clusters, which leaves time to start and to print within two seconds.
 const ANSWER_WITHIN: Duration = Duration::from_millis(1600);
@@ -19,7 +19,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(1600);
 struct Line {
     cluster: String,
     #[serde(flatten)]
-    report: Report,
+    report: ClusterReport,
 }
 
 pub async fn run(fleet: &Path, json: bool) -> Result<()> {
@@ -47,7 +47,7 @@ pub async fn run(fleet: &Path, json: bool) -> Result<()> {
 
 impl Line {
     fn row(&self) -> String {
-        let Self { cluster, report: Report { members, primary, health, .. } } = self;
+        let Self { cluster, report: ClusterReport { members, primary, health, .. } } = self;
         let unwell = members.iter().filter(|member| !member.is_healthy());
         let trouble: Vec<String> =
             unwell.map(|member| format!("{} is {}", member.id, trouble(member))).collect();
@@ -70,10 +70,11 @@ fn trouble(member: &MemberReport) -> String {
 /// One cluster's unreadable file must not hide the state of all the others.
 async fn look(folder: Folder, deadline: Instant) -> Line {
     let report = match Remote::load(&folder.admin_file()) {
-        Ok(remote) => remote.glance(deadline.saturating_duration_since(Instant::now())).await,
-        Err(error) => {
-            Report { advice: vec![format!("{error:#}")], ..Report::of(&Survey(Default::default())) }
-        }
+        Ok(remote) => remote.quick_report(deadline.saturating_duration_since(Instant::now())).await,
+        Err(error) => ClusterReport {
+            advice: vec![format!("{error:#}")],
+            ..ClusterReport::of(&ClusterPoll(Default::default()))
+        },
     };
     Line { cluster: folder.path().file_name().unwrap_or_default().to_string_lossy().into(), report }
 }

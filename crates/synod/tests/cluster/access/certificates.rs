@@ -21,7 +21,7 @@ fn all_credentials(cluster: &Cluster) -> Vec<Credentials> {
 }
 
 /// Every payment was acknowledged, by one and the same primary.
-async fn assert_undisturbed(cluster: &Cluster, before: Report, payments: Payments) {
+async fn assert_undisturbed(cluster: &Cluster, before: ClusterReport, payments: Payments) {
     payments.wait_for_more(50).await;
     let ledger = payments.finish().await;
     assert_eq!((ledger.refused.len(), ledger.unknown.len()), (0, 0));
@@ -37,7 +37,7 @@ async fn every_certificate_is_renewed_and_the_old_ones_revoked_without_a_failove
 
     cluster.synod("cert renew").await.ok();
     for old in &old {
-        assert!(!open_doors(&cluster, old, 1).await.is_empty(), "a renewal alone shut {old:?} out");
+        assert!(!open_ports(&cluster, old, 1).await.is_empty(), "a renewal alone shut {old:?} out");
     }
     cluster.synod("cert revoke 1 2 3 router admin").await.ok();
     for old in &old {

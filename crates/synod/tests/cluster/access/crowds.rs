@@ -51,10 +51,10 @@ async fn five_thousand_routers_lock_nobody_out() {
 
 /// Knocks without the secret and asks for TLS, again and again, and hangs on whenever it is given a turn.
 async fn flood(address: SocketAddr, attempts: Arc<AtomicU64>) {
-    let knock = [&b"synod\0"[..], &[frame::VERSION, 1], &[0; 32], b"\x16\x03\x01"].concat();
+    let preauth = [&b"synod\0"[..], &[frame::VERSION, 1], &[0; 32], b"\x16\x03\x01"].concat();
     loop {
         let Ok(mut stream) = TcpStream::connect(address).await else { continue };
-        let _ = stream.write_all(&knock).await;
+        let _ = stream.write_all(&preauth).await;
         let _ = stream.read_to_end(&mut Vec::new()).await;
         attempts.fetch_add(1, Relaxed);
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -73,7 +73,7 @@ async fn a_flood_of_strangers_gets_fifty_handshakes_a_second_and_delays_no_membe
 
     let member = cluster.credentials(2);
     for _ in 0..10 {
-        assert_eq!(open_doors(&cluster, &member, 1).await.len(), 8);
+        assert_eq!(open_ports(&cluster, &member, 1).await.len(), 8);
     }
     for process in [log(1), store(1)] {
         let count = async |name: &str, callers: &str| {

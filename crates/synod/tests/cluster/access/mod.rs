@@ -39,7 +39,7 @@ fn credentials_in(cluster: &Cluster, identity: Identity, folder: impl AsRef<Path
 }
 
 /// The calls with which `caller` is let into either of a member's ports.
-async fn open_doors(cluster: &Cluster, caller: &Credentials, member: u8) -> Vec<String> {
+async fn open_ports(cluster: &Cluster, caller: &Credentials, member: u8) -> Vec<String> {
     let config = cluster.config(member);
     let (log, store) = (config.log.listen.to_string(), config.store.listen.to_string());
     let mut open = Vec::new();
@@ -55,7 +55,7 @@ async fn open_doors(cluster: &Cluster, caller: &Credentials, member: u8) -> Vec<
 
 async fn wait_until_shut_out(cluster: &Cluster, caller: &Credentials, members: &[u8]) {
     for &member in members {
-        let is_shut_out = async || open_doors(cluster, caller, member).await.is_empty();
+        let is_shut_out = async || open_ports(cluster, caller, member).await.is_empty();
         wait_until(&format!("member {member} to refuse {caller:?}"), is_shut_out).await;
     }
 }

@@ -20,7 +20,7 @@ async fn a_removed_member_is_refused_everywhere_even_after_its_number_is_used_ag
     let cluster = Cluster::start().await;
     let payments = cluster.pay().await;
     let former = credentials_in(&cluster, THREE, "m3/tls");
-    assert_eq!(open_doors(&cluster, &former, 1).await.len(), 8);
+    assert_eq!(open_ports(&cluster, &former, 1).await.len(), 8);
     let eavesdropper = Client::new(former.clone(), cluster.config(1).log.listen.to_string());
     let mut subscription = eavesdropper.subscribe(Position(0)).await.unwrap();
 
@@ -30,7 +30,7 @@ async fn a_removed_member_is_refused_everywhere_even_after_its_number_is_used_ag
     wait_until_shut_out(&cluster, &former, &[1, 2]).await;
 
     cluster.synod("member add 3").await.ok();
-    assert_eq!(open_doors(&cluster, &credentials_in(&cluster, THREE, "m3/tls"), 1).await.len(), 8);
+    assert_eq!(open_ports(&cluster, &credentials_in(&cluster, THREE, "m3/tls"), 1).await.len(), 8);
     wait_until_shut_out(&cluster, &former, &[1, 2, 3]).await;
     payments.finish().await.check(&cluster).await;
 
@@ -62,7 +62,7 @@ async fn a_member_with_an_empty_disk_refuses_a_removed_member_from_the_start() {
     // A reload adds to what is known, and takes nothing away.
     let list = cluster.folder.tls_folder(Identity::Member(MemberId::new(1))).join("revocations");
     let router = credentials_in(&cluster, Identity::Router, "tls/router");
-    assert!(!open_doors(&cluster, &router, 1).await.is_empty());
+    assert!(!open_ports(&cluster, &router, 1).await.is_empty());
     let text = std::fs::read_to_string(&list).unwrap();
     std::fs::write(&list, text.replace("member-3 1.0", "router 0.1")).unwrap();
     cluster.folder.reload(Identity::Member(MemberId::new(1))).unwrap();
@@ -108,11 +108,11 @@ async fn a_number_that_was_used_again_is_revoked_though_a_forced_recovery_undid_
 async fn assert_refuses_only(cluster: &Cluster, member: u8, former: &Credentials) {
     let admin = credentials_in(cluster, Identity::Admin, "tls/admin");
     let both_listen = async || {
-        let open = open_doors(cluster, &admin, member).await;
+        let open = open_ports(cluster, &admin, member).await;
         open.contains(&"Ask".into()) && open.contains(&"Status".into())
     };
     wait_until("the log node and the store to listen", both_listen).await;
-    assert_eq!(open_doors(cluster, former, member).await, [""; 0]);
+    assert_eq!(open_ports(cluster, former, member).await, [""; 0]);
 }
 
 #[tokio::test]

@@ -95,7 +95,7 @@ impl Scene {
     /// Checks that exactly these members vote and are well, and that they lack no payment.
     async fn finish(self, well: &[u8]) {
         let cluster = &self.site.cluster;
-        let are_well = |report: &Report| {
+        let are_well = |report: &ClusterReport| {
             report.members.iter().filter(|it| it.is_healthy()).map(|it| it.id.get()).eq(well.iter().copied())
         };
         cluster.wait_for("the members to be well", are_well).await;
@@ -195,27 +195,27 @@ async fn growing_shrinking_and_giving_a_number_to_another_machine() {
 }
 
 #[tokio::test]
-async fn mending_a_store_that_differs() {
+async fn repairing_a_store_that_differs() {
     let (scene, section) = (Scene::of(5).await, Section::named("Stores that differ"));
-    let (site, [mend]) = (&scene.site, section.blocks());
+    let (site, [repair]) = (&scene.site, section.blocks());
     let written = site.cluster.write("CREATE TABLE vault (id INT PRIMARY KEY, gold BIGINT); INSERT INTO vault VALUES (1, 100); SELECT synod_last_commit()").await;
     let position = written.text()[0][0].clone();
     let member = scene.in_restart_order().await[0];
     site.cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM vault").await.unwrap();
-    site.follow(Member(member), &mend[..1]).await;
+    site.follow(Member(member), &repair[..1]).await;
     synod_store::testing::tamper(
         &site.path(Member(member), "/var/lib/synod/ledger/store/engine"),
         DATABASE,
         "vault",
     );
     site.attempt(Member(member), "chown -R synod: /var/lib/synod/ledger/store").await.ok();
-    site.follow(Member(member), &mend[2..]).await;
+    site.follow(Member(member), &repair[2..]).await;
 
     let said = site.attempt(Operator, &section.inline("synod verify")[0]).await.fails(1, "the stores differ");
     assert!(said.stdout.contains(&format!("member {member}")), "{said:?}");
     let tail = section.inline("synod tail")[0].replace("POSITION", &position);
     assert!(site.follow(Operator, &[tail]).await.contains("vault"));
-    site.follow(Member(member), &mend).await;
+    site.follow(Member(member), &repair).await;
     scene.finish(&[1, 2, 3, 4]).await;
 }
 

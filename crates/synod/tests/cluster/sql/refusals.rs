@@ -108,7 +108,7 @@ async fn bad_and_unsupported_sql_gets_its_error_and_reaches_no_log() {
     let cases = MALFORMED.iter().map(|sql| (*sql, 1064)).chain(UNSUPPORTED.iter().map(|sql| (*sql, 1235)));
     for (sql, code) in cases.chain(WRONG.iter().copied()) {
         assert_eq!(ask(&mut session, sql).await, format!("error {code}"), "{sql}");
-        // A `?` is the one mistake that preparing mends.
+        // A `?` is the one mistake that preparing repairs.
         let prepared = match session.prepare(&sql.replace('?', "??")).await {
             Ok(statement) => session.execute(statement, &[]).await.unwrap_err(),
             Err(error) => error,

@@ -11,7 +11,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::{Cluster, DATABASE, Health, PASSWORD, Process, Report, Run, USER, eventually, synod, wait_until};
+use super::{
+    Cluster, ClusterReport, DATABASE, Health, PASSWORD, Process, Run, USER, eventually, synod, wait_until,
+};
 
 /// A login or a simple statement that takes longer has met a frozen process, and is tried again.
 const ATTEMPT: Duration = Duration::from_secs(5);
@@ -23,12 +25,12 @@ impl Cluster {
     }
 
     /// What `synod status --json` says.
-    pub async fn status(&self) -> Report {
+    pub async fn status(&self) -> ClusterReport {
         serde_json::from_str(&self.synod("status --json").await.ok()).unwrap()
     }
 
     /// Waits until the status meets `condition`.
-    pub async fn wait_for(&self, what: &str, condition: impl Fn(&Report) -> bool) -> Report {
+    pub async fn wait_for(&self, what: &str, condition: impl Fn(&ClusterReport) -> bool) -> ClusterReport {
         let remote = self.remote();
         eventually(what, async || Some(remote.report().await).filter(&condition)).await
     }
@@ -40,16 +42,16 @@ impl Cluster {
 
     /// Waits until a member other than `former` is primary.
     pub async fn primary_other_than(&self, former: u8) -> u8 {
-        let is_new = |report: &Report| report.primary.is_some_and(|id| id.get() != former);
+        let is_new = |report: &ClusterReport| report.primary.is_some_and(|id| id.get() != former);
         self.wait_for("a primary", is_new).await.primary.unwrap().get()
     }
 
     /// Waits until every member votes, serves, and has applied all that is chosen by now.
-    pub async fn wait_until_settled(&self) -> Report {
-        let is_healthy = |report: &Report| report.health == Health::Healthy;
+    pub async fn wait_until_settled(&self) -> ClusterReport {
+        let is_healthy = |report: &ClusterReport| report.health == Health::Healthy;
         let first = self.wait_for("every member to be healthy", is_healthy).await;
         let head: Option<Position> = first.members.iter().filter_map(|member| member.chosen).max();
-        let has_applied = |report: &Report| report.members.iter().all(|member| member.applied >= head);
+        let has_applied = |report: &ClusterReport| report.members.iter().all(|member| member.applied >= head);
         self.wait_for("every member to catch up", |report| is_healthy(report) && has_applied(report)).await
     }
 

@@ -24,7 +24,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 pub use synod::layout::Process;
-pub use synod::remote::{Health, Report, Role};
+pub use synod::remote::{ClusterReport, Health, Role};
 use synod_types::MemberId;
 use tokio::runtime::{Builder, Runtime};
 

@@ -13,11 +13,11 @@ use tokio::time::{Instant, timeout_at};
 use super::Remote;
 
 /// What every member that we know of had to say.
-pub struct Survey(pub BTreeMap<MemberId, Sighting>);
+pub struct ClusterPoll(pub BTreeMap<MemberId, PolledMember>);
 
 /// One member's answers, or why there was none.
 #[derive(Clone)]
-pub struct Sighting {
+pub struct PolledMember {
     /// Where it was asked.
     pub addresses: Addresses,
     /// The way to its log node.
@@ -36,30 +36,34 @@ enum Answer {
 
 impl Remote {
     /// Asks the members in the file, and any others that they name. Takes at most `patience`.
-    pub async fn survey(&self, patience: Duration) -> Survey {
+    pub async fn poll(&self, patience: Duration) -> ClusterPoll {
         let deadline = Instant::now() + patience;
-        let (mut survey, mut asking) = (Survey(BTreeMap::new()), JoinSet::new());
+        let (mut poll, mut asking) = (ClusterPoll(BTreeMap::new()), JoinSet::new());
         for (&id, addresses) in &self.peers {
-            survey.0.insert(id, self.ask(id, addresses, &mut asking));
+            poll.0.insert(id, self.ask(id, addresses, &mut asking));
         }
         while let Ok(Some(Ok((id, answer)))) = timeout_at(deadline, asking.join_next()).await {
             if let Answer::Log(Ok(status)) = &answer {
                 for member in status.view.membership.members() {
-                    survey
-                        .0
+                    poll.0
                         .entry(member.id)
                         .or_insert_with(|| self.ask(member.id, &member.addresses, &mut asking));
                 }
             }
-            survey.0.entry(id).and_modify(|sighting| match answer {
-                Answer::Log(answer) => sighting.log = answer,
-                Answer::Store(answer) => sighting.store = answer,
+            poll.0.entry(id).and_modify(|polled| match answer {
+                Answer::Log(answer) => polled.log = answer,
+                Answer::Store(answer) => polled.store = answer,
             });
         }
-        survey
+        poll
     }
 
-    fn ask(&self, id: MemberId, addresses: &Addresses, asking: &mut JoinSet<(MemberId, Answer)>) -> Sighting {
+    fn ask(
+        &self,
+        id: MemberId,
+        addresses: &Addresses,
+        asking: &mut JoinSet<(MemberId, Answer)>,
+    ) -> PolledMember {
         let client = self.client(id, addresses);
         let (log, credentials, store) = (client.clone(), self.credentials.clone(), addresses.store.clone());
         asking.spawn(async move { (id, Answer::Log(log.status().await.map_err(reason))) });
@@ -73,7 +77,7 @@ impl Remote {
         });
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
-        Sighting { addresses: addresses.clone(), client, log, store }
+        PolledMember { addresses: addresses.clone(), client, log, store }
     }
 }
 
@@ -85,7 +89,7 @@ fn reason(error: Error) -> String {
     }
 }
 
-impl Survey {
+impl ClusterPoll {
     /// The log node whose word counts: the leader of the highest epoch, or else the furthest ahead.
     pub fn best_log_node(&self) -> Result<(&Client, &Status)> {
         let answered = self.0.values().filter_map(|seen| Some((&seen.client, seen.log.as_ref().ok()?)));
@@ -123,15 +127,15 @@ impl Survey {
     }
 
     /// Those in the membership, or if that is unknown, everyone who was asked.
-    pub fn members(&self) -> impl Iterator<Item = (MemberId, &Sighting)> {
+    pub fn members(&self) -> impl Iterator<Item = (MemberId, &PolledMember)> {
         let membership = self.membership();
         let belongs = move |id| membership.is_none_or(|membership| membership.get(id).is_some());
-        self.0.iter().map(|(&id, sighting)| (id, sighting)).filter(move |(id, _)| belongs(*id))
+        self.0.iter().map(|(&id, polled)| (id, polled)).filter(move |(id, _)| belongs(*id))
     }
 
     /// One member's answers, or an error that names the members there are.
-    pub fn member(&self, id: MemberId) -> Result<&Sighting> {
-        self.members().find(|(other, _)| *other == id).map(|(_, sighting)| sighting).ok_or_else(|| {
+    pub fn member(&self, id: MemberId) -> Result<&PolledMember> {
+        self.members().find(|(other, _)| *other == id).map(|(_, polled)| polled).ok_or_else(|| {
             let members: Vec<String> = self.members().map(|(id, _)| id.to_string()).collect();
             anyhow!("there is no member {id}: choose from {}", members.join(", "))
         })

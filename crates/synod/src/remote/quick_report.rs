@@ -1,6 +1,6 @@
 //! A cheap look at a cluster that is probably well.
 //!
-//! A survey makes two TLS handshakes for each member, and 200 surveys at once are more than a small
+//! A poll makes two TLS handshakes for each member, and 200 polls at once are more than a small
 //! machine can do in time. A leader already knows whether all is well, so it is asked first.
 
 use std::time::Duration;
@@ -11,13 +11,13 @@ use synod_types::Member;
 use tokio::time::{Instant, timeout};
 
 use super::report::BEHIND;
-use super::{Disks, Health, MemberReport, Remote, Report, Role};
+use super::{ClusterReport, Disks, Health, MemberReport, Remote, Role};
 
 impl Remote {
-    /// The leader's word that the cluster is healthy, or else a survey. Takes at most `patience`.
+    /// The leader's word that the cluster is healthy, or else a poll. Takes at most `patience`.
     ///
     /// A leader may need half a lease period to notice that a member has fallen silent.
-    pub async fn glance(&self, patience: Duration) -> Report {
+    pub async fn quick_report(&self, patience: Duration) -> ClusterReport {
         let began = Instant::now();
         let ask = async {
             let leader = self.ask_leader().await?;
@@ -26,7 +26,7 @@ impl Remote {
         let leader = timeout(patience / 2, ask).await.ok().flatten();
         match leader.and_then(|leader| self.vouched_by(&leader)) {
             Some(report) => report,
-            None => Report::of(&self.survey(patience.saturating_sub(began.elapsed())).await),
+            None => ClusterReport::of(&self.poll(patience.saturating_sub(began.elapsed())).await),
         }
     }
 
@@ -43,7 +43,7 @@ impl Remote {
         Some(store.throttling.is_none())
     }
 
-    fn vouched_by(&self, leader: &Status) -> Option<Report> {
+    fn vouched_by(&self, leader: &Status) -> Option<ClusterReport> {
         let primary = leader.view.primary.filter(|&primary| primary == leader.node.member)?;
         let own = (primary, leader.store?.applied);
         let vouch = |Member { id, addresses, .. }: &Member| {
@@ -68,7 +68,7 @@ impl Remote {
                 obstacle: None,
             })
         };
-        Some(Report {
+        Some(ClusterReport {
             epoch: leader.view.epoch,
             primary: Some(primary),
             lease_ms: Some(leader.view.lease.as_millis() as u64),
