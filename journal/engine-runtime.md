@@ -15,7 +15,7 @@ Only the last option was built. The others were reasoned about, and nothing here
 | A kit of parts (pacer, watchdog, transfer), and each engine writes the loop | Fits any engine | The order of the steps is the hard part, and would still be written twice |
 | The runtime sequences: `commit(bytes).await` | The smallest trait | The row store takes its position, checks the schema and queues its unchosen versions under one lock. A second sequencer adds a lock and a waiter to every transaction. MariaDB's threads block instead of awaiting, and how they are woken is its limit on speed |
 | The runtime is a process of its own | It outlives a restart of the engine | Another hop for every commit, and a renewal that no longer shows that the commit path lives |
-| **The engine sequences, and the runtime takes batches through generic traits** | Sessions run none of the runtime's code to commit. The row store's `Tenure` had this shape already | Each engine writes its own sequencer: about a hundred lines in the guestbook |
+| **The engine sequences, and the runtime takes batches through generic traits** | Sessions run none of the runtime's code to commit. The row store's `PrimaryTerm` had this shape already | Each engine writes its own sequencer: about a hundred lines in the guestbook |
 
 So the commit path gained no allocation, lock or dynamic call: the pipeline makes the same calls, once a batch, through a
 newtype. The messages on the store port and the files on disk are unchanged too.

@@ -4,8 +4,8 @@
 that must vanish, and each client must hear the truth, although the next epoch reuses the same *positions*.
 
 **Nothing is undone.** All that is unchosen (the row table, the sequencer, the newest catalog, the waiting commits)
-belongs to one `Tenure`, and the store under it holds only what is chosen. A deposed tenure is dropped whole, and a new
-one starts empty. Waiters watch their own tenure's position and not the store's, or another epoch's transaction at the
+belongs to one `PrimaryTerm`, and the store under it holds only what is chosen. A deposed term is dropped whole, and a new
+one starts empty. Waiters watch their own term's position and not the store's, or another epoch's transaction at the
 same position would acknowledge them. Rolling back in place was only reasoned about: it keeps the cache warm, but puts
 the subtlest code on the rarest path. The price of ours is that a new primary starts with no hot rows.
 

@@ -9,7 +9,7 @@ use std::task::Poll;
 use synod_config::Access;
 use synod_sql::Session;
 use synod_wire::{
-    Challenge, Login, Malformed, Packet, Reader, RowFormat, ServerError, Visit, capability, command,
+    Challenge, Login, Malformed, Packet, PendingLogin, Reader, RowFormat, ServerError, capability, command,
 };
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -27,36 +27,42 @@ struct Connection {
     session: Session,
     statements: Statements,
     capabilities: u32,
-    _place: Place,
+    _permit: SessionPermit,
 }
 
 /// A session's share of `store.max_connections`.
-struct Place {
+struct SessionPermit {
     _among_all: OwnedSemaphorePermit,
     _among_ordinary: Option<OwnedSemaphorePermit>,
     _among_read_only: Option<OwnedSemaphorePermit>,
 }
 
-impl Place {
+impl SessionPermit {
     fn take(client: &Client, access: Access) -> Result<Self, ServerError> {
-        let take = |places: &Arc<Semaphore>| {
-            places.clone().try_acquire_owned().map_err(|_| errors::too_many_connections())
+        let take = |permits: &Arc<Semaphore>| {
+            permits.clone().try_acquire_owned().map_err(|_| errors::too_many_connections())
         };
         let is_rationed = access == Access::ReadOnly && client.admission.primary().is_some();
         Ok(Self {
-            _among_read_only: is_rationed.then(|| take(&client.shared.read_only_places)).transpose()?,
+            _among_read_only: is_rationed.then(|| take(&client.shared.read_only_permits)).transpose()?,
             _among_ordinary: (access != Access::Admin)
-                .then(|| take(&client.shared.ordinary_places))
+                .then(|| take(&client.shared.ordinary_permits))
                 .transpose()?,
-            _among_all: take(&client.shared.places)?,
+            _among_all: take(&client.shared.permits)?,
         })
     }
 }
 
-pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, mut visit: Visit) {
+pub async fn run(
+    shared: Arc<Shared>,
+    socket: TcpStream,
+    host: IpAddr,
+    id: u32,
+    mut pending_login: PendingLogin,
+) {
     // Boxed, so that an open connection does not carry the room that a TLS handshake needs.
-    let opened = visit.lasting(Box::pin(open(shared.clone(), socket, host, id))).await;
-    drop(visit);
+    let opened = pending_login.run(Box::pin(open(shared.clone(), socket, host, id))).await;
+    drop(pending_login);
     let Some(Some(mut connection)) = opened else { return };
     let end = loop {
         if let Err(end) = connection.serve_session().await {
@@ -64,10 +70,10 @@ pub async fn run(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32, 
         }
     };
     // The session's locks, and its hold on the store, go before the client is waited for.
-    let Connection { mut link, client, session, statements, _place: place, .. } = connection;
+    let Connection { mut link, client, session, statements, _permit: permit, .. } = connection;
     drop((client, session, statements));
     let said = link.conclude(end).await;
-    drop(place);
+    drop(permit);
     // With no room to wait, the socket is just closed, and its client may miss the last answers.
     if said.is_ok()
         && let Ok(_room) = shared.closing.try_acquire()
@@ -86,17 +92,17 @@ async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> 
     let (mut link, login) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login).await.and_then(|session| {
-        let place = Place::take(&client, session.access())?;
-        Ok((session, place))
+        let permit = SessionPermit::take(&client, session.access())?;
+        Ok((session, permit))
     });
     match admitted {
-        Ok((session, _place)) => Some(Connection {
+        Ok((session, _permit)) => Some(Connection {
             client,
             link,
             session,
             statements: Statements::default(),
             capabilities,
-            _place,
+            _permit,
         }),
         Err(end) => {
             drop(client);

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
 use crate::errors;
-use crate::peer::Loan;
+use crate::peer::SocketGuard;
 
 /// A client that takes this long over one buffer of answers is dropped, so that it cannot pin a
 /// snapshot or hold locks for ever. MySQL's `net_write_timeout`.
@@ -48,7 +48,7 @@ impl From<ServerError> for End {
 
 pub struct Link {
     /// Declared before the stream, so that it is dropped first.
-    loan: Loan,
+    socket_guard: SocketGuard,
     pub stream: Stream,
     pub inbox: Inbox,
     pub outbox: Outbox,
@@ -59,15 +59,15 @@ pub struct Link {
 
 impl Link {
     pub fn new(socket: TcpStream, inbox: Inbox) -> Self {
-        let (loan, outbox, received, unsent) = Default::default();
-        Self { loan, stream: Stream::Plain(socket), inbox, outbox, received, unsent }
+        let (socket_guard, outbox, received, unsent) = Default::default();
+        Self { socket_guard, stream: Stream::Plain(socket), inbox, outbox, received, unsent }
     }
 
     /// From now on the buffers count against `session`'s memory, and it can be disconnected.
     pub fn attach(&mut self, session: &Session) {
         // SAFETY: the stream is replaced only before a login. From here on it is closed only along
         // with this link or by `hang_up`, and both drop the loan first.
-        session.attach(unsafe { self.loan.lend(self.stream.socket()) });
+        session.attach(unsafe { self.socket_guard.share(self.stream.socket()) });
         (self.received, self.unsent) = (session.charge(), session.charge());
     }
 
@@ -149,7 +149,7 @@ impl Link {
     }
 
     pub async fn hang_up(self) {
-        drop((self.loan, self.inbox, self.outbox, self.received, self.unsent));
+        drop((self.socket_guard, self.inbox, self.outbox, self.received, self.unsent));
         self.stream.hang_up().await;
     }
 

@@ -8,27 +8,27 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{Shutdown, shutdown};
-use synod_sql::Peer;
+use synod_sql::ClientSocket;
 use tokio::net::TcpStream;
 
 /// A loan of a socket, which ends when this is dropped.
 #[derive(Default)]
-pub struct Loan(Arc<Socket>);
+pub struct SocketGuard(Arc<Socket>);
 
 #[derive(Default)]
 struct Socket(Mutex<Option<RawFd>>);
 
-impl Loan {
+impl SocketGuard {
     /// # Safety
     ///
     /// The loan must be dropped before `socket` is closed.
-    pub unsafe fn lend(&self, socket: &TcpStream) -> Arc<dyn Peer> {
+    pub unsafe fn share(&self, socket: &TcpStream) -> Arc<dyn ClientSocket> {
         *self.0.0.lock() = Some(socket.as_raw_fd());
         self.0.clone()
     }
 }
 
-impl Drop for Loan {
+impl Drop for SocketGuard {
     fn drop(&mut self) {
         *self.0.0.lock() = None;
     }
@@ -36,13 +36,13 @@ impl Drop for Loan {
 
 impl Socket {
     fn with<T>(&self, action: impl FnOnce(BorrowedFd<'_>) -> T) -> Option<T> {
-        let lent = self.0.lock();
+        let shared = self.0.lock();
         // SAFETY: the socket stays open until the loan ends, which cannot happen while the lock is held.
-        lent.map(|socket| action(unsafe { BorrowedFd::borrow_raw(socket) }))
+        shared.map(|socket| action(unsafe { BorrowedFd::borrow_raw(socket) }))
     }
 }
 
-impl Peer for Socket {
+impl ClientSocket for Socket {
     fn has_left(&self) -> bool {
         // Unlike a read, this sees the end of the stream behind requests that have not been read.
         let has_ended = |socket: BorrowedFd<'_>| {

@@ -9,7 +9,7 @@ use synod_config::{Config, Descriptors, StoreConfig, User};
 use synod_replica::Replica;
 use synod_sql::{Limits, Sessions};
 use synod_telemetry::Metrics;
-use synod_wire::Door;
+use synod_wire::ClientListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -17,7 +17,7 @@ use crate::denials::Denials;
 use crate::{connection, tls};
 
 /// How long a server that is stopping waits for its sessions to give their last answers.
-const FAREWELL: Duration = Duration::from_secs(1);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
 /// Sockets that may wait to be closed, even where sessions are few.
 const MANY_CLOSING: usize = 1024;
@@ -36,24 +36,24 @@ pub enum StartError {
 
 /// A MySQL server that holds its port, but lets nobody in until [`serve`](Self::serve).
 pub struct Server {
-    door: Door,
+    listener: ClientListener,
     config: Config,
 }
 
 pub(crate) struct Shared {
     pub replica: Replica,
-    pub tls: Option<tls::Acceptor>,
+    pub tls: Option<tls::Handshaker>,
     pub require_tls: bool,
     /// With none, anyone may log in. The configuration allows that only on loopback.
     pub users: Vec<User>,
     pub default_database: Option<String>,
     pub sessions: Sessions,
     /// One permit for each session that may still be opened.
-    pub places: Arc<Semaphore>,
+    pub permits: Arc<Semaphore>,
     /// A read-only user's session on a primary needs one of these too, so that payments find places.
-    pub read_only_places: Arc<Semaphore>,
+    pub read_only_permits: Arc<Semaphore>,
     /// Everybody but an administrator needs one of these, so that the others' sessions can be killed.
-    pub ordinary_places: Arc<Semaphore>,
+    pub ordinary_permits: Arc<Semaphore>,
     /// One permit for each ended session whose socket may wait for its client to close it.
     pub closing: Semaphore,
     pub denials: Denials,
@@ -62,22 +62,22 @@ pub(crate) struct Shared {
 impl Server {
     /// Takes the port. Must be called inside a Tokio runtime.
     pub fn bind(config: &Config) -> Result<Self, StartError> {
-        let door =
-            Door::bind(config.store.sql).map_err(|error| StartError::Listen(config.store.sql, error))?;
-        Ok(Self { door, config: config.clone() })
+        let listener = ClientListener::bind(config.store.sql)
+            .map_err(|error| StartError::Listen(config.store.sql, error))?;
+        Ok(Self { listener, config: config.clone() })
     }
 
     /// The address it listens on.
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.door.address()
+        self.listener.address()
     }
 
     /// Serves clients until `shutdown`, which should come after the replica has ended its sessions.
     pub async fn serve(self, replica: Replica, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
-        let Self { door, config } = self;
-        let tls = replica.credentials().and_then(|it| it.server_certificate()).map(tls::Acceptor::start);
+        let Self { listener, config } = self;
+        let tls = replica.credentials().and_then(|it| it.server_certificate()).map(tls::Handshaker::start);
         let descriptors = Descriptors::of_this_process();
-        let mut door = door.with_lobby_of(descriptors.logins);
+        let mut listener = listener.with_max_pending(descriptors.logins);
         let limit = config.store.max_connections.min(descriptors.sessions).min(u32::MAX as usize);
         if limit < config.store.max_connections {
             tracing::warn!(
@@ -85,8 +85,8 @@ impl Server {
                  `store.max_connections`; raise it with `ulimit -n` or LimitNOFILE"
             );
         }
-        let places = Arc::new(Semaphore::new(limit));
-        let free = places.clone();
+        let permits = Arc::new(Semaphore::new(limit));
+        let free = permits.clone();
         metrics.computed("synod_sql_sessions", "Clients logged in", move || {
             (limit - free.available_permits()) as f64
         });
@@ -97,9 +97,9 @@ impl Server {
             users: config.users,
             default_database: config.database,
             sessions: Sessions::new(limits(&config.store), metrics),
-            places,
-            read_only_places: Arc::new(Semaphore::new(limit.div_ceil(2))),
-            ordinary_places: Arc::new(Semaphore::new(limit - limit / 100)),
+            permits,
+            read_only_permits: Arc::new(Semaphore::new(limit.div_ceil(2))),
+            ordinary_permits: Arc::new(Semaphore::new(limit - limit / 100)),
             closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
             denials: Denials::new(metrics),
         });
@@ -107,8 +107,14 @@ impl Server {
         let accept = async {
             let first = u32::from(config.member.get()) * IDS_PER_MEMBER;
             for id in (first..first + IDS_PER_MEMBER).cycle() {
-                let (socket, peer, visit) = door.accept().await;
-                tokio::spawn(connection::run(shared.clone(), socket, peer.ip().to_canonical(), id, visit));
+                let (socket, peer, pending_login) = listener.accept().await;
+                tokio::spawn(connection::run(
+                    shared.clone(),
+                    socket,
+                    peer.ip().to_canonical(),
+                    id,
+                    pending_login,
+                ));
             }
         };
         tokio::select! {
@@ -116,8 +122,8 @@ impl Server {
             () = shared.sessions.watch() => {}
             () = shutdown => {}
         }
-        drop(door);
-        if timeout(FAREWELL, shared.places.acquire_many(limit as u32)).await.is_err() {
+        drop(listener);
+        if timeout(SHUTDOWN_GRACE, shared.permits.acquire_many(limit as u32)).await.is_err() {
             tracing::warn!("stopping while SQL sessions are still open");
         }
     }

@@ -19,14 +19,14 @@ use tokio_rustls::server::TlsStream;
 /// With this niceness a thread still gets a tenth of a busy core, which is a few hundred logins a second.
 const NICENESS: i32 = 10;
 
-pub struct Acceptor {
+pub struct Handshaker {
     tls: TlsAcceptor,
     thread: Handle,
     /// The thread ends when this is dropped.
     _stop: oneshot::Sender<()>,
 }
 
-impl Acceptor {
+impl Handshaker {
     /// Shows whichever certificate the member uses at the time, so a reload reaches SQL clients too.
     pub fn start(certificate: Arc<dyn ResolvesServerCert>) -> Self {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]

@@ -13,7 +13,7 @@ use synod_types::{ClusterId, Serial};
 
 use crate::certificate::encode_serial;
 use crate::error::unusable;
-use crate::knock::{Secret, random};
+use crate::preauth::{Secret, random};
 use crate::tls::{ANY_MEMBER, dns_name};
 use crate::{AuthorityId, Credentials, Details, Error, Identity};
 

@@ -22,7 +22,7 @@ pub enum Error {
     /// Nothing answered in time.
     #[error("no answer in time")]
     TimedOut,
-    /// The local set-up is wrong; the text says how to mend it.
+    /// The local set-up is wrong; the text says how to fix it.
     #[error("{0}")]
     Setup(String),
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. Each sends a fixed preamble in the clear, so that a wrong port, version or TLS setting gets
 //!    a plain explanation instead of a TLS alert.
-//! 2. Unless both are without TLS: the caller answers a [knock](crate::knock)'s challenge, which came
+//! 2. Unless both are without TLS: the caller answers a [knock](crate::preauth)'s challenge, which came
 //!    with the listener's preamble, and goes straight on to TLS.
 //! 3. The caller sends a [`Hello`] and its [`Purpose`]; the listener answers with its own `Hello`
 //!    or a refusal.
@@ -21,7 +21,7 @@ use tokio_rustls::TlsStream;
 
 use crate::connection::WriteHalf;
 use crate::frame::{self, MAX_BODY_BYTES, VERSION};
-use crate::knock::{self, Challenge, Queue, Response};
+use crate::preauth::{self, Challenge, Queue, Response};
 use crate::socket::Socket;
 use crate::tls::{ANY_MEMBER, Tls, names};
 use crate::{Caller, Connection, Credentials, Details, Error, Identity, Receiver, Sender};
@@ -134,7 +134,7 @@ pub(crate) async fn greet(mut stream: TcpStream, credentials: &Credentials) -> R
         exchange_preambles(&mut stream, false, &[]).await?;
         return Ok(Greeted { queue: Queue::Members, stream, tls: None });
     };
-    let (challenge, mut response): (Challenge, _) = (knock::random(), Response::default());
+    let (challenge, mut response): (Challenge, _) = (preauth::random(), Response::default());
     exchange_preambles(&mut stream, true, &challenge).await?;
     stream.read_exact(&mut response).await.map_err(|_| Error::Closed)?;
     Ok(Greeted { queue: tls.secret.judge(&challenge, &response), stream, tls: Some(tls) })

@@ -1,7 +1,7 @@
 //! Accepting connections, such that no crowd takes what the members need.
 //!
 //! - **Time.** Handshakes run on a thread of their own. Those of routers and of strangers are paced,
-//!   each in a [`Queue`] that a cheap [knock](crate::knock) chooses, and members never wait for either.
+//!   each in a [`Queue`] that a cheap [knock](crate::preauth) chooses, and members never wait for either.
 //! - **Places.** When too many handshakes hang, the address that has most loses its *oldest*. So a
 //!   prompt caller gets in, and so does a distant one unless it shares its address with the crowd.
 //! - **Descriptors.** Each identity has its own quota of open connections, and all that routers and
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::dial::resolve;
 use crate::handshake::{self, Greeted};
-use crate::knock::Queue;
+use crate::preauth::Queue;
 use crate::{Caller, Credentials, Error, Identity, Purpose, connection};
 
 /// The kernel's queue: enough for a burst of routers that all call a restarted node at once.
@@ -66,7 +66,7 @@ impl<P: Purpose> Listener<P> {
         let socket = listen(&resolve(credentials, address).await?).map_err(cannot)?;
         let address = socket.local_addr()?;
         let (admit, admitted) = mpsc::channel(MAX_UNCOLLECTED);
-        let door = Arc::new(Door::new(credentials.clone(), admit, metrics));
+        let handshaker = Arc::new(Handshaker::new(credentials.clone(), admit, metrics));
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let socket = {
@@ -75,7 +75,7 @@ impl<P: Purpose> Listener<P> {
         };
         std::thread::Builder::new().name("handshakes".into()).spawn(move || {
             runtime.block_on(async {
-                tokio::select! { () = door.accept_forever(socket) => {}, () = door.admit.closed() => {} }
+                tokio::select! { () = handshaker.accept_forever(socket) => {}, () = handshaker.admit.closed() => {} }
             });
         })?;
         Ok(Self { address, admitted })
@@ -198,7 +198,7 @@ impl Pace {
     }
 }
 
-struct Door<P> {
+struct Handshaker<P> {
     credentials: Credentials,
     admit: mpsc::Sender<(Caller, P)>,
     members: Mutex<Pace>,
@@ -208,7 +208,7 @@ struct Door<P> {
     complained: Mutex<Option<Instant>>,
 }
 
-impl<P: Purpose> Door<P> {
+impl<P: Purpose> Handshaker<P> {
     fn new(credentials: Credentials, admit: mpsc::Sender<(Caller, P)>, metrics: &Metrics) -> Self {
         Self {
             credentials,
@@ -222,14 +222,14 @@ impl<P: Purpose> Door<P> {
     }
 
     async fn accept_forever(self: &Arc<Self>, socket: TcpListener) {
-        let mut knocking = Handshakes::new();
+        let mut unclassified = Handshakes::new();
         loop {
             match socket.accept().await {
-                Ok((stream, from)) => knocking.spawn(from.ip(), self.clone().greet(stream, from)),
+                Ok((stream, from)) => unclassified.spawn(from.ip(), self.clone().greet(stream, from)),
                 Err(error) => {
                     // Most likely no file descriptor is left.
-                    knocking.forget_finished();
-                    knocking.drop_one();
+                    unclassified.forget_finished();
+                    unclassified.drop_one();
                     self.complain(format_args!("cannot accept a connection: {error}"));
                     sleep(Duration::from_millis(10)).await;
                 }

@@ -13,7 +13,7 @@ use synod_types::{ClusterId, Identity};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::error::unusable;
-use crate::knock::Secret;
+use crate::preauth::Secret;
 use crate::{CertificateStatus, Details, Error};
 
 /// The name that all members' certificates share, and that callers ask TLS for.

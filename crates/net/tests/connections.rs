@@ -138,7 +138,7 @@ async fn connections_that_hang_before_logging_in_starve_nobody() {
 
 /// A knock takes a round trip, in which a flood can open more connections than there are places.
 #[tokio::test]
-async fn a_flood_does_not_push_out_a_distant_member_before_it_has_knocked() {
+async fn a_flood_does_not_push_out_a_distant_member_before_its_preauth() {
     let authority = Authority::generate(CLUSTER).unwrap();
     let address = echo_server(authority.credentials(ONE).unwrap()).await;
     let mut long_link = TcpStream::connect(&address).await.unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use synod_config::{Config, Descriptors};
 use synod_runtime::{Closed, Engine, Fault, Term};
-use synod_store::{self as store, Options, Primary, Store, Tenure};
+use synod_store::{self as store, Options, Primary, PrimaryTerm, Store};
 use synod_types::{Batch, Epoch, Position, Tip, TxnId};
 
 use crate::binlog::FileBinlog;
@@ -18,7 +18,7 @@ use crate::snapshot::RowSnapshot;
 pub struct RowStore(Store);
 
 /// The row store's term as primary.
-pub struct RowTerm(Tenure);
+pub struct RowTerm(PrimaryTerm);
 
 impl From<Store> for RowStore {
     fn from(store: Store) -> Self {
@@ -84,9 +84,9 @@ impl Engine for RowStore {
     }
 
     fn promote(&self, epoch: Epoch) -> (RowTerm, Primary) {
-        let tenure = self.0.promote(epoch);
-        let primary = tenure.primary();
-        (RowTerm(tenure), primary)
+        let term = self.0.promote(epoch);
+        let primary = term.primary();
+        (RowTerm(term), primary)
     }
 
     fn checkpoint(&self, dir: &Path) -> io::Result<Position> {

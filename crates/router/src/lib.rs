@@ -9,11 +9,11 @@
 //! whatever the router believes. Run as many as you like.
 
 mod dial;
-mod lanes;
 mod relay;
 mod route;
 #[cfg(test)]
 mod tests;
+mod threads;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,11 +22,11 @@ use anyhow::Context;
 use synod_client::{Credentials, Identity};
 use synod_config::RouterConfig;
 use synod_telemetry::{Counter, Endpoints, Metrics};
-use synod_wire::Door;
+use synod_wire::ClientListener;
 use tokio::sync::{RwLock, Semaphore, watch};
 
-use crate::lanes::Lanes;
 use crate::route::Route;
+use crate::threads::RelayThreads;
 
 /// What all connections share.
 struct Router {
@@ -47,7 +47,7 @@ pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> an
         Some(tls) => Credentials::from_files(config.cluster, Identity::Router, &tls.ca, &tls.cert, &tls.key)?,
         None => Credentials::plaintext(config.cluster, Identity::Router),
     };
-    let door = Door::bind(config.listen).with_context(|| {
+    let listener = ClientListener::bind(config.listen).with_context(|| {
         format!("cannot listen on {}; stop whatever uses that port, or change `listen`", config.listen)
     })?;
     let (publish, route) = watch::channel(Route::default());
@@ -62,7 +62,7 @@ pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> an
     tracing::info!("routing {} to the primary", config.listen);
     tokio::select! {
         () = route::follow(credentials, &config.peers, publish) => {}
-        () = router.serve(door) => {}
+        () = router.serve(listener) => {}
         () = shutdown => {}
     }
     Ok(())
@@ -96,11 +96,11 @@ impl Router {
         })
     }
 
-    async fn serve(self: Arc<Self>, mut door: Door) {
-        let mut lanes = Lanes::new();
+    async fn serve(self: Arc<Self>, mut listener: ClientListener) {
+        let mut threads = RelayThreads::new();
         loop {
-            let (client, _, visit) = door.accept().await;
-            if lanes.spawn(client, |client| self.clone().relay(client, visit)).is_err() {
+            let (client, _, pending_login) = listener.accept().await;
+            if threads.spawn(client, |client| self.clone().relay(client, pending_login)).is_err() {
                 self.refused_when_full.inc();
             }
         }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_wire::{Outbox, ServerError, Visit, hang_up};
+use synod_wire::{Outbox, PendingLogin, ServerError, hang_up};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -28,15 +28,15 @@ const MAX_HOLD: Duration = Duration::from_secs(8);
 const GRACE_DIVISOR: u32 = 20;
 
 /// However much a deposed primary still has to say. Its own longest wait, by default.
-const MAX_FAREWELL: Duration = Duration::from_secs(5);
+const MAX_DRAIN: Duration = Duration::from_secs(5);
 
 /// A buffer starts at a size that holds a payment, and doubles while reads fill it.
 const FIRST_BUFFER_BYTES: usize = 2 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 impl Router {
-    pub(crate) async fn relay(self: Arc<Self>, mut client: TcpStream, mut visit: Visit) {
-        let Some(reached) = visit.lasting(self.reach_primary()).await else { return };
+    pub(crate) async fn relay(self: Arc<Self>, mut client: TcpStream, mut pending_login: PendingLogin) {
+        let Some(reached) = pending_login.run(self.reach_primary()).await else { return };
         let mut first = Outbox::default();
         match &reached {
             Ok(upstream) => first.packet(|out| out.extend(&upstream.greeting)),
@@ -47,11 +47,11 @@ impl Router {
         }
         match reached {
             Ok(upstream) => {
-                if self.pass_bytes(&mut client, upstream, visit).await.is_some() {
+                if self.pass_bytes(&mut client, upstream, pending_login).await.is_some() {
                     hang_up(client).await;
                 }
             }
-            Err(_) => drop(visit.lasting(hang_up(client)).await),
+            Err(_) => drop(pending_login.run(hang_up(client)).await),
         }
     }
 
@@ -72,7 +72,7 @@ impl Router {
         &self,
         client: &mut TcpStream,
         mut upstream: Upstream,
-        mut visit: Visit,
+        mut pending_login: PendingLogin,
     ) -> Option<()> {
         let mut deposed = self.when_deposed(&upstream);
         let (from_client, to_client) = client.split();
@@ -89,16 +89,16 @@ impl Router {
         let answers = async {
             // The store speaks again only to a client that has tried to log in.
             let mut more = tokio::select! {
-                more = visit.lasting(answers.read()) => more?,
+                more = pending_login.run(answers.read()) => more?,
                 _ = &mut deposed => return Some(()),
             };
-            drop(visit);
-            let _place = self.sessions.try_acquire().inspect_err(|_| self.refused_when_full.inc()).ok()?;
+            drop(pending_login);
+            let _permit = self.sessions.try_acquire().inspect_err(|_| self.refused_when_full.inc()).ok()?;
             while more {
                 answers.write().await.ok()?;
                 tokio::select! {
                     biased;
-                    _ = &mut deposed => return timeout(MAX_FAREWELL, self.last_words(&mut answers)).await.ok()?,
+                    _ = &mut deposed => return timeout(MAX_DRAIN, self.last_words(&mut answers)).await.ok()?,
                     read = answers.read() => more = read,
                 }
             }

@@ -23,9 +23,9 @@ struct Scene {
 
 impl Scene {
     fn with_lease(lease: Duration) -> Self {
-        let door = Door::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let (address, (route, routes)) = (door.address().unwrap(), watch::channel(Route::default()));
-        tokio::spawn(Router::new(routes, lease, 10, &Metrics::new()).serve(door));
+        let listener = ClientListener::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (address, (route, routes)) = (listener.address().unwrap(), watch::channel(Route::default()));
+        tokio::spawn(Router::new(routes, lease, 10, &Metrics::new()).serve(listener));
         Self { address, route }
     }
 

@@ -29,7 +29,7 @@ pub const SECTOR_BYTES: u64 = 512;
 /// A seek reads at most this much before its record. A 64 MiB segment's index takes 6 KiB.
 const INDEX_STRIDE: u64 = 256 << 10;
 
-const PLACE_BYTES: usize = 24;
+const LOCATION_BYTES: usize = 24;
 
 pub fn preamble() -> Vec<u8> {
     SEGMENT.wrap(&[])
@@ -71,8 +71,8 @@ impl Salt {
     }
 
     /// Where the segment's first record lies.
-    pub fn start(self) -> Place {
-        Place { offset: PREAMBLE_BYTES, point: self.after }
+    pub fn start(self) -> Location {
+        Location { offset: PREAMBLE_BYTES, point: self.after }
     }
 }
 
@@ -143,24 +143,24 @@ pub fn take_point(bytes: &mut &[u8]) -> Point {
 
 /// A point, and where in its segment the next record starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct Location {
     pub offset: u64,
     pub point: Point,
 }
 
 /// A few places of one segment, in order. It only saves time: any part of it may be missing.
 #[derive(Clone, Debug, Default)]
-pub struct SparseIndex(Vec<Place>);
+pub struct SparseIndex(Vec<Location>);
 
 impl SparseIndex {
-    pub fn note(&mut self, place: Place) {
-        if place.offset >= self.0.last().map_or(0, |last| last.offset) + INDEX_STRIDE {
-            self.0.push(place);
+    pub fn note(&mut self, location: Location) {
+        if location.offset >= self.0.last().map_or(0, |last| last.offset) + INDEX_STRIDE {
+            self.0.push(location);
         }
     }
 
     pub fn truncate(&mut self, through: Point) {
-        self.0.retain(|place| place.point <= through);
+        self.0.retain(|location| location.point <= through);
     }
 
     /// Becomes equal to `other`, which has grown or been truncated since the last call.
@@ -170,16 +170,16 @@ impl SparseIndex {
     }
 
     /// The last place before the record that `seek` names.
-    pub fn before(&self, seek: Seek) -> Option<Place> {
-        self.0[..self.0.partition_point(|place| seek.is_after(place.point))].last().copied()
+    pub fn before(&self, seek: Seek) -> Option<Location> {
+        self.0[..self.0.partition_point(|location| seek.is_after(location.point))].last().copied()
     }
 
     /// Ends a segment whose records stop at `offset`. Returns the file's size.
     pub fn write_footer(&self, file: &dyn File, salt: Salt, offset: u64) -> io::Result<u64> {
         let mut bytes = Vec::new();
-        for place in &self.0 {
-            bytes.put_u64_le(place.offset);
-            put_point(&mut bytes, place.point);
+        for location in &self.0 {
+            bytes.put_u64_le(location.offset);
+            put_point(&mut bytes, location.point);
         }
         let checksum = salt.checksum(offset, &bytes);
         bytes.put_u32_le(self.0.len() as u32);
@@ -195,15 +195,16 @@ impl SparseIndex {
         let (size, mut trailer) = (file.size()?, [0; 8]);
         file.read_at(&mut trailer, size.saturating_sub(8))?;
         let mut trailer = &trailer[..];
-        let length = u64::from(trailer.get_u32_le()).min(size / INDEX_STRIDE) * PLACE_BYTES as u64;
+        let length = u64::from(trailer.get_u32_le()).min(size / INDEX_STRIDE) * LOCATION_BYTES as u64;
         let offset = size.saturating_sub(8 + length);
         let mut bytes = vec![0; length as usize];
         file.read_at(&mut bytes, offset)?;
         if salt.checksum(offset, &bytes) != trailer.get_u32_le() {
             return Ok(Self::default());
         }
-        let place = |mut bytes: &[u8]| Place { offset: bytes.get_u64_le(), point: take_point(&mut bytes) };
-        Ok(Self(bytes.chunks_exact(PLACE_BYTES).map(place).collect()))
+        let location =
+            |mut bytes: &[u8]| Location { offset: bytes.get_u64_le(), point: take_point(&mut bytes) };
+        Ok(Self(bytes.chunks_exact(LOCATION_BYTES).map(location).collect()))
     }
 }
 

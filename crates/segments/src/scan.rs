@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 
-use crate::format::{HEADER_BYTES, Header, Place, SECTOR_BYTES, Salt, WORD};
+use crate::format::{HEADER_BYTES, Header, Location, SECTOR_BYTES, Salt, WORD};
 use crate::{File, Span};
 
 pub enum Step {
@@ -22,12 +22,20 @@ pub struct Scanner<'a> {
     read_ahead: usize,
     window: Bytes,
     window_offset: u64,
-    place: Place,
+    location: Location,
 }
 
 impl<'a> Scanner<'a> {
-    pub fn new(file: &'a dyn File, salt: Salt, place: Place, read_ahead: usize) -> io::Result<Self> {
-        Ok(Self { file, salt, size: file.size()?, read_ahead, window: Bytes::new(), window_offset: 0, place })
+    pub fn new(file: &'a dyn File, salt: Salt, location: Location, read_ahead: usize) -> io::Result<Self> {
+        Ok(Self {
+            file,
+            salt,
+            size: file.size()?,
+            read_ahead,
+            window: Bytes::new(),
+            window_offset: 0,
+            location,
+        })
     }
 
     /// Makes it read no further than `size`.
@@ -36,27 +44,27 @@ impl<'a> Scanner<'a> {
     }
 
     /// Just after the last record or gap returned.
-    pub fn place(&self) -> Place {
-        self.place
+    pub fn location(&self) -> Location {
+        self.location
     }
 
     pub fn step(&mut self) -> io::Result<Step> {
-        let Place { offset, point } = self.place;
+        let Location { offset, point } = self.location;
         let header = Header::decode(&self.fetch(offset, HEADER_BYTES)?, self.salt, offset);
         if let Some(header) = header.filter(|header| header.span.after == point) {
             let (start, length) = (offset + HEADER_BYTES as u64, header.length as usize);
             let mut payload = self.fetch(start, length.next_multiple_of(WORD))?;
             payload.truncate(length);
             if payload.len() == length && crc32fast::hash(&payload) == header.payload_checksum {
-                self.place =
-                    Place { offset: offset + header.record_bytes() as u64, point: header.span.through };
+                self.location =
+                    Location { offset: offset + header.record_bytes() as u64, point: header.span.through };
                 return Ok(Step::Record(header, payload));
             }
         }
         Ok(match self.find_later_header()? {
-            Some(place) => {
-                self.place = place;
-                Step::Gap(Span { after: point, through: place.point })
+            Some(location) => {
+                self.location = location;
+                Step::Gap(Span { after: point, through: location.point })
             }
             None => Step::End,
         })
@@ -75,10 +83,10 @@ impl<'a> Scanner<'a> {
         Ok(parts.any(|part| !part.is_empty() && part.chunks(WORD).all(|word| word == unwritten)))
     }
 
-    fn find_later_header(&mut self) -> io::Result<Option<Place>> {
-        let lost = self.place.point.index.saturating_add(1);
+    fn find_later_header(&mut self) -> io::Result<Option<Location>> {
+        let lost = self.location.point.index.saturating_add(1);
         let plausible = lost.saturating_add(1)..=lost.saturating_add(self.size / HEADER_BYTES as u64);
-        let mut start = self.place.offset + HEADER_BYTES as u64;
+        let mut start = self.location.offset + HEADER_BYTES as u64;
         loop {
             let bytes = self.fetch(start, HEADER_BYTES)?;
             if bytes.len() < HEADER_BYTES {
@@ -89,7 +97,7 @@ impl<'a> Scanner<'a> {
                 if plausible.contains(&Header::peek_index(candidate))
                     && let Some(header) = Header::decode(candidate, self.salt, offset)
                 {
-                    return Ok(Some(Place { offset, point: header.span.after }));
+                    return Ok(Some(Location { offset, point: header.span.after }));
                 }
             }
             start += (bytes.len() - HEADER_BYTES + WORD) as u64;

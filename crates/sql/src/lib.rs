@@ -23,7 +23,7 @@ mod value;
 
 pub use error::Error;
 pub use limits::work::is_panic_contained;
-pub use limits::{Charge, Limits, Peer, Sessions};
+pub use limits::{Charge, ClientSocket, Limits, Sessions};
 pub use reply::{Column, ColumnType, Disconnected, Done, Origin, Sink, Status};
 pub use session::{Login, Prepared, Session};
 pub use value::{Decimal, Value};

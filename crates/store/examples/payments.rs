@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use synod_store::testing::Lone;
+use synod_store::testing::Standalone;
 use synod_store::*;
 use synod_types::Batch;
 
@@ -97,10 +97,10 @@ async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Value]) -> 
     txn.write(lock, Some(table.row(values)?))
 }
 
-async fn choose_everything(lone: Arc<Lone>) -> Result<Vec<Batch>> {
+async fn choose_everything(standalone: Arc<Standalone>) -> Result<Vec<Batch>> {
     let mut log = Vec::new();
-    while let Some(batch) = lone.tenure().next_batch().await {
-        lone.tenure().chosen(batch.through().position)?;
+    while let Some(batch) = standalone.term().next_batch().await {
+        standalone.term().chosen(batch.through().position)?;
         log.push(batch);
         // Stands in for a round of the log, so that batches form as they would.
         tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_micros(200)))
@@ -123,10 +123,10 @@ fn report(what: &str, count: usize, (start, cpu): (Instant, f64)) {
 }
 
 async fn measure(skew: String, seconds: u64) -> Result<()> {
-    let lone = Arc::new(Lone::manual());
-    let log = tokio::spawn(choose_everything(lone.clone()));
-    let bank = Bank::create(lone.primary()).await?;
-    let loaded = lone.store().flush()?;
+    let standalone = Arc::new(Standalone::manual());
+    let log = tokio::spawn(choose_everything(standalone.clone()));
+    let bank = Bank::create(standalone.primary()).await?;
+    let loaded = standalone.store().flush()?;
 
     let start = (Instant::now(), cpu_seconds());
     let client = |number| bank.clone().client(number, skew.clone(), start.0 + Duration::from_secs(seconds));
@@ -139,10 +139,10 @@ async fn measure(skew: String, seconds: u64) -> Result<()> {
         "  p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, worst {:.1?}",
         latencies[latencies.len() - 1]
     );
-    lone.tenure().depose();
-    lone.store().close()?;
+    standalone.term().depose();
+    standalone.store().close()?;
 
-    let (log, replica) = (log.await.expect("the log's task ends")?, Lone::manual());
+    let (log, replica) = (log.await.expect("the log's task ends")?, Standalone::manual());
     let (load, payments) = log.split_at(log.partition_point(|batch| batch.through().position <= loaded));
     apply(replica.store(), load).await?;
     let start = (Instant::now(), cpu_seconds());

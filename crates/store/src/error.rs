@@ -2,7 +2,7 @@
 
 use synod_types::{Position, TxnId};
 
-use crate::Misfit;
+use crate::BadValue;
 
 /// The result of anything the store is asked to do.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -57,11 +57,11 @@ pub enum Error {
     BadSchema(String),
     /// A value does not fit its column.
     #[error("column '{column}': {why}")]
-    Misfit {
+    BadValue {
         /// The column's name.
         column: String,
         /// What is wrong with the value.
-        why: Misfit,
+        why: BadValue,
     },
     /// The primary key is too long to store.
     #[error("the primary key is longer than 16 KiB")]

@@ -1,14 +1,14 @@
 //! A transactional row store whose commits are decided by a log that it never talks to.
 //!
 //! A [`Store`] holds the *chosen* prefix of the log and nothing else. It shows transactions whole
-//! and in log order, whether they come from [`Store::apply`] or from its own [`Tenure`] as primary.
-//! All that is not chosen yet (locks, open transactions, sequenced versions) belongs to the tenure
+//! and in log order, whether they come from [`Store::apply`] or from its own [`PrimaryTerm`] as primary.
+//! All that is not chosen yet (locks, open transactions, sequenced versions) belongs to the term
 //! and ends with it, so being deposed never needs an undo.
 //!
 //! ```text
-//!  Transaction --commit--> sequencer --Tenure::next_batch--> the log
+//!  Transaction --commit--> sequencer --PrimaryTerm::next_batch--> the log
 //!    |      |                  |                                |
-//!    | lock |                  '------ Tenure::chosen <---------+
+//!    | lock |                  '------ PrimaryTerm::chosen <---------+
 //!    |      v                                |                  |
 //!    |   row table                           v                  v
 //!    '--read--> Snapshot = chosen layers in memory <---- Store::apply
@@ -32,11 +32,11 @@ mod watermark;
 
 pub use chosen::{Digest, Scan, Snapshot, Stats, Store};
 pub use data::{
-    Catalog, Column, ColumnType, Decimal, Direction, Key, KeyRange, Misfit, Row, Schema, SchemaChange, Table,
-    TableId, Value,
+    BadValue, Catalog, Column, ColumnType, Decimal, Direction, Key, KeyRange, Row, Schema, SchemaChange,
+    Table, TableId, Value,
 };
 pub use engine::scrub_checkpoint;
 pub use error::{Error, Fault, Result};
 pub use options::Options;
-pub use primary::{Primary, Reservation, Tenure};
+pub use primary::{Primary, PrimaryTerm, Reservation};
 pub use txn::{Commit, Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS, Newest, Transaction};

@@ -10,17 +10,17 @@ use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
 use crate::engine::{Put, Update};
-use crate::{Options, Primary, Store, Tenure, Value};
+use crate::{Options, Primary, PrimaryTerm, Store, Value};
 
 /// A primary in a temporary folder, whose "log" chooses whatever it is told to.
-pub struct Lone {
+pub struct Standalone {
     chooser: Option<JoinHandle<()>>,
-    tenure: Arc<Tenure>,
+    term: Arc<PrimaryTerm>,
     store: Store,
     _dir: TempDir,
 }
 
-impl Lone {
+impl Standalone {
     /// The epoch in which it is primary.
     pub const EPOCH: Epoch = Epoch(11);
 
@@ -33,22 +33,22 @@ impl Lone {
     pub fn manual_with(options: Options) -> Self {
         let dir = TempDir::new().expect("a temporary folder");
         let store = Store::open(dir.path(), options).expect("an empty store opens");
-        Self { chooser: None, tenure: Arc::new(store.promote(Self::EPOCH)), store, _dir: dir }
+        Self { chooser: None, term: Arc::new(store.promote(Self::EPOCH)), store, _dir: dir }
     }
 
     /// Everything is chosen as soon as it is sequenced, by a task of the current runtime.
     pub fn automatic() -> Self {
-        let mut lone = Self::manual();
-        lone.start_choosing();
-        lone
+        let mut standalone = Self::manual();
+        standalone.start_choosing();
+        standalone
     }
 
     /// Turns a manual one into an automatic one.
     pub fn start_choosing(&mut self) {
-        let tenure = self.tenure.clone();
+        let term = self.term.clone();
         self.chooser = Some(tokio::spawn(async move {
-            while let Some(batch) = tenure.next_batch().await {
-                if tenure.chosen(batch.through().position).is_err() {
+            while let Some(batch) = term.next_batch().await {
+                if term.chosen(batch.through().position).is_err() {
                     break;
                 }
             }
@@ -62,28 +62,28 @@ impl Lone {
 
     /// A handle for sessions.
     pub fn primary(&self) -> Primary {
-        self.tenure.primary()
+        self.term.primary()
     }
 
     /// The log's side, to choose in part, depose or refuse.
-    pub fn tenure(&self) -> &Tenure {
-        &self.tenure
+    pub fn term(&self) -> &PrimaryTerm {
+        &self.term
     }
 
     /// Takes and chooses every batch that has not been taken.
     pub fn choose_all(&self) -> Vec<Batch> {
-        let batches: Vec<_> = std::iter::from_fn(|| self.tenure.take_batch()).collect();
+        let batches: Vec<_> = std::iter::from_fn(|| self.term.take_batch()).collect();
         if let Some(last) = batches.last() {
-            self.tenure.chosen(last.through().position).expect("what was sequenced can be chosen");
+            self.term.chosen(last.through().position).expect("what was sequenced can be chosen");
         }
         batches
     }
 }
 
-impl Drop for Lone {
+impl Drop for Standalone {
     fn drop(&mut self) {
         self.chooser.iter().for_each(JoinHandle::abort);
-        self.tenure.depose();
+        self.term.depose();
         _ = self.store.close();
     }
 }

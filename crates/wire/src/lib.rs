@@ -1,5 +1,5 @@
 //! The MySQL protocol: a codec for both ends that does no I/O, a small [`client`], and the
-//! [`Door`] through which the server and the router let clients in.
+//! [`ClientListener`] through which the server and the router let clients in.
 //!
 //! Bytes from a socket go into an [`Inbox`], which yields whole packets; packets are written into
 //! an [`Outbox`], whose bytes go to the socket. Every decoder returns [`Malformed`] on bad input:
@@ -9,10 +9,10 @@
 
 pub mod client;
 mod codes;
-mod door;
 mod execute;
 mod field;
 mod handshake;
+mod listener;
 mod packet;
 mod password;
 mod reply;
@@ -20,10 +20,10 @@ mod stream;
 mod value;
 
 pub use codes::{capability, column_flag, column_type, command, status};
-pub use door::{Door, Visit, hang_up, tune};
 pub use execute::{Execute, ParameterType, Prepared};
 pub use field::{Malformed, PutField, Reader};
 pub use handshake::{AuthSwitch, Greeting, Login, NATIVE_PASSWORD};
+pub use listener::{ClientListener, PendingLogin, hang_up, tune};
 pub use packet::{Inbox, MAX_PACKET_BYTES, Outbox, Packet, TooLarge};
 pub use password::Challenge;
 pub use reply::{BINARY, Column, Done, POSITION_VARIABLE, ServerError, UTF8MB4};

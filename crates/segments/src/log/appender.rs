@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::format::{self, HEADER_BYTES, Header, Place, Salt, SparseIndex, WORD};
+use crate::format::{self, HEADER_BYTES, Header, Location, Salt, SparseIndex, WORD};
 use crate::{File, Point, Span};
 
 /// Buffered records are written once they reach this size, which also bounds the idle buffer.
@@ -26,7 +26,7 @@ pub struct Appender {
     pub salt: Salt,
     pub index: SparseIndex,
     /// After the last record, written or buffered.
-    pub end: Place,
+    pub end: Location,
     buffer: Vec<u8>,
     /// The file's durable size. Most of it is sparse.
     size: u64,
@@ -46,7 +46,7 @@ impl Appender {
         file: Arc<dyn File>,
         salt: Salt,
         index: SparseIndex,
-        end: Place,
+        end: Location,
         segment_bytes: u64,
     ) -> Self {
         Self { file, salt, index, end, buffer: Vec::new(), size: 0, allocated: 0, segment_bytes }
@@ -75,7 +75,7 @@ impl Appender {
         synced: u64,
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> io::Result<()> {
-        let Place { offset, point: after } = self.end;
+        let Location { offset, point: after } = self.end;
         assert!(key >= after.key, "keys never fall");
         let start = self.buffer.len();
         self.buffer.resize(start + HEADER_BYTES, 0);
@@ -91,7 +91,7 @@ impl Appender {
         header_bytes.copy_from_slice(&header.encode(self.salt, offset));
         self.buffer.resize(self.buffer.len().next_multiple_of(WORD), 0);
         self.salt.whiten(&mut self.buffer[start..]);
-        self.end = Place { offset: offset + header.record_bytes() as u64, point: header.span.through };
+        self.end = Location { offset: offset + header.record_bytes() as u64, point: header.span.through };
         self.index.note(self.end);
         if self.buffer.len() >= BUFFER_BYTES { self.flush() } else { Ok(()) }
     }

@@ -11,7 +11,7 @@ mod watermark;
 use std::io;
 use std::sync::Arc;
 
-use crate::format::{Kind, Place};
+use crate::format::{Kind, Location};
 use crate::{File, Folder, Point, Span};
 use appender::Appender;
 use watermark::Watermark;
@@ -131,21 +131,21 @@ impl Log {
         self.sync()?;
         self.watermark.certain = true;
         if keep == resume
-            && let Some(place) = tidy::locate(&*self.tail.file, self.tail.salt, &self.tail.index, keep)?
+            && let Some(location) = tidy::locate(&*self.tail.file, self.tail.salt, &self.tail.index, keep)?
         {
-            return self.rewind(place);
+            return self.rewind(location);
         }
         self.move_tail(keep.min(self.end()), resume)
     }
 
     /// Ends the tail at `place`. The new generation is what kills the records beyond it.
-    fn rewind(&mut self, place: Place) -> io::Result<()> {
-        self.commit(Watermark { synced: place, ready: false, ..self.watermark })?;
-        self.tail.end = place;
-        self.tail.index.truncate(place.point);
+    fn rewind(&mut self, location: Location) -> io::Result<()> {
+        self.commit(Watermark { synced: location, ready: false, ..self.watermark })?;
+        self.tail.end = location;
+        self.tail.index.truncate(location.point);
         self.publish();
         if let Some(tail) = self.segments.catalog().get(self.tail_id) {
-            tail.damage.retain(|span| span.after < place.point);
+            tail.damage.retain(|span| span.after < location.point);
         }
         self.make_ready()
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Segments;
 use super::catalog::Segment;
-use crate::format::{self, HEADER_BYTES, Place, SparseIndex};
+use crate::format::{self, HEADER_BYTES, Location, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Seek, Span};
 
@@ -40,7 +40,7 @@ pub enum Found {
 pub struct Reader {
     segments: Segments,
     /// The segment last read, and the place reached in it.
-    cursor: Option<(u64, Place)>,
+    cursor: Option<(u64, Location)>,
     uncached: bool,
 }
 
@@ -99,10 +99,10 @@ impl Reader {
         let mut scanner = Scanner::new(&*file, salt, start, max.clamp(MIN_READ_AHEAD, MAX_READ_AHEAD))?
             .up_to(segment.bytes);
         let (mut records, mut bytes) = (Vec::new(), 0);
-        while scanner.place().point.index < through.min(segment.span.through.index) && bytes < max.max(1) {
+        while scanner.location().point.index < through.min(segment.span.through.index) && bytes < max.max(1) {
             let lost = match scanner.step()? {
                 Step::Record(header, payload) => {
-                    self.cursor = Some((segment.id, scanner.place()));
+                    self.cursor = Some((segment.id, scanner.location()));
                     if !from.is_after(header.span.through) {
                         bytes += HEADER_BYTES + payload.len();
                         records.push(Record { span: header.span, payload });
@@ -111,7 +111,7 @@ impl Reader {
                 }
                 Step::Gap(span) if span.through <= segment.span.through => span,
                 Step::Gap(Span { after, .. }) => Span { after, ..segment.span },
-                Step::End => Span { after: scanner.place().point, ..segment.span },
+                Step::End => Span { after: scanner.location().point, ..segment.span },
             };
             lose(&self.segments, lost);
             if !from.is_after(lost.through) {
@@ -121,7 +121,7 @@ impl Reader {
         if !records.is_empty() {
             return Ok(Found::Records(records));
         }
-        if scanner.place().point.index >= through {
+        if scanner.location().point.index >= through {
             return Ok(Found::End);
         }
         // The file does not hold what its name says.
@@ -130,19 +130,19 @@ impl Reader {
     }
 
     /// A place in `segment` shortly before the record wanted.
-    fn start(&self, segment: &Segment, file: &dyn File, from: Seek) -> io::Result<Place> {
-        if let Some((id, place)) = self.cursor
+    fn start(&self, segment: &Segment, file: &dyn File, from: Seek) -> io::Result<Location> {
+        if let Some((id, location)) = self.cursor
             && id == segment.id
-            && [Seek::Index(place.point.index + 1), Seek::Key(place.point.key + 1)].contains(&from)
+            && [Seek::Index(location.point.index + 1), Seek::Key(location.point.key + 1)].contains(&from)
         {
-            return Ok(place);
+            return Ok(location);
         }
         format::check_preamble(file)?;
         let salt = self.segments.salt(segment.span.after);
-        let place = match &segment.open {
+        let location = match &segment.open {
             Some((_, index)) => index.before(from),
             None => SparseIndex::read_footer(file, salt)?.before(from),
         };
-        Ok(place.unwrap_or(salt.start()))
+        Ok(location.unwrap_or(salt.start()))
     }
 }

@@ -11,7 +11,7 @@ use super::appender::Appender;
 use super::catalog::{Catalog, Segment};
 use super::watermark::{self, Watermark};
 use super::{Log, Options, Segments, tidy};
-use crate::format::{self, Kind, Place, Salt, SparseIndex};
+use crate::format::{self, Kind, Location, Salt, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Folder, Point, Span};
 
@@ -31,23 +31,23 @@ pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
     segments.folder.sync()?;
 
     let salt = segments.salt(watermark.tail);
-    let survey = Survey::of(&*file, salt, &watermark)?;
-    rewrite(&*file, watermark.synced.offset, survey.end.offset)?;
+    let scan = TailScan::of(&*file, salt, &watermark)?;
+    rewrite(&*file, watermark.synced.offset, scan.end.offset)?;
     let watermark = Watermark {
-        generation: watermark.generation.max(survey.generation),
-        certain: watermark.certain && survey.is_end_clean && survey.generation <= watermark.generation,
+        generation: watermark.generation.max(scan.generation),
+        certain: watermark.certain && scan.is_end_clean && scan.generation <= watermark.generation,
         ..watermark
     };
-    for &span in &survey.damage {
+    for &span in &scan.damage {
         segments.catalog().mark_damaged(tail_id, span);
     }
-    let tail = Appender::resume(file, salt, survey.index, survey.end, options.segment_bytes);
+    let tail = Appender::resume(file, salt, scan.index, scan.end, options.segment_bytes);
     let mut log = Log { segments, tail, tail_id, watermark, watermark_file };
-    if survey.damage.is_empty() {
-        log.rewind(survey.end)?;
+    if scan.damage.is_empty() {
+        log.rewind(scan.end)?;
     } else {
         log.publish();
-        log.move_tail(survey.end.point, survey.end.point)?;
+        log.move_tail(scan.end.point, scan.end.point)?;
     }
     Ok(log)
 }
@@ -119,8 +119,8 @@ fn rewrite(file: &dyn File, from: u64, to: u64) -> io::Result<()> {
 }
 
 /// What the tail holds.
-struct Survey {
-    end: Place,
+struct TailScan {
+    end: Location,
     /// Whether what follows the end was never synced.
     is_end_clean: bool,
     index: SparseIndex,
@@ -131,29 +131,29 @@ struct Survey {
 
 /// A place where a record should start, and none does.
 struct Break {
-    at: Place,
+    at: Location,
     is_torn: bool,
     /// Where records go on; at the last break, nowhere.
     resumes: Option<Point>,
 }
 
-impl Survey {
+impl TailScan {
     fn of(file: &dyn File, salt: Salt, watermark: &Watermark) -> io::Result<Self> {
         let mut scanner = Scanner::new(file, salt, salt.start(), CHUNK_BYTES)?;
         let (mut index, mut breaks) = (SparseIndex::default(), Vec::new());
         let (mut generation, mut synced) = (0, watermark.synced.offset);
-        let mut note_break = |scanner: &mut Scanner<'_>, at: Place, resumes| {
+        let mut note_break = |scanner: &mut Scanner<'_>, at: Location, resumes| {
             let is_torn = !watermark.ready || scanner.is_torn(at.offset)?;
             breaks.push(Break { at, is_torn, resumes });
             io::Result::Ok(())
         };
         let stop = loop {
-            let at = scanner.place();
+            let at = scanner.location();
             let oldest = if at.offset >= watermark.synced.offset { watermark.generation } else { 0 };
             match scanner.step()? {
                 Step::Record(header, _) if header.generation >= generation.max(oldest) => {
                     (generation, synced) = (header.generation, synced.max(header.synced));
-                    index.note(scanner.place());
+                    index.note(scanner.location());
                 }
                 Step::Gap(span) => note_break(&mut scanner, at, Some(span.through))?,
                 // A record of an older generation has been cut.

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 
 use super::Segments;
 use super::catalog::Segment;
-use crate::format::{Kind, Place, Salt, SparseIndex};
+use crate::format::{Kind, Location, Salt, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Point, Seek, Span};
 
@@ -46,9 +46,9 @@ fn shorten(segments: &Segments, mut segment: Segment, through: Point) -> io::Res
     };
     // Readers go by this handle while the name changes, or they would take the file for missing.
     let id = segments.catalog().reissue(Segment { open: Some((file.clone(), index.clone())), ..segment });
-    if let Some(place) = locate(&*file, salt, &index, through)? {
+    if let Some(location) = locate(&*file, salt, &index, through)? {
         index.truncate(through);
-        index.write_footer(&*file, salt, place.offset)?;
+        index.write_footer(&*file, salt, location.offset)?;
         file.sync()?;
     }
     rename_sealed(segments, id, span, file.size()?)
@@ -69,9 +69,14 @@ pub fn rename_sealed(segments: &Segments, id: u64, span: Span, bytes: u64) -> io
 }
 
 /// Where in a segment `point` lies, if it does and can be found.
-pub fn locate(file: &dyn File, salt: Salt, index: &SparseIndex, point: Point) -> io::Result<Option<Place>> {
+pub fn locate(
+    file: &dyn File,
+    salt: Salt,
+    index: &SparseIndex,
+    point: Point,
+) -> io::Result<Option<Location>> {
     let start = index.before(Seek::Index(point.index + 1)).unwrap_or(salt.start());
     let mut scanner = Scanner::new(file, salt, start, READ_AHEAD)?;
-    while scanner.place().point.index < point.index && !matches!(scanner.step()?, Step::End) {}
-    Ok(Some(scanner.place()).filter(|place| place.point == point))
+    while scanner.location().point.index < point.index && !matches!(scanner.step()?, Step::End) {}
+    Ok(Some(scanner.location()).filter(|location| location.point == point))
 }

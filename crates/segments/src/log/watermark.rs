@@ -10,7 +10,7 @@ use std::io;
 
 use bytes::{Buf, BufMut};
 
-use crate::format::{self, Place, put_point, take_point};
+use crate::format::{self, Location, put_point, take_point};
 use crate::{File, Point, Wrapper};
 
 pub const NAME: &str = "watermark";
@@ -26,7 +26,7 @@ pub struct Watermark {
     /// Where the tail starts.
     pub tail: Point,
     /// How far the tail is durable.
-    pub synced: Place,
+    pub synced: Location,
     /// The tail exists, and what is not a record in it is zeros. No record is added until it is so.
     pub ready: bool,
     /// False from when synced records may have been lost without trace, until the next cut or skip.
@@ -41,7 +41,7 @@ impl Watermark {
             generation: body.get_u32_le(),
             sealed: take_point(&mut body),
             tail: take_point(&mut body),
-            synced: Place { offset: body.get_u64_le(), point: take_point(&mut body) },
+            synced: Location { offset: body.get_u64_le(), point: take_point(&mut body) },
             ready: body.get_u8() == 1,
             certain: body.get_u8() == 1,
         }))

@@ -32,7 +32,7 @@ tokio::task_local! {
 }
 
 /// A session's connection, for other threads to use while the session is busy.
-pub trait Peer: Send + Sync {
+pub trait ClientSocket: Send + Sync {
     /// Whether the client has closed its end. This must not block.
     fn has_left(&self) -> bool;
 
@@ -96,11 +96,11 @@ struct Activity {
     interrupt: Option<Interrupt>,
     /// Wakes the current statement.
     waker: Option<Waker>,
-    peer: Option<Arc<dyn Peer>>,
+    peer: Option<Arc<dyn ClientSocket>>,
 }
 
 /// One line of `SHOW PROCESSLIST`.
-pub struct Process {
+pub struct ProcessListRow {
     pub login: Login,
     pub database: Option<String>,
     pub state: &'static str,
@@ -146,7 +146,7 @@ impl Control {
         CURRENT.try_with(Arc::clone).ok()
     }
 
-    pub fn attach(&self, peer: Arc<dyn Peer>) {
+    pub fn attach(&self, peer: Arc<dyn ClientSocket>) {
         self.activity.lock().peer = Some(peer);
     }
 
@@ -262,9 +262,9 @@ impl Control {
         }
     }
 
-    pub(super) fn process(&self) -> Process {
+    pub(super) fn process(&self) -> ProcessListRow {
         let activity = self.activity.lock();
-        Process {
+        ProcessListRow {
             login: self.login.clone(),
             database: activity.database.clone(),
             state: match activity.phase {

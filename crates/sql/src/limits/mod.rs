@@ -16,7 +16,7 @@ pub mod work;
 
 use std::time::Duration;
 
-pub use control::{Control, Interrupt, Peer, Process};
+pub use control::{ClientSocket, Control, Interrupt, ProcessListRow};
 pub use memory::Charge;
 pub use sessions::{Registration, Sessions};
 

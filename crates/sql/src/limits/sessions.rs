@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use synod_telemetry::{Counter, Metrics};
 use tokio::sync::{Notify, Semaphore};
 
-use super::{Control, Interrupt, Limits, Process};
+use super::{Control, Interrupt, Limits, ProcessListRow};
 use crate::Login;
 use crate::error::{Error, Result};
 
@@ -112,7 +112,7 @@ impl Sessions {
     }
 
     /// The sessions that `asker` may see.
-    pub(crate) fn list(&self, asker: &Login) -> Vec<Process> {
+    pub(crate) fn list(&self, asker: &Login) -> Vec<ProcessListRow> {
         let open: Vec<_> = self.0.open.lock().values().cloned().collect();
         open.iter().filter(|session| asker.has_say_over(&session.login)).map(|it| it.process()).collect()
     }

@@ -17,7 +17,7 @@ use synod_store::{Catalog, Table};
 pub use bind::Slot;
 pub use define::{check_database_name, schema};
 pub use expr::{Expr, Scope, order_of_like};
-pub use rows::{Change, Rows, Select, Write, change, constant, select};
+pub use rows::{Change, RowSelection, Select, Write, change, constant, select};
 pub use seek::{Seek, Span};
 pub use types::table_column;
 

@@ -17,7 +17,7 @@ pub const MAX_COLUMNS: usize = 4096;
 
 /// Which rows of a table a statement wants.
 #[derive(Debug)]
-pub struct Rows<'q> {
+pub struct RowSelection<'q> {
     pub filter: Option<Expr<'q>>,
     /// Key columns, each with whether it descends.
     pub order: Vec<(usize, bool)>,
@@ -27,7 +27,7 @@ pub struct Rows<'q> {
 
 pub struct Select<'q> {
     pub table: Option<Arc<Table>>,
-    pub rows: Rows<'q>,
+    pub rows: RowSelection<'q>,
     pub columns: Vec<Column>,
     pub outputs: Vec<Expr<'q>>,
     pub slots: Vec<Slot<'q>>,
@@ -53,10 +53,10 @@ pub enum Write<'q> {
     },
     Update {
         assignments: Vec<(usize, Option<Expr<'q>>)>,
-        rows: Rows<'q>,
+        rows: RowSelection<'q>,
     },
     Delete {
-        rows: Rows<'q>,
+        rows: RowSelection<'q>,
     },
 }
 
@@ -135,7 +135,7 @@ fn rows<'q>(
     selection: &'q Selection<'q>,
     columns: &[Column],
     outputs: &[Expr<'q>],
-) -> Result<Rows<'q>> {
+) -> Result<RowSelection<'q>> {
     binder.clause = "where clause";
     let filter = selection.filter.as_ref().map(|filter| binder.bind(filter)).transpose()?;
     filter.as_ref().map(|filter| filter.kind.numeric()).transpose()?;
@@ -147,7 +147,7 @@ fn rows<'q>(
             order.push((column, item.descending));
         }
     }
-    Ok(Rows {
+    Ok(RowSelection {
         filter: filter.map(|filter| filter.expr),
         order,
         offset: count(binder.context, selection.offset)?.unwrap_or(0),

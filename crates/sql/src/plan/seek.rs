@@ -9,7 +9,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use synod_store::{Column, ColumnType, Direction, Key, KeyRange, Table, Value as Stored};
 
-use super::{Expr, Rows, Scope};
+use super::{Expr, RowSelection, Scope};
 use crate::Value;
 use crate::error::Result;
 use crate::limits::work;
@@ -38,7 +38,7 @@ pub struct Seek {
 }
 
 impl Seek {
-    pub fn new(table: &Table, rows: &Rows<'_>, scope: Scope<'_>) -> Result<Self> {
+    pub fn new(table: &Table, rows: &RowSelection<'_>, scope: Scope<'_>) -> Result<Self> {
         let narrowed = table.key.iter().map(|&index| match &rows.filter {
             Some(filter) => Narrower { index, column: &table.columns[index], scope }.narrow(filter),
             None => Ok(vec![EVERYTHING]),

@@ -9,7 +9,7 @@ use tokio::task::coop::consume_budget;
 use super::Output;
 use crate::error::{Error, Result};
 use crate::limits::{Charge, work};
-use crate::plan::{Rows, Scope, Seek, Select, Span, order_of_like};
+use crate::plan::{RowSelection, Scope, Seek, Select, Span, order_of_like};
 use crate::{Sink, Value};
 
 /// Orders other than the key's own are sorted in memory, in one go. This keeps that to some tens
@@ -94,7 +94,7 @@ impl<'c> Cursor<'c> {
 pub(super) async fn matches(
     row: &Row,
     width: usize,
-    rows: &Rows<'_>,
+    rows: &RowSelection<'_>,
     scope: Scope<'_>,
     values: &mut Vec<Stored>,
 ) -> Result<bool> {
@@ -114,7 +114,7 @@ pub(super) struct Sorter<'s, T> {
 }
 
 impl<'s, T: Send> Sorter<'s, T> {
-    pub fn new(rows: &'s Rows<'_>) -> Self {
+    pub fn new(rows: &'s RowSelection<'_>) -> Self {
         Self {
             order: &rows.order,
             keep: rows.offset.saturating_add(rows.limit),

@@ -8,7 +8,7 @@ use tokio::task::coop::consume_budget;
 use super::find::{Sorter, matches};
 use crate::error::Result;
 use crate::limits::{Charge, work};
-use crate::plan::{Rows, Scope, Seek, Span};
+use crate::plan::{RowSelection, Scope, Seek, Span};
 
 /// Rows that a pass has locked cannot tear the next, so a third is rare. More than this many are
 /// error 1020.
@@ -28,7 +28,7 @@ pub struct Locked {
 pub async fn lock_rows(
     txn: &mut Transaction,
     table: &Arc<Table>,
-    rows: &Rows<'_>,
+    rows: &RowSelection<'_>,
     wanted: u64,
     scope: Scope<'_>,
 ) -> Result<Locked> {
@@ -52,7 +52,7 @@ pub async fn lock_rows(
 /// that matters turns out to have changed is *torn*, and is made again with its locks kept.
 struct Search<'s> {
     table: &'s Arc<Table>,
-    rows: &'s Rows<'s>,
+    rows: &'s RowSelection<'s>,
     scope: Scope<'s>,
     seek: &'s Seek,
     wanted: u64,

@@ -10,7 +10,7 @@ use super::{lock_rows, values_of};
 use crate::Value;
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
-use crate::plan::{Change, Expr, Rows, Scope, Seek, Span, Write};
+use crate::plan::{Change, Expr, RowSelection, Scope, Seek, Span, Write};
 use crate::value::{Strictness, cast};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,7 +91,7 @@ pub fn known_keys(change: &Change<'_>, most: usize) -> Result<Vec<Key>> {
 async fn targets(
     txn: &mut Transaction,
     table: &Arc<Table>,
-    rows: &Rows<'_>,
+    rows: &RowSelection<'_>,
     scope: Scope<'_>,
 ) -> Result<Vec<Lock>> {
     let locked = lock_rows(txn, table, rows, rows.limit, scope).await?;
@@ -110,7 +110,7 @@ async fn targets(
 async fn ensure_same_in_snapshot(
     txn: &mut Transaction,
     table: &Table,
-    rows: &Rows<'_>,
+    rows: &RowSelection<'_>,
     scope: Scope<'_>,
     targets: &[Lock],
 ) -> Result<()> {

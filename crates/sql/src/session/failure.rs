@@ -33,14 +33,14 @@ pub(super) enum Stake {
 
 /// How far the current request, a query or a prepared statement's execution, has got.
 #[derive(Default)]
-pub(super) struct Progress {
+pub(super) struct RequestProgress {
     /// How many of its statements have succeeded.
     pub statements: usize,
     /// The last transaction that it committed, explicitly or not.
     pub committed: Option<TxnId>,
 }
 
-impl Progress {
+impl RequestProgress {
     /// The error that the request ends in, when one of its statements fails with `error`.
     pub fn ending(&self, error: Error) -> Error {
         match self.committed {

@@ -44,7 +44,7 @@ impl Session {
             return Ok(());
         }
         let reached = self.replica.wait_position(wanted, self.variables.wait);
-        self.while_seated(reached, || {
+        self.while_in_role(reached, || {
             format!("this member is at position {}, not yet {wanted}", self.admission.engine().position())
         })
         .await
@@ -58,7 +58,7 @@ impl Session {
     async fn wait_latest(&self) -> Result<()> {
         let least = if self.admission.primary().is_some() { PRIMARY_ROUND } else { Duration::ZERO };
         let confirmed = self.replica.wait_latest(self.variables.wait.max(least));
-        self.while_seated(confirmed, || "no majority has confirmed that this member is up to date".into())
+        self.while_in_role(confirmed, || "no majority has confirmed that this member is up to date".into())
             .await
     }
 
@@ -73,7 +73,7 @@ impl Session {
 
     /// A wait that succeeds after the role has ended proves nothing: the new primary may have
     /// answered it, or another store than this session's may have got there.
-    async fn while_seated<T>(
+    async fn while_in_role<T>(
         &self,
         wait: impl Future<Output = std::result::Result<T, WaitError>>,
         timed_out: impl FnOnce() -> String,

@@ -21,20 +21,20 @@ use synod_replica::{Admission, Replica};
 use synod_store::{Catalog, Reservation};
 use synod_types::Position;
 
-use failure::{Progress, Stake};
+use failure::{RequestProgress, Stake};
 pub use prepared::Prepared;
 use transaction::State;
 use variables::Variables;
 
 use crate::error::{Error, Result};
-use crate::limits::{Charge, Control, Interrupt, Peer, Registration, Sessions, work};
+use crate::limits::{Charge, ClientSocket, Control, Interrupt, Registration, Sessions, work};
 use crate::plan::Context;
 use crate::syntax::Parser;
 use crate::syntax::ast::{Show, Statement};
 use crate::{Done, Sink, Status, Value};
 
 /// How much of a client's text is looked at outside a step. It is more than any name takes.
-const GLANCE_BYTES: usize = 1024;
+const PEEK_BYTES: usize = 1024;
 
 /// Who is at the other end.
 #[derive(Clone, Debug, Default)]
@@ -79,7 +79,7 @@ pub struct Session {
     /// The ID of the current or next transaction, once the client has asked for it.
     reservation: Option<Reservation>,
     last_commit: Position,
-    progress: Progress,
+    progress: RequestProgress,
     /// Whether its last transaction had to wait for a lock.
     met_contention: bool,
     /// What `SHOW WARNINGS` shows.
@@ -109,7 +109,7 @@ impl Session {
             state: State::Idle,
             reservation: None,
             last_commit: Position(0),
-            progress: Progress::default(),
+            progress: RequestProgress::default(),
             met_contention: false,
             last_error: None,
             killed: None,
@@ -117,7 +117,7 @@ impl Session {
     }
 
     /// Lets the session be cancelled when its client goes, and disconnected when it is killed.
-    pub fn attach(&self, peer: Arc<dyn Peer>) {
+    pub fn attach(&self, peer: Arc<dyn ClientSocket>) {
         self.control().attach(peer);
     }
 
@@ -151,7 +151,7 @@ impl Session {
             if is_empty { Err(Error::empty_query()) } else { Ok(Parser::new(sql)) }
         };
         let mut parser = work::step(start).await.inspect_err(|error| {
-            self.fail_unparsed(error, &Parser::new(&sql[..sql.len().min(GLANCE_BYTES)]))
+            self.fail_unparsed(error, &Parser::new(&sql[..sql.len().min(PEEK_BYTES)]))
         })?;
         if parser.is_finished() {
             // Nothing but comments, as in a dump made for another server.
@@ -286,7 +286,7 @@ impl Session {
 
     /// Makes `name` the default database: `COM_INIT_DB`, or the database named at login.
     pub async fn use_database(&mut self, name: &[u8]) -> Result<()> {
-        let text = String::from_utf8_lossy(&name[..name.len().min(GLANCE_BYTES)]);
+        let text = String::from_utf8_lossy(&name[..name.len().min(PEEK_BYTES)]);
         self.serve_other(name, async |session| session.enter_database(&text).await).await
     }
 

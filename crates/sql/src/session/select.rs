@@ -6,7 +6,7 @@ use super::transaction::Open;
 use super::{Call, Session};
 use crate::error::Result;
 use crate::limits::work;
-use crate::plan::{self, Rows, Scope, Select, Slot};
+use crate::plan::{self, RowSelection, Scope, Select, Slot};
 use crate::run::{self, Output};
 use crate::syntax::ast::{self, Function};
 use crate::value::Strictness;
@@ -117,7 +117,7 @@ async fn without_table(
     status: Status,
     sink: &mut impl Sink,
 ) -> Result<()> {
-    let (scope, Rows { filter, .. }) = (Scope::new(slots, Strictness::Lenient), &plan.rows);
+    let (scope, RowSelection { filter, .. }) = (Scope::new(slots, Strictness::Lenient), &plan.rows);
     let mut output = Output::new(plan, slots, status, sink);
     if work::step(|| filter.as_ref().map_or(Ok(Some(true)), |filter| filter.truth(scope))).await?
         == Some(true)

@@ -6,7 +6,7 @@ use synod_store::{Catalog, ColumnType as Stored, Table};
 
 use super::{Call, Session};
 use crate::error::{Error, Result};
-use crate::limits::{Process, work};
+use crate::limits::{ProcessListRow, work};
 use crate::syntax::ast::Show;
 use crate::{Column, ColumnType, Done, Sink, Value};
 
@@ -63,7 +63,12 @@ impl Session {
         names.iter().copied().map(column).collect()
     }
 
-    fn shown_rows(&self, show: &Show<'_>, catalog: &Catalog, processes: &[Process]) -> Result<Vec<Row>> {
+    fn shown_rows(
+        &self,
+        show: &Show<'_>,
+        catalog: &Catalog,
+        processes: &[ProcessListRow],
+    ) -> Result<Vec<Row>> {
         let rows: Vec<Row> = match show {
             Show::Processlist => processes.iter().map(process_row).collect(),
             Show::Databases { like } => {
@@ -110,8 +115,8 @@ impl Session {
     }
 }
 
-fn process_row(process: &Process) -> Row {
-    let Process { login, database, state, time, request, memory_bytes } = process;
+fn process_row(process: &ProcessListRow) -> Row {
+    let ProcessListRow { login, database, state, time, request, memory_bytes } = process;
     let text = |text: &Option<String>| text.clone().map_or(Value::Null, Value::from);
     vec![
         u64::from(login.connection_id).into(),

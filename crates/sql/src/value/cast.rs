@@ -2,7 +2,7 @@
 //! trailing blanks dropped, and any other loss is an error.
 
 use bytes::Bytes;
-use synod_store::{Column, ColumnType, Misfit, Value as Stored};
+use synod_store::{BadValue, Column, ColumnType, Value as Stored};
 
 use super::number::leading_number;
 use super::{Number, Value, whole};
@@ -16,12 +16,12 @@ pub fn cast(value: &Value<'_>, column: &Column, row: usize) -> Result<Stored> {
         ColumnType::Decimal { scale, .. } => decimal(number(value, "decimal", column, row)?, scale),
         kind => Some(Stored::Bytes(Bytes::copy_from_slice(without_padding(&value.text(), kind)))),
     };
-    let stored = stored.ok_or(Misfit::OutOfRange).and_then(|stored| column.check(&stored).map(|()| stored));
+    let stored = stored.ok_or(BadValue::OutOfRange).and_then(|stored| column.check(&stored).map(|()| stored));
     stored.map_err(|misfit| match misfit {
-        Misfit::Null => Error::null_in(&column.name),
-        Misfit::OutOfRange => Error::out_of_range(&column.name, row),
-        Misfit::TooLong => Error::too_long(&column.name, row),
-        Misfit::NotUtf8 | Misfit::WrongType => {
+        BadValue::Null => Error::null_in(&column.name),
+        BadValue::OutOfRange => Error::out_of_range(&column.name, row),
+        BadValue::TooLong => Error::too_long(&column.name, row),
+        BadValue::NotUtf8 | BadValue::WrongType => {
             Error::incorrect_value("string", &quote(&value.text()), &column.name, row)
         }
     })

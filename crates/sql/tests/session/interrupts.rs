@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use synod_sql::Peer;
+use synod_sql::ClientSocket;
 use tokio::time::timeout;
 
 use crate::support::{Client, Server};
@@ -18,7 +18,7 @@ struct Socket {
     is_broken: AtomicBool,
 }
 
-impl Peer for Socket {
+impl ClientSocket for Socket {
     fn has_left(&self) -> bool {
         false
     }

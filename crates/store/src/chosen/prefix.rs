@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use super::snapshot::{Sources, View};
 use super::{Layer, Snapshot};
-use crate::engine::Rows;
+use crate::engine::ReadView;
 use crate::record::{Record, malformed};
 use crate::{Catalog, Fault, TableId};
 
@@ -16,12 +16,12 @@ pub(super) struct Prefix {
     pub tip: Tip,
     pub catalog: Arc<Catalog>,
     /// The engine, frozen where `unwritten` begins.
-    pub base: Arc<dyn Rows>,
+    pub base: Arc<dyn ReadView>,
     pub unwritten: VecDeque<Unwritten>,
     /// The snapshot at `tip`, once someone has asked for it.
     snapshot: Option<Snapshot>,
     /// Who wants a snapshot at a position still to come.
-    appointments: BTreeMap<Position, Vec<oneshot::Sender<Snapshot>>>,
+    snapshot_requests: BTreeMap<Position, Vec<oneshot::Sender<Snapshot>>>,
 }
 
 pub(super) struct Unwritten {
@@ -35,8 +35,15 @@ pub(super) struct Unwritten {
 }
 
 impl Prefix {
-    pub fn new(tip: Tip, catalog: Arc<Catalog>, base: Arc<dyn Rows>) -> Self {
-        Self { tip, catalog, base, unwritten: VecDeque::new(), snapshot: None, appointments: BTreeMap::new() }
+    pub fn new(tip: Tip, catalog: Arc<Catalog>, base: Arc<dyn ReadView>) -> Self {
+        Self {
+            tip,
+            catalog,
+            base,
+            unwritten: VecDeque::new(),
+            snapshot: None,
+            snapshot_requests: BTreeMap::new(),
+        }
     }
 
     pub fn snapshot(&mut self) -> Snapshot {
@@ -53,19 +60,19 @@ impl Prefix {
     }
 
     /// Promises a snapshot at `position`, which is not behind the tip.
-    pub fn appoint(&mut self, position: Position) -> oneshot::Receiver<Snapshot> {
-        self.appointments.retain(|_, waiting| {
+    pub fn request_snapshot(&mut self, position: Position) -> oneshot::Receiver<Snapshot> {
+        self.snapshot_requests.retain(|_, waiting| {
             waiting.retain(|sender| !sender.is_closed());
             !waiting.is_empty()
         });
         let (sender, receiver) = oneshot::channel();
-        self.appointments.entry(position).or_default().push(sender);
+        self.snapshot_requests.entry(position).or_default().push(sender);
         self.keep_appointments();
         receiver
     }
 
     pub fn cancel_appointments(&mut self) {
-        self.appointments.clear();
+        self.snapshot_requests.clear();
     }
 
     /// Adds whatever part of `layer` is new.
@@ -77,10 +84,10 @@ impl Prefix {
             }
             self.require_tip(layer.batch().after())?;
             // A snapshot can only be taken between layers.
-            let piece = match self.appointments.keys().next() {
-                Some(&due) if due < layer.through() => {
-                    Arc::new(Layer::new(layer.batch().split(due).0.expect("appointments lie after the tip")))
-                }
+            let piece = match self.snapshot_requests.keys().next() {
+                Some(&due) if due < layer.through() => Arc::new(Layer::new(
+                    layer.batch().split(due).0.expect("requested snapshots lie after the tip"),
+                )),
                 _ => layer.clone(),
             };
             self.push(piece)?;
@@ -127,7 +134,7 @@ impl Prefix {
     }
 
     fn keep_appointments(&mut self) {
-        for sender in self.appointments.remove(&self.tip.position).unwrap_or_default() {
+        for sender in self.snapshot_requests.remove(&self.tip.position).unwrap_or_default() {
             _ = sender.send(self.snapshot());
         }
     }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::{Layer, Snapshot};
-use crate::engine::{Put, Reach};
+use crate::engine::{Put, ScanLength};
 use crate::{Direction, Key, KeyRange, Result, Row};
 
 /// The first chunk is all that most scans need. Later ones grow, and are always read on another
@@ -18,23 +18,23 @@ const MAX_CHUNK_ROWS: usize = 4096;
 const MAX_CHUNK_BYTES: usize = 512 << 10;
 
 /// A key's row, or `None` to hide an older one.
-type Entry = (Key, Option<Row>);
+type ScanEntry = (Key, Option<Row>);
 
 /// Yields the rows of a range in order. Writes made after it was created do not affect it.
 pub struct Scan {
-    plan: Arc<Plan>,
+    plan: Arc<ScanPlan>,
     ready: std::vec::IntoIter<(Key, Row)>,
     unread: Option<KeyRange>,
     chunk_rows: usize,
     chunk_bytes: usize,
 }
 
-struct Plan {
+struct ScanPlan {
     snapshot: Snapshot,
     /// Sequenced after the snapshot, oldest first.
     unchosen: Vec<Arc<Layer>>,
     /// The transaction's own writes within the range, in scan order.
-    own: Vec<Entry>,
+    own: Vec<ScanEntry>,
     direction: Direction,
 }
 
@@ -47,13 +47,13 @@ impl Scan {
     pub(crate) fn new(
         snapshot: Snapshot,
         unchosen: Vec<Arc<Layer>>,
-        mut own: Vec<Entry>,
+        mut own: Vec<ScanEntry>,
         range: KeyRange,
         direction: Direction,
     ) -> Self {
         own.sort_unstable_by(|(a, _), (b, _)| direction.compare(a, b));
         Self {
-            plan: Arc::new(Plan { snapshot, unchosen, own, direction }),
+            plan: Arc::new(ScanPlan { snapshot, unchosen, own, direction }),
             ready: Vec::new().into_iter(),
             unread: (!range.is_empty()).then_some(range),
             chunk_rows: FIRST_CHUNK_ROWS,
@@ -91,7 +91,7 @@ impl Scan {
 
     fn accept(&mut self, chunk: Chunk) {
         let bytes =
-            |(key, row): &(Key, Row)| size_of::<Entry>() + key.as_bytes().len() + row.as_bytes().len();
+            |(key, row): &(Key, Row)| size_of::<ScanEntry>() + key.as_bytes().len() + row.as_bytes().len();
         self.chunk_bytes = chunk.rows.iter().map(bytes).sum();
         self.ready = chunk.rows.into_iter();
         self.unread = chunk.unread;
@@ -99,7 +99,7 @@ impl Scan {
     }
 }
 
-impl Plan {
+impl ScanPlan {
     fn read(&self, range: KeyRange, max_rows: usize) -> Result<Chunk> {
         let direction = self.direction;
         let sources = self.snapshot.sources();
@@ -108,8 +108,8 @@ impl Plan {
 
         // Oldest source first: of the entries for one key, the last one gathered wins.
         let mut run = merge.run();
-        let reach = if max_rows == FIRST_CHUNK_ROWS { Reach::Short } else { Reach::Long };
-        sources.engine.scan(&range, direction, reach, &mut |key, row| {
+        let scan_length = if max_rows == FIRST_CHUNK_ROWS { ScanLength::Short } else { ScanLength::Long };
+        sources.engine.scan(&range, direction, scan_length, &mut |key, row| {
             run.push((Key::from_bytes(key), Some(Row::from_bytes(row))))
         })?;
         merge.add(run);
@@ -136,7 +136,7 @@ struct Merge {
     covered: KeyRange,
     /// The last key of `covered`, if any source was cut short.
     stop: Option<Key>,
-    entries: Vec<Entry>,
+    entries: Vec<ScanEntry>,
 }
 
 impl Merge {
@@ -144,7 +144,7 @@ impl Merge {
         Run { entries: Vec::new(), bytes: 0, max_rows: self.max_rows }
     }
 
-    fn gather(&mut self, entries: impl Iterator<Item = Entry>) {
+    fn gather(&mut self, entries: impl Iterator<Item = ScanEntry>) {
         let mut run = self.run();
         _ = entries.take_while(|(key, _)| self.covered.contains(key)).try_for_each(|entry| run.push(entry));
         self.add(run);
@@ -174,13 +174,13 @@ impl Merge {
 
 /// Consecutive entries of one source.
 struct Run {
-    entries: Vec<Entry>,
+    entries: Vec<ScanEntry>,
     bytes: usize,
     max_rows: usize,
 }
 
 impl Run {
-    fn push(&mut self, entry: Entry) -> ControlFlow<()> {
+    fn push(&mut self, entry: ScanEntry) -> ControlFlow<()> {
         self.bytes += entry.1.as_ref().map_or(0, |row| row.as_bytes().len());
         self.entries.push(entry);
         if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

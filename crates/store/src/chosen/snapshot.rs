@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Layer, Scan};
 use crate::data::Version;
-use crate::engine::{self, Rows};
+use crate::engine::{self, ReadView};
 use crate::{Catalog, Direction, Key, KeyRange, Result, Row};
 
 /// Shows every transaction up to its position, whole, and none after it. Cloning is cheap.
@@ -27,14 +27,14 @@ pub(super) struct View {
 }
 
 pub(super) struct Sources {
-    pub engine: Arc<dyn Rows>,
+    pub engine: Arc<dyn ReadView>,
     /// Oldest first; each hides what is under it.
     pub layers: Vec<Arc<Layer>>,
 }
 
 impl View {
     /// `engine` must be frozen at this view's position. Returns what the view no longer holds.
-    pub fn rebase(&self, engine: Arc<dyn Rows>) -> Arc<Sources> {
+    pub fn rebase(&self, engine: Arc<dyn ReadView>) -> Arc<Sources> {
         std::mem::replace(&mut self.sources.lock(), Arc::new(Sources { engine, layers: Vec::new() }))
     }
 }

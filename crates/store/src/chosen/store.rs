@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use super::prefix::Prefix;
 use super::writer::Unflushed;
 use super::{Layer, Snapshot};
-use crate::engine::{Engine, Health, Rocks, Rows};
+use crate::engine::{FirstFault, ReadView, Rocks, StorageEngine};
 use crate::watermark::Watermark;
 use crate::{Catalog, Error, Fault, Options, Result};
 
@@ -29,9 +29,9 @@ struct Running {
 /// What the handle and the threads share.
 pub(super) struct Shared {
     pub options: Options,
-    pub engine: Box<dyn Engine>,
-    newest: Arc<dyn Rows>,
-    health: Health,
+    pub engine: Box<dyn StorageEngine>,
+    newest: Arc<dyn ReadView>,
+    first_fault: FirstFault,
 
     pub prefix: Mutex<Prefix>,
     /// Wakes the writer. Goes with `prefix`.
@@ -83,8 +83,8 @@ impl Store {
     ///
     /// After a crash it is back at some position at or after the last that it reported as flushed.
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
-        let health = Health::default();
-        let engine = Box::new(Rocks::open(dir, &options, health.clone())?);
+        let first_fault = FirstFault::default();
+        let engine = Box::new(Rocks::open(dir, &options, first_fault.clone())?);
         let (tip, catalog) = engine.head()?;
         let catalog = Arc::new(catalog);
         let shared = Arc::new(Shared {
@@ -103,7 +103,7 @@ impl Store {
             newest: engine.newest(),
             options,
             engine,
-            health,
+            first_fault,
         });
         let running = Running { shared, threads: Mutex::default() };
         running.spawn("store-write", Shared::write_layers)?;
@@ -172,14 +172,14 @@ impl Store {
         let mut prefix = self.shared().prefix.lock();
         let appointment = self.check().and_then(|()| match prefix.tip.position {
             now if now > position => Err(Error::Passed(now)),
-            _ => Ok(prefix.appoint(position)),
+            _ => Ok(prefix.request_snapshot(position)),
         });
         async { appointment?.await.map_err(|_| Error::Closed) }
     }
 
     /// Resolves when the store meets its first fault, in a read, a write or a scrub.
     pub async fn failed(&self) -> Fault {
-        self.shared().health.failed().await
+        self.shared().first_fault.failed().await
     }
 
     /// Makes everything applied so far durable, and returns the flushed position. Blocks.
@@ -244,11 +244,11 @@ impl Store {
     }
 
     /// The engine's rows, which are at least as new as [`written`](Self::written) was before.
-    pub(crate) fn engine_rows(&self) -> &Arc<dyn Rows> {
+    pub(crate) fn engine_rows(&self) -> &Arc<dyn ReadView> {
         &self.shared().newest
     }
 
-    pub(crate) fn engine(&self) -> &dyn Engine {
+    pub(crate) fn engine(&self) -> &dyn StorageEngine {
         &*self.shared().engine
     }
 
@@ -257,11 +257,11 @@ impl Store {
     }
 
     pub(crate) fn report(&self, fault: Fault) -> Error {
-        self.shared().health.report(fault)
+        self.shared().first_fault.report(fault)
     }
 
     fn check(&self) -> Result<()> {
-        if self.shared().is_closed() { Err(Error::Closed) } else { self.shared().health.check() }
+        if self.shared().is_closed() { Err(Error::Closed) } else { self.shared().first_fault.check() }
     }
 
     fn shared(&self) -> &Shared {

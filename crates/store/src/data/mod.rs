@@ -13,4 +13,4 @@ pub use row::Row;
 pub(crate) use row::Version;
 pub(crate) use table::Legend;
 pub use table::{Schema, Table, TableId};
-pub use value::{Column, ColumnType, Decimal, Misfit, Value};
+pub use value::{BadValue, Column, ColumnType, Decimal, Value};

@@ -5,7 +5,7 @@ use std::ops::{Bound, Deref};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Column, ColumnType, Decimal, Key, KeyRange, Misfit, Row, Value};
+use super::{BadValue, Column, ColumnType, Decimal, Key, KeyRange, Row, Value};
 use crate::{Error, Result};
 
 /// As in MySQL. Every change record repeats the column names, so they have to be bounded.
@@ -71,8 +71,8 @@ fn require(holds: bool, complaint: impl FnOnce() -> String) -> Result<()> {
     if holds { Ok(()) } else { Err(Error::BadSchema(complaint())) }
 }
 
-fn misfit(column: &Column, why: Misfit) -> Error {
-    Error::Misfit { column: column.name.clone(), why }
+fn misfit(column: &Column, why: BadValue) -> Error {
+    Error::BadValue { column: column.name.clone(), why }
 }
 
 /// What a reader of the log needs to know of a table to make sense of its rows.
@@ -183,7 +183,7 @@ impl Table {
             if !column.kind.is_type_of(value) {
                 return Err(misfit(
                     column,
-                    if *value == Value::Null { Misfit::Null } else { Misfit::WrongType },
+                    if *value == Value::Null { BadValue::Null } else { BadValue::WrongType },
                 ));
             }
             key.push(value);

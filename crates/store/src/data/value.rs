@@ -110,30 +110,30 @@ pub struct Column {
 
 impl Column {
     /// Says whether the column can hold `value` exactly as it is.
-    pub fn check(&self, value: &Value) -> Result<(), Misfit> {
+    pub fn check(&self, value: &Value) -> Result<(), BadValue> {
         let require = |fits: bool, why| if fits { Ok(()) } else { Err(why) };
         if *value == Value::Null {
-            return require(self.nullable, Misfit::Null);
+            return require(self.nullable, BadValue::Null);
         }
-        require(self.kind.is_type_of(value), Misfit::WrongType)?;
+        require(self.kind.is_type_of(value), BadValue::WrongType)?;
         match (self.kind, value) {
             (ColumnType::Int, Value::Int(number)) => {
-                require(i32::try_from(*number).is_ok(), Misfit::OutOfRange)
+                require(i32::try_from(*number).is_ok(), BadValue::OutOfRange)
             }
             (ColumnType::Decimal { precision, .. }, Value::Decimal(number)) => require(
                 number.units.unsigned_abs() < 10u128.saturating_pow(precision.into()),
-                Misfit::OutOfRange,
+                BadValue::OutOfRange,
             ),
             (ColumnType::Char(most) | ColumnType::VarChar(most), Value::Bytes(bytes)) => {
-                let (text, most) = (str::from_utf8(bytes).map_err(|_| Misfit::NotUtf8)?, most as usize);
-                require(text.len() <= most || text.chars().count() <= most, Misfit::TooLong)
+                let (text, most) = (str::from_utf8(bytes).map_err(|_| BadValue::NotUtf8)?, most as usize);
+                require(text.len() <= most || text.chars().count() <= most, BadValue::TooLong)
             }
             (ColumnType::Text(most), Value::Bytes(bytes)) => {
-                require(str::from_utf8(bytes).is_ok(), Misfit::NotUtf8)?;
-                require(bytes.len() <= most as usize, Misfit::TooLong)
+                require(str::from_utf8(bytes).is_ok(), BadValue::NotUtf8)?;
+                require(bytes.len() <= most as usize, BadValue::TooLong)
             }
             (ColumnType::VarBinary(most) | ColumnType::Blob(most), Value::Bytes(bytes)) => {
-                require(bytes.len() <= most as usize, Misfit::TooLong)
+                require(bytes.len() <= most as usize, BadValue::TooLong)
             }
             _ => Ok(()),
         }
@@ -142,7 +142,7 @@ impl Column {
 
 /// Why a column cannot hold a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Misfit {
+pub enum BadValue {
     /// The column is `NOT NULL`.
     #[error("cannot be null")]
     Null,
@@ -180,13 +180,13 @@ mod tests {
         let text = |text: &'static str| Value::Bytes(text.into());
 
         assert_eq!(check(ColumnType::Int, Value::Int(i32::MIN.into())), Ok(()));
-        assert_eq!(check(ColumnType::Int, Value::Int(1 << 31)), Err(Misfit::OutOfRange));
-        assert_eq!(check(ColumnType::Int, Value::Null), Err(Misfit::Null));
+        assert_eq!(check(ColumnType::Int, Value::Int(1 << 31)), Err(BadValue::OutOfRange));
+        assert_eq!(check(ColumnType::Int, Value::Null), Err(BadValue::Null));
         assert_eq!(check(money, decimal(-9999, 2)), Ok(()));
-        assert_eq!(check(money, decimal(10000, 2)), Err(Misfit::OutOfRange));
-        assert_eq!(check(money, decimal(1, 1)), Err(Misfit::WrongType));
+        assert_eq!(check(money, decimal(10000, 2)), Err(BadValue::OutOfRange));
+        assert_eq!(check(money, decimal(1, 1)), Err(BadValue::WrongType));
         assert_eq!(check(ColumnType::VarChar(2), text("éé")), Ok(()));
-        assert_eq!(check(ColumnType::VarBinary(2), text("éé")), Err(Misfit::TooLong));
-        assert_eq!(check(ColumnType::Text(9), Value::Bytes(vec![0xff].into())), Err(Misfit::NotUtf8));
+        assert_eq!(check(ColumnType::VarBinary(2), text("éé")), Err(BadValue::TooLong));
+        assert_eq!(check(ColumnType::Text(9), Value::Bytes(vec![0xff].into())), Err(BadValue::NotUtf8));
     }
 }

@@ -54,12 +54,12 @@ mod tests {
 
     use super::*;
     use crate::Options;
-    use crate::engine::{Engine, Health, Put, Rocks, Update};
+    use crate::engine::{FirstFault, Put, Rocks, StorageEngine, Update};
 
     #[tokio::test]
     async fn few_reads_run_at_once_in_an_engine_that_holds_a_large_row_even_after_a_restart() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Rocks::open(dir.path(), &Options::default(), Health::default()).unwrap();
+        let open = || Rocks::open(dir.path(), &Options::default(), FirstFault::default()).unwrap();
         let (engine, row) = (open(), vec![0; ROOM_BYTES / 8]);
         let puts = vec![Put { key: b"key", position: Default::default(), row: Some(&row) }];
         engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();

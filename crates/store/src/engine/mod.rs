@@ -23,7 +23,7 @@ use crate::data::Version;
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};
 
 /// A state of the rows that can be read.
-pub(crate) trait Rows: Send + Sync + 'static {
+pub(crate) trait ReadView: Send + Sync + 'static {
     /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
     fn is_quick(&self) -> bool;
 
@@ -37,23 +37,28 @@ pub(crate) trait Rows: Send + Sync + 'static {
     fn get(&self, key: &Key) -> Result<Version>;
 
     /// Shows `visit` each key and row until it breaks. Memory is pinned for as long as that takes.
-    fn scan(&self, range: &KeyRange, direction: Direction, reach: Reach, visit: &mut Visit<'_>)
-    -> Result<()>;
+    fn scan(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        scan_length: ScanLength,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<()>;
 }
 
 /// How much a scan is expected to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reach {
+pub(crate) enum ScanLength {
     /// A few rows, which are worth caching like any that are read by key.
     Short,
     /// So many that caching them would push out what commits need.
     Long,
 }
 
-pub(crate) type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+pub(crate) type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// Reads a row without letting the disk hold up the other tasks of this thread.
-pub(crate) async fn fetch(rows: &Arc<dyn Rows>, key: &Key) -> Result<Version> {
+pub(crate) async fn fetch(rows: &Arc<dyn ReadView>, key: &Key) -> Result<Version> {
     if let Some(version) = rows.get_cached(key)? {
         return Ok(version);
     }
@@ -64,16 +69,16 @@ pub(crate) async fn fetch(rows: &Arc<dyn Rows>, key: &Key) -> Result<Version> {
     rows.gate().off_thread(move || reader.get(&key)).await
 }
 
-/// Holds the rows. Every fault that it returns, it also reports to the [`Health`] it was given.
-pub(crate) trait Engine: Send + Sync {
+/// Holds the rows. Every fault that it returns, it also reports to the [`FirstFault`] it was given.
+pub(crate) trait StorageEngine: Send + Sync {
     /// The tip and the catalog of the last update.
     fn head(&self) -> Result<(Tip, Catalog)>;
 
     /// The rows as they are whenever they are read.
-    fn newest(&self) -> Arc<dyn Rows>;
+    fn newest(&self) -> Arc<dyn ReadView>;
 
     /// The rows as they are now. Keeping this costs disk space, and no memory.
-    fn freeze(&self) -> Result<Arc<dyn Rows>>;
+    fn freeze(&self) -> Result<Arc<dyn ReadView>>;
 
     /// Makes an update readable, but not yet durable.
     fn write(&self, update: &Update<'_>) -> Result<()>;
@@ -112,9 +117,9 @@ pub(crate) struct Put<'a> {
 
 /// Remembers a store's first fault.
 #[derive(Clone, Default)]
-pub(crate) struct Health(watch::Sender<Option<Fault>>);
+pub(crate) struct FirstFault(watch::Sender<Option<Fault>>);
 
-impl Health {
+impl FirstFault {
     pub fn report(&self, fault: Fault) -> Error {
         self.0.send_modify(|first| _ = first.get_or_insert_with(|| fault.clone()));
         fault.into()

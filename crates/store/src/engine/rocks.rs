@@ -15,7 +15,7 @@ use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteO
 use synod_types::{Position, Tip};
 
 use super::latency::ReadLatency;
-use super::{Engine, Health, Reach, ReadGate, Rows, Update, Visit, tuning};
+use super::{FirstFault, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngine, Update, tuning};
 use crate::data::{Version, varint};
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
@@ -42,7 +42,7 @@ pub(crate) struct Rocks {
 struct Shared {
     /// Written only to close. Owning the snapshots lets it close while readers still name them.
     open: RwLock<Option<Open>>,
-    health: Health,
+    first_fault: FirstFault,
     latency: ReadLatency,
     gate: ReadGate,
 }
@@ -55,7 +55,7 @@ struct Open {
 }
 
 impl Rocks {
-    pub fn open(dir: &Path, options: &Options, health: Health) -> Result<Self> {
+    pub fn open(dir: &Path, options: &Options, first_fault: FirstFault) -> Result<Self> {
         std::fs::create_dir_all(dir).map_err(|error| Fault::Disk(format!("{}: {error}", dir.display())))?;
         let db = Box::new(DB::open(&tuning::for_store(options), dir).map_err(classify)?);
         remove_scrub_folders(dir);
@@ -64,7 +64,7 @@ impl Rocks {
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
         let open = RwLock::new(Some(Open { snapshots: Mutex::default(), cached_only, db }));
-        let shared = Arc::new(Shared { open, health, latency: ReadLatency::default(), gate });
+        let shared = Arc::new(Shared { open, first_fault, latency: ReadLatency::default(), gate });
         Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
     }
 }
@@ -72,11 +72,11 @@ impl Rocks {
 impl Shared {
     fn with<T>(&self, work: impl FnOnce(&Open) -> Result<T, Fault>) -> Result<T> {
         let open = self.open.read();
-        work(open.as_ref().ok_or(Error::Closed)?).map_err(|fault| self.health.report(fault))
+        work(open.as_ref().ok_or(Error::Closed)?).map_err(|fault| self.first_fault.report(fault))
     }
 }
 
-impl Engine for Rocks {
+impl StorageEngine for Rocks {
     fn head(&self) -> Result<(Tip, Catalog)> {
         self.shared.with(|Open { db, .. }| {
             let tip = match db.get(TIP_KEY).map_err(classify)?.as_deref() {
@@ -95,11 +95,11 @@ impl Engine for Rocks {
         })
     }
 
-    fn newest(&self) -> Arc<dyn Rows> {
+    fn newest(&self) -> Arc<dyn ReadView> {
         Arc::new(Reader { shared: self.shared.clone(), snapshot: None })
     }
 
-    fn freeze(&self) -> Result<Arc<dyn Rows>> {
+    fn freeze(&self) -> Result<Arc<dyn ReadView>> {
         let name = self.freezes.fetch_add(1, Ordering::Relaxed);
         self.shared.with(|open| {
             // SAFETY: `db` is boxed, so it does not move. The snapshot is kept only in `snapshots`,
@@ -216,7 +216,7 @@ struct Reader {
     snapshot: Option<u64>,
 }
 
-impl Rows for Reader {
+impl ReadView for Reader {
     fn is_quick(&self) -> bool {
         self.shared.latency.is_quick()
     }
@@ -247,14 +247,14 @@ impl Rows for Reader {
         &self,
         range: &KeyRange,
         direction: Direction,
-        reach: Reach,
-        visit: &mut Visit<'_>,
+        scan_length: ScanLength,
+        visit: &mut RowVisitor<'_>,
     ) -> Result<()> {
         self.shared.with(|open| {
             let mut options = open.read_options(self.snapshot);
             options.set_iterate_lower_bound(range.start.as_bytes());
             options.set_iterate_upper_bound(range.end.as_bytes());
-            options.fill_cache(reach == Reach::Short);
+            options.fill_cache(scan_length == ScanLength::Short);
             let mut cursor = open.db.raw_iterator_opt(options);
             self.shared.latency.time(|| match direction {
                 Direction::Forward => cursor.seek_to_first(),

@@ -5,13 +5,13 @@
 //! a transaction without all before it. In return, whatever has seen an unchosen version *rests on*
 //! its position, and may not be shown to a client until that is chosen.
 //!
-//! Sessions hold a [`Primary`]. Whoever talks to the log holds the [`Tenure`].
+//! Sessions hold a [`Primary`]. Whoever talks to the log holds the [`PrimaryTerm`].
 
 mod ids;
 mod row_table;
 mod sequencer;
 mod shard;
-mod tenure;
+mod term;
 mod throttle;
 mod waits;
 
@@ -30,7 +30,7 @@ pub use ids::Reservation;
 pub(crate) use row_table::RowTable;
 use sequencer::Sequencer;
 pub(crate) use shard::Leaving;
-pub use tenure::Tenure;
+pub use term::PrimaryTerm;
 pub(crate) use waits::{Owner, Waiter};
 
 use crate::chosen::Layer;
@@ -53,7 +53,7 @@ struct Shared {
     open_bytes: AtomicUsize,
 
     sequencer: Mutex<Sequencer>,
-    /// Wakes the tenure's holder when there is a batch to take.
+    /// Wakes the term's holder when there is a batch to take.
     sequenced: Notify,
     /// Copies of the sequencer's catalog and its position, so that locking a row need not lock that.
     catalog: RwLock<Arc<Catalog>>,
@@ -173,9 +173,9 @@ impl Primary {
     }
 
     /// Locks the sequencer for one commit, or gives `None` if the backlog has no room for it.
-    pub(crate) fn try_turn(&self) -> Result<Option<Turn<'_>>> {
+    pub(crate) fn try_lock_sequencer(&self) -> Result<Option<SequencerGuard<'_>>> {
         let sequencer = self.open_sequencer()?;
-        Ok(self.obstacle(&sequencer).is_none().then_some(Turn { primary: self, sequencer }))
+        Ok(self.obstacle(&sequencer).is_none().then_some(SequencerGuard { primary: self, sequencer }))
     }
 
     /// Why a commit has to wait, as the error that it gets if it waits too long.
@@ -193,12 +193,12 @@ impl Primary {
 }
 
 /// The right to sequence the next transaction.
-pub(crate) struct Turn<'a> {
+pub(crate) struct SequencerGuard<'a> {
     primary: &'a Primary,
     sequencer: MutexGuard<'a, Sequencer>,
 }
 
-impl Turn<'_> {
+impl SequencerGuard<'_> {
     /// Sequences row changes, unless one of their `tables` has been dropped.
     pub fn rows(
         mut self,

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use synod_types::Position;
 
 use super::shard::{Leaving, Shard};
-use super::waits::{Alarm, Owner, Waiter, Waits};
+use super::waits::{Owner, Waiter, Waits, Wakeup};
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
@@ -79,7 +79,7 @@ impl Drop for Claim<'_> {
 
 enum Attempt {
     Granted { version: Option<Version>, spun: bool },
-    Asleep(Alarm),
+    Asleep(Wakeup),
 }
 
 impl RowTable {
@@ -110,7 +110,7 @@ impl RowTable {
         Ok(claim)
     }
 
-    async fn sleep(&self, key: &Key, waiter: Waiter, mut woken: Alarm) -> Result<Option<Version>> {
+    async fn sleep(&self, key: &Key, waiter: Waiter, mut woken: Wakeup) -> Result<Option<Version>> {
         loop {
             woken.await.map_err(|_| Error::NotPrimary)??;
             match self.attempt(key, waiter, true)? {
@@ -172,7 +172,7 @@ impl RowTable {
             // Also when `owner` was woken and gave up: the next sleeper must not be forgotten.
             if slot.holder.is_none() {
                 next = waits.next(key);
-                slot.holder = next.as_ref().and_then(|sleeper| sleeper.heir());
+                slot.holder = next.as_ref().and_then(|sleeper| sleeper.next_holder());
                 slot.contended = next.is_some();
             }
         }
@@ -181,7 +181,7 @@ impl RowTable {
         stripe.releases.fetch_add(1, Relaxed);
         if let Some(sleeper) = next {
             // If it has just given up, its claim is about to come here in its turn.
-            _ = sleeper.alarm.send(Ok(()));
+            _ = sleeper.wakeup.send(Ok(()));
         }
     }
 

@@ -14,7 +14,7 @@ use crate::Key;
 use crate::data::Version;
 
 /// A slot's cost beyond its key and row: spare room in the table, and the row's allocation.
-const SLOT_OVERHEAD_BYTES: usize = size_of::<Slot>() * 3 / 2 + 32;
+const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 3 / 2 + 32;
 
 /// How many slots each sweep passes in each queue. More than one, so that the queues shrink.
 const SWEEP_STEPS: usize = 4;
@@ -22,14 +22,14 @@ const SWEEP_STEPS: usize = 4;
 /// Every slot that has ever been released is in one of the two queues, by its hash.
 #[derive(Default)]
 pub(super) struct Shard {
-    slots: HashTable<Slot>,
+    slots: HashTable<RowSlot>,
     /// Each with the position that it waits for, so that looking at the first touches no slot.
     newcomers: VecDeque<(u64, Position)>,
     regulars: VecDeque<u64>,
     pub bytes: usize,
 }
 
-pub(super) struct Slot {
+pub(super) struct RowSlot {
     hash: u64,
     key: Key,
     /// `None` until a holder has read it from the engine.
@@ -51,7 +51,7 @@ pub(crate) struct Leaving {
     pub existed: bool,
 }
 
-impl Slot {
+impl RowSlot {
     fn bytes(&self) -> usize {
         SLOT_OVERHEAD_BYTES + self.key.as_bytes().len() + self.version.as_ref().map_or(0, Version::bytes)
     }
@@ -62,14 +62,14 @@ impl Slot {
 }
 
 impl Shard {
-    pub fn find(&mut self, hash: u64, key: &Key) -> Option<&mut Slot> {
+    pub fn find(&mut self, hash: u64, key: &Key) -> Option<&mut RowSlot> {
         self.slots.find_mut(hash, |slot| slot.key == *key)
     }
 
     /// Adds a slot for a key that has none, locked by `holder`.
     pub fn admit(&mut self, hash: u64, key: Key, holder: Owner) {
         let holder = Some(holder);
-        let slot = Slot {
+        let slot = RowSlot {
             hash,
             key,
             version: None,
@@ -90,7 +90,7 @@ impl Shard {
         key: &Key,
         owner: Owner,
         leaving: Option<Leaving>,
-    ) -> Option<&mut Slot> {
+    ) -> Option<&mut RowSlot> {
         let slot = self.slots.find_mut(hash, |slot| slot.key == *key)?;
         if slot.holder.take_if(|holder| *holder == owner).is_none() {
             return Some(slot);

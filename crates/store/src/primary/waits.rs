@@ -32,7 +32,7 @@ pub(crate) struct Waiter {
 }
 
 /// Tells a sleeper to try again, or that it is the victim of a deadlock.
-pub(super) type Alarm = oneshot::Receiver<Result<()>>;
+pub(super) type Wakeup = oneshot::Receiver<Result<()>>;
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -57,18 +57,18 @@ struct Queue {
 pub(super) struct Sleeper {
     owner: Owner,
     overtaken: bool,
-    pub alarm: oneshot::Sender<Result<()>>,
+    pub wakeup: oneshot::Sender<Result<()>>,
 }
 
 impl Sleeper {
     /// Whom the lock belongs to when this sleeper is woken.
-    pub fn heir(&self) -> Option<Owner> {
+    pub fn next_holder(&self) -> Option<Owner> {
         self.overtaken.then_some(self.owner)
     }
 }
 
 impl Waits {
-    pub fn join(&mut self, key: &Key, holder: Owner, waiter: Waiter, overtaken: bool) -> Result<Alarm> {
+    pub fn join(&mut self, key: &Key, holder: Owner, waiter: Waiter, overtaken: bool) -> Result<Wakeup> {
         if self.ended {
             return Err(Error::NotPrimary);
         }
@@ -78,7 +78,7 @@ impl Waits {
             Some(victim) => self.abort(victim),
             None => {}
         }
-        let (alarm, woken) = oneshot::channel();
+        let (wakeup, woken) = oneshot::channel();
         let queue = self.queues.entry(key.clone()).or_default();
         queue.holder = Some(holder);
         let place = if overtaken {
@@ -86,7 +86,7 @@ impl Waits {
         } else {
             queue.sleepers.len()
         };
-        queue.sleepers.insert(place, Sleeper { owner, overtaken, alarm });
+        queue.sleepers.insert(place, Sleeper { owner, overtaken, wakeup });
         self.waiting_for.insert(owner, Wait { key: key.clone(), work });
         Ok(woken)
     }
@@ -109,7 +109,7 @@ impl Waits {
         let key = self.waiting_for[&victim].key.clone();
         let sleeper = self.leave(&key, victim).expect("whoever waits for a row is in its queue");
         // If nobody is listening, it has just given up by itself.
-        _ = sleeper.alarm.send(Err(Error::Deadlock));
+        _ = sleeper.wakeup.send(Err(Error::Deadlock));
     }
 
     /// Notes who has taken a free lock. Returns whether anyone sleeps on it.
@@ -121,7 +121,7 @@ impl Waits {
     pub fn next(&mut self, key: &Key) -> Option<Sleeper> {
         let queue = self.queues.get_mut(key)?;
         let next = queue.sleepers.pop_front()?;
-        queue.holder = next.heir();
+        queue.holder = next.next_holder();
         self.stop_waiting(key, next.owner);
         Some(next)
     }

@@ -9,7 +9,7 @@ use synod_types::{Position, TxnId};
 use tokio::time::Instant;
 
 use super::{Role, Transaction};
-use crate::primary::Turn;
+use crate::primary::SequencerGuard;
 use crate::{Error, Primary, Reservation, Result, SchemaChange};
 
 /// How long a commit waits for the backlog to shrink before it is refused. A healthy log and disk
@@ -58,8 +58,10 @@ impl Transaction {
             return Ok(self.without_record());
         }
         let record = held.record(&tables);
-        let sequenced =
-            in_turn(held.primary(), |turn| turn.rows(&record, &tables, reservation.as_ref())).await;
+        let sequenced = with_sequencer(held.primary(), |sequencer| {
+            sequencer.rows(&record, &tables, reservation.as_ref())
+        })
+        .await;
         drop(tables);
         self.conclude(sequenced, reservation).await
     }
@@ -74,8 +76,10 @@ impl Transaction {
         reservation: &mut Option<Reservation>,
     ) -> Result<Commit> {
         assert!(!self.has_writes(), "a schema change shares its transaction with no rows");
-        let sequenced =
-            in_turn(self.writer()?.primary(), |turn| turn.schema(&change, reservation.as_ref())).await;
+        let sequenced = with_sequencer(self.writer()?.primary(), |sequencer| {
+            sequencer.schema(&change, reservation.as_ref())
+        })
+        .await;
         self.conclude(sequenced, reservation).await
     }
 
@@ -84,7 +88,7 @@ impl Transaction {
         sequenced: Result<(TxnId, Position)>,
         reservation: &mut Option<Reservation>,
     ) -> Result<Commit> {
-        let Role::Writer(held) = &mut self.role else { unreachable!("only a writer gets a turn") };
+        let Role::Writer(held) = &mut self.role else { unreachable!("only a writer sequences") };
         held.release(sequenced.as_ref().ok().map(|(_, position)| *position));
         match sequenced {
             Ok((id, position)) => {
@@ -119,11 +123,14 @@ impl Transaction {
 }
 
 /// Runs `sequence` as soon as the backlog has room.
-async fn in_turn<T>(primary: &Primary, sequence: impl FnOnce(Turn<'_>) -> Result<T>) -> Result<T> {
+async fn with_sequencer<T>(
+    primary: &Primary,
+    sequence: impl FnOnce(SequencerGuard<'_>) -> Result<T>,
+) -> Result<T> {
     let mut deadline = None;
     loop {
-        if let Some(turn) = primary.try_turn()? {
-            return sequence(turn);
+        if let Some(sequencer) = primary.try_lock_sequencer()? {
+            return sequence(sequencer);
         }
         // Boxed, to keep a timer that is rarely needed out of every session's future.
         Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_PATIENCE)))

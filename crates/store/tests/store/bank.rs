@@ -5,7 +5,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use synod_store::testing::Lone;
+use synod_store::testing::Standalone;
 use synod_store::*;
 use synod_types::{Batch, Position};
 
@@ -90,9 +90,9 @@ pub async fn drain(mut scan: Scan) -> Result<Vec<(i64, i64)>> {
     Ok(rows)
 }
 
-/// A lone primary whose accounts 1 and 2 hold 10 and 20. Nothing is chosen until a test says so.
+/// A standalone primary whose accounts 1 and 2 hold 10 and 20. Nothing is chosen until a test says so.
 pub struct Bank {
-    pub lone: Lone,
+    pub standalone: Standalone,
     pub accounts: Accounts,
     /// Every batch chosen so far.
     pub log: Vec<Batch>,
@@ -112,32 +112,32 @@ impl Bank {
     }
 
     pub async fn open_with(options: Options) -> Self {
-        let lone = Lone::manual_with(options);
+        let standalone = Standalone::manual_with(options);
         for change in
             [SchemaChange::CreateDatabase("bank".into()), create_table("accounts", ColumnType::BigInt)]
         {
-            let _ = lone.primary().begin().commit_schema(change, &mut None).await.unwrap();
+            let _ = standalone.primary().begin().commit_schema(change, &mut None).await.unwrap();
         }
-        let log = lone.choose_all();
-        let mut bank = Self { accounts: Accounts::of(lone.store()), lone, log };
+        let log = standalone.choose_all();
+        let mut bank = Self { accounts: Accounts::of(standalone.store()), standalone, log };
         bank.put(&[(1, 10), (2, 20)]).await;
         bank
     }
 
     pub fn store(&self) -> &Store {
-        self.lone.store()
+        self.standalone.store()
     }
 
-    pub fn tenure(&self) -> &Tenure {
-        self.lone.tenure()
+    pub fn term(&self) -> &PrimaryTerm {
+        self.standalone.term()
     }
 
     pub fn begin(&self) -> Transaction {
-        self.lone.primary().begin()
+        self.standalone.primary().begin()
     }
 
     pub fn choose(&mut self) {
-        self.log.extend(self.lone.choose_all());
+        self.log.extend(self.standalone.choose_all());
     }
 
     /// Sequences `txn`, has it chosen, and waits for the acknowledgement.

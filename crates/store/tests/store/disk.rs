@@ -51,9 +51,9 @@ fn is_corrupt<T>(result: Result<T>) -> bool {
 async fn a_checkpoint_opens_cold_with_every_row_and_takes_writes() {
     let (_dir, path) = stored_bank().await;
     let store = open(&path).unwrap();
-    let (accounts, tenure) = (Accounts::of(&store), store.promote(Epoch(21)));
+    let (accounts, term) = (Accounts::of(&store), store.promote(Epoch(21)));
     for id in (1..=ROWS).step_by(97) {
-        assert_eq!(accounts.lock(&mut tenure.primary().begin(), id).await, Ok(Some(id)));
+        assert_eq!(accounts.lock(&mut term.primary().begin(), id).await, Ok(Some(id)));
     }
     assert_eq!(store.scrub(&mut |_| true), Ok(()));
 }
@@ -194,14 +194,14 @@ async fn a_killed_store_comes_back_whole_at_or_after_its_flushed_position() {
 
 async fn write_until_killed(path: &Path) -> ! {
     let store = Store::open(path, Options { flush_log_bytes: 100_000, ..Options::default() }).unwrap();
-    let (accounts, tenure) = (Accounts::of(&store), store.promote(Epoch(store.applied().id.epoch.0 + 10)));
+    let (accounts, term) = (Accounts::of(&store), store.promote(Epoch(store.applied().id.epoch.0 + 10)));
     let mut flushed = store.flushed();
     loop {
-        let mut txn = tenure.primary().begin();
+        let mut txn = term.primary().begin();
         accounts.add(&mut txn, 1, 1).await.unwrap();
         accounts.set(&mut txn, ROWS + store.position().0 as i64, 0).await.unwrap();
         let _ = txn.commit(&mut None).await.unwrap();
-        tenure.chosen(tenure.take_batch().unwrap().through().position).unwrap();
+        term.chosen(term.take_batch().unwrap().through().position).unwrap();
         if store.flushed() > flushed {
             flushed = store.flushed();
             println!("flushed {flushed}");

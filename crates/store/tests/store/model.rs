@@ -178,24 +178,24 @@ impl Model {
 }
 
 /// Plays the log for one epoch: chooses at random points, and ends it with a suffix refused.
-async fn play_log(tenure: &Tenure, random: &mut StdRng) -> Vec<Batch> {
-    let start = tenure.primary().store().position();
+async fn play_log(term: &PrimaryTerm, random: &mut StdRng) -> Vec<Batch> {
+    let start = term.primary().store().position();
     let (mut batches, mut chosen, mut sent) = (Vec::new(), start, start);
     while sent.since(start) < TXNS_AN_EPOCH {
-        if let Some(batch) = tenure.take_batch() {
+        if let Some(batch) = term.take_batch() {
             sent = batch.through().position;
             batches.push(batch);
         }
         chosen = Position(random.random_range(chosen.0..=sent.0));
-        tenure.chosen(chosen).unwrap();
+        term.chosen(chosen).unwrap();
         tokio::task::yield_now().await;
     }
     // Let more be sequenced on top of what is about to be refused.
     tokio::time::sleep(Duration::from_millis(5)).await;
-    tenure.depose();
-    batches.extend(std::iter::from_fn(|| tenure.take_batch()));
-    let end = Position(random.random_range(chosen.0..=tenure.sequenced().0));
-    tenure.settle(end).unwrap();
+    term.depose();
+    batches.extend(std::iter::from_fn(|| term.take_batch()));
+    let end = Position(random.random_range(chosen.0..=term.sequenced().0));
+    term.settle(end).unwrap();
     batches.iter().filter_map(|batch| batch.split(end).0).collect()
 }
 
@@ -214,11 +214,11 @@ async fn run(seed: u64) {
             stores[next] = Store::open(dirs[next].path(), options.clone()).unwrap();
         }
         catch_up(&stores[next], &log).await;
-        let tenure = stores[next].promote(Epoch(epoch * 10 + 1));
+        let term = stores[next].promote(Epoch(epoch * 10 + 1));
         let client = |_| Client { accounts: bank.accounts.clone(), random: StdRng::from_rng(&mut random) };
         let clients: Vec<_> =
-            (0..CLIENTS).map(client).map(|client| tokio::spawn(client.run(tenure.primary()))).collect();
-        log.extend(play_log(&tenure, &mut random).await);
+            (0..CLIENTS).map(client).map(|client| tokio::spawn(client.run(term.primary()))).collect();
+        log.extend(play_log(&term, &mut random).await);
         for client in clients {
             stories.extend(client.await.unwrap());
         }

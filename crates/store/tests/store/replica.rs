@@ -56,7 +56,7 @@ async fn stores_are_compared_at_a_position_inside_a_batch() {
     let mut bank = Bank::open().await;
     let (replica, _dir) = replica_of(&bank).await;
     let position = Position(replica.position().0 + 2);
-    let appointments = (bank.store().snapshot_at(position), replica.snapshot_at(position));
+    let snapshot_requests = (bank.store().snapshot_at(position), replica.snapshot_at(position));
     for balance in [11, 12, 13] {
         let _ = bank.sequence(&[(1, balance)]).await;
     }
@@ -64,7 +64,7 @@ async fn stores_are_compared_at_a_position_inside_a_batch() {
     replica.apply(bank.log.last().unwrap().clone()).await.unwrap();
     replica.flush().unwrap();
 
-    let (ours, theirs) = (appointments.0.await.unwrap(), appointments.1.await.unwrap());
+    let (ours, theirs) = (snapshot_requests.0.await.unwrap(), snapshot_requests.1.await.unwrap());
     let digest = |snapshot: &Snapshot| snapshot.digest(&bank.0.all(), 99).unwrap();
     assert_eq!(bank.at(&theirs), [(1, 12), (2, 20)]);
     assert_eq!((digest(&ours), ours.catalog().digest()), (digest(&theirs), theirs.catalog().digest()));
@@ -76,8 +76,8 @@ async fn stores_are_compared_at_a_position_inside_a_batch() {
 async fn a_new_primary_builds_on_what_it_applied_a_moment_ago() {
     let bank = Bank::open().await;
     let (replica, _dir) = replica_of(&bank).await;
-    let tenure = replica.promote(Epoch(22));
-    assert_eq!(bank.lock(&mut tenure.primary().begin(), 2).await, Ok(Some(20)));
+    let term = replica.promote(Epoch(22));
+    assert_eq!(bank.lock(&mut term.primary().begin(), 2).await, Ok(Some(20)));
 }
 
 #[tokio::test]

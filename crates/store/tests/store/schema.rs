@@ -36,7 +36,7 @@ async fn a_complaint_about_an_unchosen_schema_change_waits_for_its_verdict() {
     let mut again = pin!(bank.begin().commit_schema(create(), &mut none));
     assert!(is_waiting(again.as_mut()));
 
-    bank.tenure().settle(bank.store().position()).unwrap();
+    bank.term().settle(bank.store().position()).unwrap();
     assert_eq!(again.await.err(), Some(Error::NotPrimary), "not 'exists': it never will");
     assert!(bank.store().catalog().table("bank", "cards").is_none());
 }
@@ -55,7 +55,7 @@ async fn an_invalid_schema_change_reaches_neither_the_log_nor_the_catalog() {
     ] {
         assert!(bank.begin().commit_schema(change.clone(), &mut None).await.is_err(), "{change:?}");
     }
-    assert_eq!(bank.tenure().take_batch(), None);
+    assert_eq!(bank.term().take_batch(), None);
     assert_eq!(bank.lock(&mut bank.begin(), 1).await, Ok(Some(10)));
 }
 

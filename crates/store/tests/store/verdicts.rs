@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use synod_store::testing::Lone;
+use synod_store::testing::Standalone;
 use synod_store::*;
 use synod_types::{Epoch, TxnId};
 
@@ -13,14 +13,14 @@ use crate::bank::*;
 async fn an_epoch_that_ends_inside_a_batch_commits_the_head_and_refuses_the_rest() {
     let bank = Bank::open().await;
     let (kept, refused) = (bank.sequence(&[(1, 11)]).await, bank.sequence(&[(1, 12), (3, 30)]).await);
-    bank.tenure().take_batch().unwrap();
+    bank.term().take_batch().unwrap();
     let never_sent = bank.sequence(&[(2, 21)]).await;
     let mut saw_refused = bank.begin();
     bank.lock(&mut saw_refused, 1).await.unwrap();
 
-    bank.tenure().depose();
+    bank.term().depose();
     assert!(would_wait(kept.chosen()) && would_wait(refused.chosen()));
-    assert_eq!(bank.tenure().settle(kept.position), Ok(2));
+    assert_eq!(bank.term().settle(kept.position), Ok(2));
 
     assert_eq!(kept.chosen().await, Ok(()));
     assert_eq!(refused.chosen().await, Err(Error::NotPrimary));
@@ -36,7 +36,7 @@ async fn a_later_epoch_reusing_a_position_does_not_commit_its_former_owner() {
     txn.set_patience(Duration::from_millis(1));
     bank.set(&mut txn, 1, 666).await.unwrap();
     let lost = txn.commit(&mut None).await.unwrap();
-    bank.tenure().depose();
+    bank.term().depose();
 
     let next = bank.store().promote(Epoch(21));
     let mut txn = next.primary().begin();
@@ -49,14 +49,14 @@ async fn a_later_epoch_reusing_a_position_does_not_commit_its_former_owner() {
 }
 
 #[tokio::test]
-async fn a_tenure_dropped_without_a_verdict_says_unknown_not_refused() {
+async fn a_term_dropped_without_a_verdict_says_unknown_not_refused() {
     let bank = Bank::open().await;
-    bank.tenure().depose();
-    let tenure = bank.store().promote(Epoch(21));
-    let mut txn = tenure.primary().begin();
+    bank.term().depose();
+    let term = bank.store().promote(Epoch(21));
+    let mut txn = term.primary().begin();
     bank.set(&mut txn, 1, 11).await.unwrap();
     let commit = txn.commit(&mut None).await.unwrap();
-    drop(tenure);
+    drop(term);
     assert_eq!(commit.chosen().await, Err(Error::Unknown(commit.id)));
 }
 
@@ -69,25 +69,25 @@ async fn being_deposed_ends_open_transactions_and_their_waits() {
     let mut wait = pin!(accounts.lock(&mut waiter, 1));
     assert!(is_waiting(wait.as_mut()));
 
-    bank.tenure().depose();
+    bank.term().depose();
     assert_eq!(wait.await, Err(Error::NotPrimary));
     assert_eq!(bank.commit(holder).await, Err(Error::NotPrimary));
-    assert_eq!(bank.tenure().next_batch().await, None);
+    assert_eq!(bank.term().next_batch().await, None);
 }
 
 #[tokio::test]
 async fn a_verdict_that_contradicts_the_primary_is_a_fault() {
     let bank = Bank::open().await;
     let unsent = bank.sequence(&[(1, 11)]).await;
-    assert!(matches!(bank.tenure().chosen(unsent.position), Err(Error::Fault(Fault::Diverged(_)))));
-    assert!(bank.tenure().settle(bank.store().position().previous()).is_err());
+    assert!(matches!(bank.term().chosen(unsent.position), Err(Error::Fault(Fault::Diverged(_)))));
+    assert!(bank.term().settle(bank.store().position().previous()).is_err());
     assert!(matches!(bank.store().failed().await, Fault::Diverged(_)));
 }
 
 #[tokio::test]
 async fn a_reserved_id_survives_a_rollback_and_names_the_next_commit() {
     let bank = Bank::open().await;
-    let mut reservation = Some(bank.lone.primary().reserve("app".into()).unwrap());
+    let mut reservation = Some(bank.standalone.primary().reserve("app".into()).unwrap());
     let id = reservation.as_ref().map(Reservation::id);
     assert_ne!(bank.sequence(&[(2, 21)]).await.id, id);
     assert_eq!(bank.begin().commit(&mut reservation).await.unwrap().id, None);
@@ -97,15 +97,15 @@ async fn a_reserved_id_survives_a_rollback_and_names_the_next_commit() {
     let commit = txn.commit(&mut reservation).await.unwrap();
     assert_eq!(commit.id, id, "though the write changed nothing");
     assert!(reservation.is_none());
-    assert_eq!(bank.lone.primary().fence(id.unwrap(), None), Some(commit.position));
+    assert_eq!(bank.standalone.primary().fence(id.unwrap(), None), Some(commit.position));
 }
 
 #[tokio::test]
 async fn a_fenced_session_commits_nothing_under_any_id() {
     let bank = Bank::open().await;
-    let reservation = bank.lone.primary().reserve("app".into()).unwrap();
+    let reservation = bank.standalone.primary().reserve("app".into()).unwrap();
     assert!(would_wait(reservation.fenced()));
-    assert_eq!(bank.lone.primary().fence(reservation.id(), None), Some(bank.store().position()));
+    assert_eq!(bank.standalone.primary().fence(reservation.id(), None), Some(bank.store().position()));
     reservation.fenced().await;
 
     let mut reservation = Some(reservation);
@@ -114,14 +114,14 @@ async fn a_fenced_session_commits_nothing_under_any_id() {
         bank.set(&mut txn, 1, 11).await.unwrap();
         assert_eq!(txn.commit(&mut reservation).await.err(), Some(Error::Fenced));
     }
-    assert_eq!(bank.tenure().take_batch(), None);
+    assert_eq!(bank.term().take_batch(), None);
 }
 
 #[tokio::test]
 async fn an_id_fenced_before_it_was_handed_out_is_skipped() {
     let bank = Bank::open().await;
-    let (primary, last) = (bank.lone.primary(), bank.store().applied().id.number);
-    let id = |number| TxnId { epoch: Lone::EPOCH, number };
+    let (primary, last) = (bank.standalone.primary(), bank.store().applied().id.number);
+    let id = |number| TxnId { epoch: Standalone::EPOCH, number };
     assert!(primary.fence(id(last + 1), None).is_some() && primary.fence(id(u64::MAX), None).is_some());
     assert_eq!(primary.fence(TxnId { epoch: Epoch(21), number: 1 }, None), None);
     assert_eq!(bank.sequence(&[(1, 11)]).await.id, Some(id(last + 2)));

@@ -16,14 +16,14 @@ use crate::{Fault, Result, Store};
 
 /// Controls one epoch as primary. Dropping it before [`settle`](Self::settle) deposes the primary
 /// and leaves every unchosen transaction unknown to its client.
-pub struct Tenure(Primary);
+pub struct PrimaryTerm(Primary);
 
 impl Store {
     /// Starts sequencing transactions of `epoch` after those applied. The caller holds the lease
     /// and has applied all earlier epochs.
-    pub fn promote(&self, epoch: Epoch) -> Tenure {
+    pub fn promote(&self, epoch: Epoch) -> PrimaryTerm {
         let (tip, catalog) = (self.applied(), self.catalog());
-        Tenure(Primary(Arc::new(Shared {
+        PrimaryTerm(Primary(Arc::new(Shared {
             store: self.clone(),
             epoch,
             start: tip.position,
@@ -41,7 +41,7 @@ impl Store {
     }
 }
 
-impl Tenure {
+impl PrimaryTerm {
     /// The handle for sessions.
     pub fn primary(&self) -> Primary {
         self.0.clone()
@@ -165,7 +165,7 @@ impl Tenure {
     }
 }
 
-impl Drop for Tenure {
+impl Drop for PrimaryTerm {
     fn drop(&mut self) {
         self.depose();
         self.end();

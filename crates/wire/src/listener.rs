@@ -18,10 +18,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Places in the lobby, and in the kernel's queue before it: enough for every pool of a busy
 /// cluster to reconnect at once after a failover.
-const LOBBY: usize = 4096;
+const MAX_PENDING: usize = 4096;
 
 /// Nobody is put out sooner than this, so a burst of real logins queues instead.
-const PATIENCE: Duration = Duration::from_secs(1);
+const EVICT_AFTER: Duration = Duration::from_secs(1);
 
 /// How long a login may take when nobody needs its place. MySQL's `connect_timeout`.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,31 +40,31 @@ const LINGER: Duration = Duration::from_secs(10);
 
 /// A listening socket for MySQL clients.
 #[derive(Debug)]
-pub struct Door {
-    listener: TcpListener,
-    places: usize,
+pub struct ClientListener {
+    socket: TcpListener,
+    max_pending: usize,
     /// When each visit began, oldest first. Dropping the sender ends it.
-    lobby: VecDeque<(Instant, oneshot::Sender<()>)>,
+    pending: VecDeque<(Instant, oneshot::Sender<()>)>,
 }
 
 /// One connection's place in the lobby.
 #[derive(Debug)]
-pub struct Visit {
+pub struct PendingLogin {
     deadline: Instant,
-    put_out: oneshot::Receiver<()>,
+    evicted: oneshot::Receiver<()>,
 }
 
-impl Visit {
+impl PendingLogin {
     /// Runs a step of the login. `None` means that the visit took too long or its place is needed.
-    pub async fn lasting<T>(&mut self, login: impl Future<Output = T>) -> Option<T> {
+    pub async fn run<T>(&mut self, login: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             outcome = timeout_at(self.deadline, login) => outcome.ok(),
-            _ = &mut self.put_out => None,
+            _ = &mut self.evicted => None,
         }
     }
 }
 
-impl Door {
+impl ClientListener {
     /// Starts to listen. Must be called inside a Tokio runtime.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -72,32 +72,36 @@ impl Door {
         socket.bind(address)?;
         // Accepted sockets inherit it.
         tune(&socket)?;
-        Ok(Self { listener: socket.listen(LOBBY as u32)?, places: LOBBY, lobby: VecDeque::new() })
+        Ok(Self {
+            socket: socket.listen(MAX_PENDING as u32)?,
+            max_pending: MAX_PENDING,
+            pending: VecDeque::new(),
+        })
     }
 
     /// Lets no more than `places` clients log in at once. The rest wait in the kernel's queue.
-    pub fn with_lobby_of(self, places: usize) -> Self {
-        Self { places: places.min(self.places), ..self }
+    pub fn with_max_pending(self, max_pending: usize) -> Self {
+        Self { max_pending: max_pending.min(self.max_pending), ..self }
     }
 
     /// The address it listens on.
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+        self.socket.local_addr()
     }
 
     /// The next connection. Safe to cancel.
-    pub async fn accept(&mut self) -> (TcpStream, SocketAddr, Visit) {
+    pub async fn accept(&mut self) -> (TcpStream, SocketAddr, PendingLogin) {
         loop {
-            while self.lobby.pop_front_if(|(_, visit)| visit.is_closed()).is_some() {}
-            if self.lobby.len() >= self.places {
-                self.make_room(self.places).await;
+            while self.pending.pop_front_if(|(_, pending_login)| pending_login.is_closed()).is_some() {}
+            if self.pending.len() >= self.max_pending {
+                self.make_room(self.max_pending).await;
                 continue;
             }
-            match self.listener.accept().await {
+            match self.socket.accept().await {
                 Ok((socket, peer)) => {
-                    let (now, (place, put_out)) = (Instant::now(), oneshot::channel());
-                    self.lobby.push_back((now, place));
-                    return (socket, peer, Visit { deadline: now + LOGIN_TIMEOUT, put_out });
+                    let (now, (evict, evicted)) = (Instant::now(), oneshot::channel());
+                    self.pending.push_back((now, evict));
+                    return (socket, peer, PendingLogin { deadline: now + LOGIN_TIMEOUT, evicted });
                 }
                 // Most likely out of file descriptors, which the lobby must not hoard.
                 Err(_) => self.make_room(0).await,
@@ -106,10 +110,10 @@ impl Door {
     }
 
     /// If `crowd` or more are still logging in, puts out those who have had their time.
-    async fn make_room(&mut self, crowd: usize) {
-        self.lobby.retain(|(_, visit)| !visit.is_closed());
-        if self.lobby.len() >= crowd {
-            while self.lobby.pop_front_if(|(since, _)| since.elapsed() >= PATIENCE).is_some() {}
+    async fn make_room(&mut self, threshold: usize) {
+        self.pending.retain(|(_, pending_login)| !pending_login.is_closed());
+        if self.pending.len() >= threshold {
+            while self.pending.pop_front_if(|(since, _)| since.elapsed() >= EVICT_AFTER).is_some() {}
             sleep(RETRY).await;
         }
     }
@@ -141,15 +145,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_hanging_login_gives_way_to_a_new_one() {
-        let mut door = Door::bind("127.0.0.1:0".parse().unwrap()).unwrap().with_lobby_of(1);
-        let address = door.address().unwrap();
+        let mut listener = ClientListener::bind("127.0.0.1:0".parse().unwrap()).unwrap().with_max_pending(1);
+        let address = listener.address().unwrap();
         let _hanging = TcpStream::connect(address).await.unwrap();
-        let (_socket, _, mut first) = door.accept().await;
+        let (_socket, _, mut first) = listener.accept().await;
 
         let newcomer = TcpStream::connect(address).await.unwrap();
-        let (_socket, peer, _second) = door.accept().await;
+        let (_socket, peer, _second) = listener.accept().await;
 
         assert_eq!(peer, newcomer.local_addr().unwrap());
-        assert_eq!(first.put_out.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+        assert_eq!(first.evicted.try_recv(), Err(oneshot::error::TryRecvError::Closed));
     }
 }

@@ -7,22 +7,22 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
 /// Enough for about 150,000 round trips a second, and as many threads as a store has by default.
-const MAX_LANES: usize = 8;
+const MAX_THREADS: usize = 8;
 
 /// Runtimes of one thread each, which take sessions in turn. Each starts with its first session.
-pub struct Lanes {
+pub struct RelayThreads {
     started: Vec<Runtime>,
     count: usize,
     next: usize,
 }
 
-impl Lanes {
+impl RelayThreads {
     pub fn new() -> Self {
-        let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_LANES));
+        let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_THREADS));
         Self { started: Vec::new(), count, next: 0 }
     }
 
-    /// Moves `socket` to the next lane, and runs `serve` there. Fails if resources have run out.
+    /// Moves `socket` to the next thread, and runs `serve` there. Fails if resources have run out.
     pub fn spawn<F>(&mut self, socket: TcpStream, serve: impl FnOnce(TcpStream) -> F) -> io::Result<()>
     where
         F: Future<Output = ()> + Send + 'static,
@@ -39,7 +39,7 @@ impl Lanes {
     }
 }
 
-impl Drop for Lanes {
+impl Drop for RelayThreads {
     fn drop(&mut self) {
         self.started.drain(..).for_each(Runtime::shutdown_background);
     }
