@@ -56,7 +56,7 @@ impl World {
         self.accept_the_loss(&recovery, source, &kept)?;
         self.force(&recovery, &kept)?;
         self.plan.loses_majority_of_disks = false;
-        demand_progress(self, &kept)?;
+        demand_progress(self, &kept, self.now + PATIENCE * LEASE)?;
 
         let mut up = kept;
         for &member in &recovery.give_up {

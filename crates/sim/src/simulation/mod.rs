@@ -31,6 +31,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use synod_types::MemberId;
@@ -70,6 +71,7 @@ fn play(world: &mut World) -> Verdict {
         let mut majority = world.members();
         majority.shuffle(&mut world.random);
         majority.truncate(majority.len() / 2 + 1);
+        let deadline = world.now + PATIENCE * LEASE;
         // After a reboot a member must hear from more than a bare majority, once.
         let is_verified =
             |world: &World, member: MemberId| world.machines[usize::from(member.get() - 1)].is_verified;
@@ -83,7 +85,7 @@ fn play(world: &mut World) -> Verdict {
             world.network.spares_surveys = false;
         }
         world.heal(&majority);
-        demand_progress(world, &majority)?;
+        demand_progress(world, &majority, deadline)?;
     }
     heal_and_audit(world)?;
     if weather.forces() && world.lose_majority_and_force(weather)? {
@@ -96,7 +98,7 @@ fn heal_and_audit(world: &mut World) -> Verdict {
     world.heal(&world.members());
     world.run_until("every member to vote", PATIENCE * LEASE, World::everyone_votes)?;
     let members: Vec<_> = world.oracle.base().membership.members().iter().map(|member| member.id).collect();
-    demand_progress(world, &members)?;
+    demand_progress(world, &members, world.now + PATIENCE * LEASE)?;
     let chosen = world.oracle.base().tip.position;
     world.run_until("every member to hold a copy", PATIENCE * LEASE, |world| {
         world.every_loss_is_mended() && members.iter().all(|&member| world.holds_a_copy(member, chosen))
@@ -105,10 +107,12 @@ fn heal_and_audit(world: &mut World) -> Verdict {
     world.audit_outcomes(&members, PATIENCE * LEASE)
 }
 
-/// A new transaction must commit, and each of `members` must learn of it, apply it and confirm a read.
-fn demand_progress(world: &mut World, members: &[MemberId]) -> Verdict {
+/// A new transaction must commit by `deadline`, and each of `members` must learn of it, apply it and
+/// confirm a read.
+fn demand_progress(world: &mut World, members: &[MemberId], deadline: Duration) -> Verdict {
     let before = world.counts.acknowledged;
-    world.run_until("a commit", PATIENCE * LEASE, |world| world.counts.acknowledged > before)?;
+    let time_left = deadline.saturating_sub(world.now);
+    world.run_until("a commit", time_left, |world| world.counts.acknowledged > before)?;
     let (chosen, position) = (world.oracle.base().slot, world.oracle.base().tip.position);
     members.iter().try_for_each(|&member| world.read(member))?;
     world.run_until("everyone to learn, to apply and to confirm a read", PATIENCE * LEASE, |world| {
