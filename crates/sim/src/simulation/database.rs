@@ -80,6 +80,9 @@ impl Database {
             Closing::Open => None,
             Closing::At(position) => Some(position),
             Closing::Forgotten => {
+                // The oracle has checked this table against the true one.
+                let later = core.base().epochs.iter().filter(|start| start.epoch > tenure.epoch).count();
+                ensure!(later >= core.config().epochs_kept, "epoch {} is forgotten too soon", tenure.epoch);
                 self.tenure = None;
                 return Ok((0, 0));
             }

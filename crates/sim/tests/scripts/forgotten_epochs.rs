@@ -35,7 +35,9 @@ fn a_former_primary_catches_up_and_is_told_nothing_false_about_its_epoch() {
     elect_until_forgotten(&mut cluster);
 
     cluster.run_for(LEASE / 2, &[A, B, C]);
-    assert_eq!(cluster.core(A).base(), cluster.core(B).base());
+    let mut truth = cluster.oracle.base().clone();
+    truth.epochs.drain(..truth.epochs.len() - Base::EPOCHS_KEPT);
+    assert_eq!([A, B].map(|member| cluster.core(member).base().clone()), [truth.clone(), truth]);
     assert_eq!(cluster.core(A).base().closing(epoch), Closing::Forgotten);
     let payment = cluster.append(B);
     cluster.settle(&[A, B]);

@@ -1,5 +1,6 @@
 //! A member that returns after more failovers than the epoch table remembers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use synod_client::Error;
@@ -30,16 +31,17 @@ async fn a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch() {
 
     // A switchover takes a heartbeat or two, so a thousand of them call for the shortest lease.
     set_lease(&cluster, Duration::from_millis(100)).await;
-    let (logs, mut epochs) = ([cluster.admin(2), cluster.admin(3)], 0);
-    while !matches!(logs[0].closed_at(epoch).await, Err(Error::Forgotten { .. })) {
+    let (logs, mut epochs) = ([cluster.admin(2), cluster.admin(3)], BTreeSet::new());
+    while epochs.len() <= Base::EPOCHS_KEPT {
         let hand_over = async || {
             let primary = logs[0].status().await.ok()?.view.primary?.get();
             logs[usize::from(primary) - 2].switchover(Some(MemberId::new(5 - primary))).await.ok()
         };
-        eventually("a switchover", hand_over).await;
-        epochs += 1;
-        assert!(epochs < 2 * Base::EPOCHS_KEPT, "the table is not bounded");
+        epochs.insert(eventually("a switchover", hand_over).await.epoch);
     }
+    // That many epochs are enough, though the row goes only once the stores have flushed.
+    let is_forgotten = async || matches!(logs[0].closed_at(epoch).await, Err(Error::Forgotten { .. }));
+    wait_until("the epoch to be forgotten", is_forgotten).await;
 
     set_lease(&cluster, Duration::from_secs(1)).await;
     // Each node forgets in its own time, and after a restart only once it has heard of the stores' flushes.
