@@ -113,17 +113,28 @@ impl Drop for Real {
     }
 }
 
+/// No receipt outlives the reboot, so only the identities of the files can tell.
 #[test]
-fn real_copying_tools_are_caught() {
+fn real_copying_tools_that_make_new_files_are_caught_even_after_a_reboot() {
+    for restore in ["rm -r log; cp -a old log", "cp old/state-a x; mv x log/state-a"] {
+        for reboots in [false, true] {
+            let real = Real::new();
+            assert_eq!(real.after("cp -a log old").0, None, "being copied from changes nothing");
+            let line = if reboots { format!("{restore}; {}", real.reboot()) } else { restore.into() };
+            assert_eq!(real.after(&line).0, Some(Renewal::Copied), "{line}");
+        }
+    }
+}
+
+#[test]
+fn real_copying_tools_that_write_in_place_are_caught_by_the_receipt() {
     for restore in [
-        "rm -r log; cp -a old log",
-        "cp old/state-a x; mv x log/state-a",
         "cp -a old/* log/",
         "cd old; for file in *; do dd if=$file of=../log/$file conv=notrunc status=none; done",
     ] {
         let real = Real::new();
         assert_eq!(real.after("cp -a log old").0, None, "being copied from changes nothing");
-        assert!(matches!(real.after(restore).0, Some(Renewal::Copied | Renewal::RolledBack)), "{restore}");
+        assert_eq!(real.after(restore).0, Some(Renewal::RolledBack), "{restore}");
     }
 }
 
