@@ -132,10 +132,15 @@ async fn so_does_the_disk_of_a_follower_that_the_majority_needs() {
 
 #[tokio::test]
 async fn a_primary_that_has_no_room_hands_over_to_a_member_that_has() {
-    for process in [log(1), store(1)] {
+    for (process, is_sudden) in [(log(1), true), (store(1), true), (log(1), false), (store(1), false)] {
         let Some((cluster, disk)) = start(Cluster::of(3), process).await else { return };
-        let payments = cluster.pay().await;
-        disk.leave(0);
+        let payments = if is_sudden {
+            let payments = cluster.pay().await;
+            disk.leave(0);
+            payments
+        } else {
+            pay_into_little_room(&cluster, &disk).await
+        };
         cluster.primary_other_than(1).await;
         payments.wait_for_more(100).await;
         assert!(cluster.pid(process).is_some(), "{process} has stopped");
