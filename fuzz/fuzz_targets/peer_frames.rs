@@ -24,7 +24,7 @@ enum Step<'a> {
     /// Hands over the oldest frames in flight.
     Deliver(u8),
     Lose,
-    /// Overwrites bytes of the oldest frame's body, and mends its checksums.
+    /// Overwrites bytes of the oldest frame's body, and repairs its checksums.
     Alter {
         at: u16,
         bytes: &'a [u8],

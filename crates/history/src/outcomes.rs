@@ -139,8 +139,8 @@ async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Resul
                 let add = move |import: &mut Import| import.add_page(page, now);
                 (import, ()) = blocking_with(&shared.host, import, add).await?;
             }
-            Some(Response::Summary(summary)) => {
-                import.finish(summary);
+            Some(Response::Completeness(completeness)) => {
+                import.finish(completeness);
                 return Ok(true);
             }
             _ => return Ok(false),

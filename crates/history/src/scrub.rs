@@ -1,4 +1,4 @@
-//! Reads the files at rest, slowly, so that damage is found while peers can still mend it.
+//! Reads the files at rest, slowly, so that damage is found while peers can still repair it.
 
 use std::convert::Infallible;
 use std::io;

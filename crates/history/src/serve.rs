@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{Point, Seek, Span};
-use synod_storage::{HistoryReader, Outcomes, Page, Preface, Read, Snapshot, Summary};
+use synod_storage::{Completeness, HistoryReader, Outcomes, Page, Preface, Read, Snapshot};
 use synod_types::Slot;
 
 use crate::READ_BYTES;
@@ -18,7 +18,7 @@ pub enum Request {
     Inventory,
     /// Send about a megabyte of entries, and none beyond `last`.
     Entries { from: Seek, last: Slot },
-    /// Send the next part of your outcomes beyond `after`. It is repeated until the summary comes.
+    /// Send the next part of your outcomes beyond `after`. It is repeated until the completeness comes.
     Outcomes { after: Point },
 }
 
@@ -34,7 +34,7 @@ pub enum Response {
     /// One page of outcomes.
     Page(Page),
     /// Every page has been sent, and this is how complete they are.
-    Summary(Summary),
+    Completeness(Completeness),
 }
 
 /// Answers one peer's requests from the files, one read at a time.
@@ -69,12 +69,12 @@ impl Session {
             return Ok(Response::Preface(snapshot.preface()));
         };
         // A peer that has got no further has nothing to give, however often it is asked.
-        if snapshot.summary().through > after
+        if snapshot.completeness().through > after
             && let Some(page) = snapshot.next_page()?
         {
             self.sending = Some((after, snapshot));
             return Ok(Response::Page(page));
         }
-        Ok(Response::Summary(snapshot.summary()))
+        Ok(Response::Completeness(snapshot.completeness()))
     }
 }

@@ -1,6 +1,6 @@
 //! The connections on which this node sends to its peers.
 //!
-//! Each peer has two, so that beats and votes never wait behind entries. They are kept dialled.
+//! Each peer has two, so that heartbeats and votes never wait behind entries. They are kept dialled.
 //! While one is down, messages go on the connection that the peer has opened, if there is one: a
 //! node that is far behind may have no address for its leader, or that of a former member with the
 //! same number, and it learns the right one only by catching up.
@@ -120,8 +120,8 @@ impl Links {
 
 fn entry_bytes(message: &Message) -> usize {
     match message {
-        Message::Accept(Accept { piece, .. }) | Message::Fetched { piece, .. } => {
-            piece.entries.iter().map(Entry::bytes).sum()
+        Message::Accept(Accept { slice, .. }) | Message::Fetched { slice, .. } => {
+            slice.entries.iter().map(Entry::bytes).sum()
         }
         _ => 0,
     }

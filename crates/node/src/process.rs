@@ -129,8 +129,8 @@ fn open(config: &Config) -> Result<Opened> {
     // Far from `Incarnation::FOUNDING`, and short enough to read in a log line.
     let fresh = Incarnation(rand::random_range(1 << 44..1 << 48));
     let opened = Storage::open(folder(config)?, &options(config), fresh)?;
-    if let Some(renewal) = &opened.renewal {
-        warn!("{renewal}: this log node has no vote until it has caught up");
+    if let Some(reincarnation) = &opened.reincarnation {
+        warn!("{reincarnation}: this log node has no vote until it has caught up");
     }
     if !opened.recovered.verified {
         info!(

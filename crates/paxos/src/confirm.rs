@@ -1,14 +1,14 @@
 //! Confirmed positions, for reads that must see every acknowledged commit.
 //!
 //! A leader cannot tell from its own state that it has been deposed. So it answers only after a
-//! majority has acknowledged a beat that it sent after the question arrived: at that moment no
+//! majority has acknowledged a heartbeat that it sent after the question arrived: at that moment no
 //! higher epoch had a majority, and so none had committed anything. No clock is involved, and
 //! nothing is written. All questions that wait at one time share a round.
 
 use serde::{Deserialize, Serialize};
 use synod_types::{MemberId, Position};
 
-use crate::driver::State;
+use crate::state::State;
 use crate::{Core, Message, Output, Time, quorum};
 
 /// Stands for one request for a confirmed position. An answer covers all earlier tickets too.
@@ -17,14 +17,14 @@ pub struct Ticket(pub u64);
 
 /// This node's own questions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Asking {
+pub(crate) struct PendingReads {
     drawn: Ticket,
     sent: Ticket,
     answered: Ticket,
     resend_at: Time,
 }
 
-impl Asking {
+impl PendingReads {
     pub fn deadline(&self) -> Option<Time> {
         (self.answered < self.drawn).then_some(self.resend_at)
     }
@@ -32,7 +32,7 @@ impl Asking {
 
 /// A question that the leader holds until a majority has heard `round`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Question {
+pub(crate) struct ReadRequest {
     asker: MemberId,
     nonce: u64,
     ticket: Ticket,
@@ -42,18 +42,18 @@ pub(crate) struct Question {
 impl Core {
     /// Asks for a confirmed position. [`Output::Confirmed`] follows once some leader has a majority.
     pub fn confirm(&mut self) -> Ticket {
-        self.asking.drawn.0 += 1;
-        self.asking.drawn
+        self.reads.drawn.0 += 1;
+        self.reads.drawn
     }
 
-    pub(crate) fn poll_asking(&mut self, now: Time) {
-        let Asking { drawn: ticket, sent, answered, resend_at } = self.asking;
+    pub(crate) fn poll_reads(&mut self, now: Time) {
+        let PendingReads { drawn: ticket, sent, answered, resend_at } = self.reads;
         if answered == ticket || (sent == ticket && now < resend_at) {
             return;
         }
-        self.asking.sent = ticket;
-        self.asking.resend_at = now + self.config.resend();
-        match self.following.leader {
+        self.reads.sent = ticket;
+        self.reads.resend_at = now + self.config.resend_interval();
+        match self.follower.leader {
             Some(leader) => self.send(leader, Message::Confirm { ticket }),
             None => self.handle_confirm(self.member(), self.me.nonce, ticket),
         }
@@ -64,36 +64,37 @@ impl Core {
         // An answer covers earlier tickets, so each asker needs one question for the next round.
         // Its oldest stays too, or a steady stream of questions would never be answered.
         let round = leader.round + 1;
-        let mut its = leader.questions.iter_mut().filter(|held| (held.asker, held.nonce) == (asker, nonce));
+        let mut its =
+            leader.read_requests.iter_mut().filter(|held| (held.asker, held.nonce) == (asker, nonce));
         match its.nth(1) {
             Some(held) if held.ticket < ticket => (held.ticket, held.round) = (ticket, round),
             Some(_) => {}
-            None => leader.questions.push(Question { asker, nonce, ticket, round }),
+            None => leader.read_requests.push(ReadRequest { asker, nonce, ticket, round }),
         }
     }
 
     pub(crate) fn handle_confirmed(&mut self, ticket: Ticket, position: Position) {
-        if self.asking.answered < ticket && ticket <= self.asking.drawn {
-            self.asking.answered = ticket;
+        if self.reads.answered < ticket && ticket <= self.reads.drawn {
+            self.reads.answered = ticket;
             self.out.push(Output::Confirmed { through: ticket, position });
         }
     }
 
     /// Answers what can be answered. True if the rest need a new round, and none is under way.
-    pub(crate) fn answer_questions(&mut self) -> bool {
+    pub(crate) fn answer_reads(&mut self) -> bool {
         let State::Leader(leader) = &mut self.state else { return false };
         // Until its epoch record is chosen, a leader does not know what earlier epochs committed.
-        if leader.questions.is_empty() || self.log.chosen() < leader.opened_at {
+        if leader.read_requests.is_empty() || self.log.chosen() < leader.opened_at {
             return false;
         }
         let heard = quorum::reached(self.log.membership(), |voter| {
             if voter == self.me.node { Some(leader.round) } else { Some(leader.progress_of(voter)?.round) }
         });
         let ready: Vec<_> =
-            leader.questions.extract_if(.., |question| Some(question.round) <= heard).collect();
-        let needs_round = heard == Some(leader.round) && !leader.questions.is_empty();
+            leader.read_requests.extract_if(.., |request| Some(request.round) <= heard).collect();
+        let needs_round = heard == Some(leader.round) && !leader.read_requests.is_empty();
         let position = self.log.base().tip.position;
-        for Question { asker, nonce, ticket, .. } in ready {
+        for ReadRequest { asker, nonce, ticket, .. } in ready {
             if asker == self.member() {
                 self.handle_confirmed(ticket, position);
             } else {

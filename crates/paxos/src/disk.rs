@@ -93,7 +93,7 @@ impl Disk {
     }
 
     /// `mark` holds once everything written so far is durable.
-    pub fn vouch(&mut self, mark: Mark) {
+    pub fn mark_when_synced(&mut self, mark: Mark) {
         match self.unsynced.back_mut() {
             Some(last) => last.mark = mark,
             None => self.durable = mark,

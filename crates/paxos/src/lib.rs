@@ -33,7 +33,7 @@
 //!    healthy leader. Nodes take turns to try, where Raft draws random timeouts, and the last leader
 //!    has already said who should go first.
 //! 2. **Prepare.** The candidate picks an epoch above all that it has seen. A node that has promised
-//!    no higher one saves a promise to accept nothing below it, and answers with a [`Summary`] of its
+//!    no higher one saves a promise to accept nothing below it, and answers with a [`LogSummary`] of its
 //!    log. Unlike a Raft voter, it does not compare that log with the candidate's. And since no two
 //!    members share an epoch, there are no split votes.
 //! 3. **Adopt.** Among the logs of a majority, the candidate finds the one with the highest last
@@ -122,10 +122,10 @@
 //!
 //! | to read about | open |
 //! |---|---|
-//! | the state, and the calls that drive it | `driver`, `output`, `message` |
+//! | the state, and the calls that drive it | `state`, `output`, `message` |
 //! | elections | `election` |
 //! | committing | `leader::append`, `leader::replication`, `follower`, `disk`, `log` |
-//! | the lease, and strong reads | `leader::lease`, `loyalty`, `confirm` |
+//! | the lease, and strong reads | `leader::lease`, `leader_lease`, `confirm` |
 //! | members, copies and trimming | `leader::membership`, `leader::copies`, `retention` |
 //! | old disks | `witness`, `election::survey` |
 //! | going on without a majority, which is outside Paxos | `election::force` |
@@ -146,17 +146,17 @@
 mod config;
 mod confirm;
 mod disk;
-mod driver;
 mod election;
 mod follower;
 mod leader;
+mod leader_lease;
 mod log;
-mod loyalty;
 mod message;
 mod output;
 mod plausibility;
 mod quorum;
 mod retention;
+mod state;
 mod status;
 mod store;
 mod witness;
@@ -164,10 +164,12 @@ mod witness;
 pub use config::{Config, Time};
 pub use confirm::Ticket;
 pub use disk::WriteId;
-pub use driver::Core;
 pub use leader::{Change, ChangeRefused};
-pub use message::{Accept, Ack, Beat, Envelope, Fork, Held, LeaseState, Message, Piece, Summary};
+pub use message::{
+    Accept, Ack, Envelope, Fork, Heartbeat, LeaseState, LogSlice, LogSummary, MatchHint, Message,
+};
 pub use output::{Event, Halt, Output, Reason};
 pub use retention::{Coverage, Retention};
+pub use state::Core;
 pub use status::{PeerStatus, Role, Status};
 pub use store::{StoreProgress, StoreReport};

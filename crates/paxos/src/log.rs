@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use synod_types::{Base, Entry, Epoch, Membership, Position, Record, Slot, Tip};
 
-use crate::{Fork, Held, Piece, Summary};
+use crate::{Fork, LogSlice, LogSummary, MatchHint};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Log {
@@ -78,13 +78,13 @@ impl Log {
         self.change.is_some()
     }
 
-    pub fn summary(&self) -> Summary {
+    pub fn summary(&self) -> LogSummary {
         let (last_epoch, end) = self.height();
-        Summary { last_epoch, end, chosen: self.base.tip.position, membership: self.membership().clone() }
+        LogSummary { last_epoch, end, chosen: self.base.tip.position, membership: self.membership().clone() }
     }
 
-    pub fn held(&self, matched: Slot) -> Held {
-        Held { agreed: matched.max(self.chosen()), end: self.end(), last_epoch: self.last_epoch() }
+    pub fn match_hint(&self, matched: Slot) -> MatchHint {
+        MatchHint { agreed: matched.max(self.chosen()), end: self.end(), last_epoch: self.last_epoch() }
     }
 
     /// `None` beyond the end, and for a chosen slot whose epoch the base has forgotten.
@@ -116,34 +116,34 @@ impl Log {
     }
 
     /// The last slot that a node which holds `held` surely has in common with this log.
-    pub fn common(&self, held: Held) -> Slot {
-        if self.epoch_at(held.end) == Some(held.last_epoch) { held.end } else { held.agreed.min(self.end()) }
+    pub fn common(&self, hint: MatchHint) -> Slot {
+        if self.epoch_at(hint.end) == Some(hint.last_epoch) { hint.end } else { hint.agreed.min(self.end()) }
     }
 
     /// Up to about `bytes` of entries after a slot, or after the base if that slot has left memory.
-    pub fn piece(&self, after: Slot, bytes: usize) -> Piece {
-        let mut piece = if after < self.floor { self.base_piece() } else { self.marker(after) };
+    pub fn slice(&self, after: Slot, bytes: usize) -> LogSlice {
+        let mut slice = if after < self.floor { self.base_slice() } else { self.marker(after) };
         let mut taken = 0;
-        for entry in self.entries.range(self.index_after(piece.after)..) {
+        for entry in self.entries.range(self.index_after(slice.after)..) {
             taken += entry.bytes();
-            if taken > bytes && !piece.entries.is_empty() {
+            if taken > bytes && !slice.entries.is_empty() {
                 break;
             }
-            piece.entries.push(entry.clone());
+            slice.entries.push(entry.clone());
         }
-        piece
+        slice
     }
 
-    /// A piece without entries: it only asks "do you have this slot?". If that slot's epoch is
-    /// forgotten, the question cannot be put, and the piece brings the base instead.
-    pub fn marker(&self, after: Slot) -> Piece {
-        assert!(after <= self.end(), "a piece starts within the log");
-        let Some(after_epoch) = self.epoch_at(after) else { return self.base_piece() };
-        Piece { base: None, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
+    /// A slice without entries: it only asks "do you have this slot?". If that slot's epoch is
+    /// forgotten, the question cannot be put, and the slice brings the base instead.
+    pub fn marker(&self, after: Slot) -> LogSlice {
+        assert!(after <= self.end(), "a slice starts within the log");
+        let Some(after_epoch) = self.epoch_at(after) else { return self.base_slice() };
+        LogSlice { base: None, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
     }
 
-    fn base_piece(&self) -> Piece {
-        Piece { base: Some(Box::new(self.base.clone())), ..self.marker(self.base.slot) }
+    fn base_slice(&self) -> LogSlice {
+        LogSlice { base: Some(Box::new(self.base.clone())), ..self.marker(self.base.slot) }
     }
 
     /// Whether `entry` continues the slots, the epochs and the chain of transactions.

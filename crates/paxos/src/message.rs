@@ -12,7 +12,7 @@ use crate::{Retention, StoreProgress, Ticket};
 pub struct Envelope {
     /// Who sends it, in which boot, and how far its disk has got.
     pub from: Witness,
-    /// What the sender has seen of others. Rides on elections and periodic beats.
+    /// What the sender has seen of others. Rides on elections and periodic heartbeats.
     pub witnesses: Vec<Witness>,
     /// The message.
     pub message: Message,
@@ -25,30 +25,30 @@ pub enum Message {
     /// Would you promise, if asked? `vacant` if the sender has no ready store.
     Probe { vacant: bool },
     /// I would. Those who would not keep silent.
-    Willing { summary: Summary },
+    ProbeGranted { summary: LogSummary },
     /// Promise to accept nothing below `epoch`. If `forced`, an operator has named you as one of the
     /// only voters, so promise even if your survey is not over.
     Prepare { epoch: Epoch, vacant: bool, forced: bool },
     /// Promised, durably.
-    Promise { epoch: Epoch, nonce: u64, summary: Summary },
-    /// Send the next piece of your log, unless you have promised above `epoch`.
-    Fetch { epoch: Epoch, held: Held },
-    /// That piece.
-    Fetched { epoch: Epoch, nonce: u64, piece: Piece },
+    Promise { epoch: Epoch, nonce: u64, summary: LogSummary },
+    /// Send the next slice of your log, unless you have promised above `epoch`.
+    Fetch { epoch: Epoch, hint: MatchHint },
+    /// That slice.
+    Fetched { epoch: Epoch, nonce: u64, slice: LogSlice },
     /// I have restarted and trust my disk no further than a majority of you bear it out.
     Survey,
     /// My promise and my log, in answer to a survey. `unverified` if my own survey is not over.
-    Surveyed { nonce: u64, promised: Epoch, summary: Summary, unverified: bool },
+    Surveyed { nonce: u64, promised: Epoch, summary: LogSummary, unverified: bool },
     /// Leader to follower: entries.
     Accept(Accept),
     /// Leader to follower: the lease, and a round of confirmation.
-    Beat(Beat),
+    Heartbeat(Heartbeat),
     /// Follower to leader: how far it has got.
     Ack(Ack),
     /// Follower to leader: that `Accept` does not join my log.
-    Reject { epoch: Epoch, attempt: u32, held: Held },
+    Reject { epoch: Epoch, attempt: u32, hint: MatchHint },
     /// You lead an epoch below my promise.
-    Outranked { promised: Epoch },
+    Preempted { promised: Epoch },
     /// Follower to leader: which position covers every commit acknowledged so far?
     Confirm { ticket: Ticket },
     /// This one.
@@ -58,7 +58,7 @@ pub enum Message {
 }
 
 impl Message {
-    /// Whether it may be large. Such messages get a connection of their own, so that beats never
+    /// Whether it may be large. Such messages get a connection of their own, so that heartbeats never
     /// wait behind them.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Accept(_) | Self::Fetched { .. })
@@ -67,7 +67,7 @@ impl Message {
 
 /// A log, described for an election.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Summary {
+pub struct LogSummary {
     /// The epoch of its last entry.
     pub last_epoch: Epoch,
     /// Its last slot.
@@ -78,7 +78,7 @@ pub struct Summary {
     pub membership: Membership,
 }
 
-impl Summary {
+impl LogSummary {
     /// Of the logs of any majority, the one that is highest by this holds every chosen entry.
     pub(crate) fn height(&self) -> (Epoch, Slot) {
         (self.last_epoch, self.end)
@@ -87,7 +87,7 @@ impl Summary {
 
 /// What a node holds, so that another can tell where to go on from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Held {
+pub struct MatchHint {
     /// The two logs are known to be the same up to here.
     pub agreed: Slot,
     /// Its last slot.
@@ -98,8 +98,8 @@ pub struct Held {
 
 /// A bounded run of a log, with the entry it follows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Piece {
-    /// Sent when the receiver needs entries that have left memory. The piece then follows it.
+pub struct LogSlice {
+    /// Sent when the receiver needs entries that have left memory. The slice then follows it.
     pub base: Option<Box<Base>>,
     /// The slot before the first entry.
     pub after: Slot,
@@ -120,7 +120,7 @@ pub struct Fork {
     pub from: (Epoch, Slot),
 }
 
-impl Piece {
+impl LogSlice {
     pub(crate) fn end(&self) -> Slot {
         self.entries.last().map_or(self.after, |entry| entry.slot)
     }
@@ -136,7 +136,7 @@ pub struct Accept {
     /// The leader's chosen point.
     pub chosen: Slot,
     /// The entries.
-    pub piece: Piece,
+    pub slice: LogSlice,
 }
 
 /// The lease as its leader sees it.
@@ -152,17 +152,17 @@ pub enum LeaseState {
 
 /// The leader's heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     /// The leader's epoch.
     pub epoch: Epoch,
-    /// Counts the epoch's beats.
+    /// Counts the epoch's heartbeats.
     pub round: u64,
     /// The leader's chosen point.
     pub chosen: Slot,
     /// Whether there is a primary.
     pub lease: LeaseState,
     /// Who should stand first when there is none.
-    pub heir: Option<MemberId>,
+    pub successor: Option<MemberId>,
     /// How far the log may be trimmed.
     pub retention: Retention,
 }
@@ -172,7 +172,7 @@ pub struct Beat {
 pub struct Ack {
     /// The epoch.
     pub epoch: Epoch,
-    /// The newest beat it has heard.
+    /// The newest heartbeat it has heard.
     pub round: u64,
     /// Its log is the leader's up to here...
     pub matched: Slot,

@@ -45,7 +45,7 @@ pub enum Reason {
     #[error("the local disk has stalled")]
     DiskStalled,
     #[error("a higher epoch was promised")]
-    Outranked,
+    Preempted,
     #[error("the local disk is old")]
     OldDisk,
 }

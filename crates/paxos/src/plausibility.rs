@@ -12,7 +12,7 @@
 use synod_types::{Base, Entry, Epoch, Mark, Membership, Record, Witness};
 
 use crate::witness::MAX_WITNESSES;
-use crate::{Core, Envelope, Event, Held, Message, Piece, StoreReport, Summary};
+use crate::{Core, Envelope, Event, LogSlice, LogSummary, MatchHint, Message, StoreReport};
 
 /// More than a year of positions at 30,000 a second, and 2^-24 of the range.
 const STRIDE: u64 = 1 << 40;
@@ -27,7 +27,7 @@ impl Core {
         }
         let is_plausible = is_in_reach && is_well_formed(envelope);
         if !is_plausible {
-            self.tell(Event::Implausible { from: envelope.from.node.member });
+            self.emit(Event::Implausible { from: envelope.from.node.member });
         }
         is_plausible
     }
@@ -47,28 +47,28 @@ fn max(counts: impl IntoIterator<Item = u64>) -> u64 {
 fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
     let mark = |mark: Mark| count(mark.promised).max(mark.slot.0);
     let witness = |seen: &Witness| max([seen.boot, mark(seen.began), mark(seen.reached)]);
-    let in_summary = |summary: &Summary| max([count(summary.last_epoch), summary.end.0, summary.chosen.0]);
-    let in_held = |held: &Held| max([held.agreed.0, held.end.0, count(held.last_epoch)]);
+    let in_summary = |summary: &LogSummary| max([count(summary.last_epoch), summary.end.0, summary.chosen.0]);
+    let in_hint = |hint: &MatchHint| max([hint.agreed.0, hint.end.0, count(hint.last_epoch)]);
     let in_message = match message {
         Message::Probe { .. } | Message::Survey | Message::Testimony | Message::Confirm { .. } => 0,
-        Message::Willing { summary } => in_summary(summary),
-        Message::Prepare { epoch, .. } | Message::Outranked { promised: epoch } => count(*epoch),
+        Message::ProbeGranted { summary } => in_summary(summary),
+        Message::Prepare { epoch, .. } | Message::Preempted { promised: epoch } => count(*epoch),
         Message::Promise { epoch, summary, .. } | Message::Surveyed { promised: epoch, summary, .. } => {
             count(*epoch).max(in_summary(summary))
         }
-        Message::Fetch { epoch, held } | Message::Reject { epoch, held, .. } => {
-            count(*epoch).max(in_held(held))
+        Message::Fetch { epoch, hint } | Message::Reject { epoch, hint, .. } => {
+            count(*epoch).max(in_hint(hint))
         }
-        Message::Fetched { epoch, piece, .. } => count(*epoch).max(largest_in_piece(piece)),
+        Message::Fetched { epoch, slice, .. } => count(*epoch).max(largest_in_slice(slice)),
         Message::Accept(accept) => {
-            max([count(accept.epoch), accept.chosen.0, largest_in_piece(&accept.piece)])
+            max([count(accept.epoch), accept.chosen.0, largest_in_slice(&accept.slice)])
         }
-        Message::Beat(beat) => max([
-            count(beat.epoch),
-            beat.round,
-            beat.chosen.0,
-            beat.retention.flushed.0,
-            beat.retention.needed.0,
+        Message::Heartbeat(heartbeat) => max([
+            count(heartbeat.epoch),
+            heartbeat.round,
+            heartbeat.chosen.0,
+            heartbeat.retention.flushed.0,
+            heartbeat.retention.needed.0,
         ]),
         Message::Ack(ack) => {
             let StoreReport { applied, flushed, .. } = ack.store.report;
@@ -81,30 +81,30 @@ fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
 
 /// Entries are taken only if they continue the log one by one, and a well-formed base has no
 /// number above its own slot, position and epoch.
-fn largest_in_piece(piece: &Piece) -> u64 {
-    max([piece.after.0, piece.base.as_ref().map_or(0, |base| base.tip.position.0)])
+fn largest_in_slice(slice: &LogSlice) -> u64 {
+    max([slice.after.0, slice.base.as_ref().map_or(0, |base| base.tip.position.0)])
 }
 
 fn is_well_formed(Envelope { witnesses, message, .. }: &Envelope) -> bool {
     witnesses.len() <= MAX_WITNESSES
         && match message {
-            Message::Accept(accept) => is_sound_piece(&accept.piece, accept.epoch),
-            Message::Fetched { epoch, piece, .. } => is_sound_piece(piece, *epoch),
+            Message::Accept(accept) => is_sound_slice(&accept.slice, accept.epoch),
+            Message::Fetched { epoch, slice, .. } => is_sound_slice(slice, *epoch),
             _ => true,
         }
 }
 
-/// Whether a node that has promised `epoch` could hold this piece.
-fn is_sound_piece(piece: &Piece, epoch: Epoch) -> bool {
-    let follows = |base: &Base| (base.slot, base.epoch()) == (piece.after, piece.after_epoch);
+/// Whether a node that has promised `epoch` could hold this slice.
+fn is_sound_slice(slice: &LogSlice, epoch: Epoch) -> bool {
+    let follows = |base: &Base| (base.slot, base.epoch()) == (slice.after, slice.after_epoch);
     let is_sound_entry = |entry: &Entry| match &entry.record {
         Record::Membership(membership) => can_govern(membership),
         Record::Epoch { .. } | Record::Batch(_) => true,
     };
-    piece.after_epoch <= epoch
-        && piece.forks.iter().all(|fork| fork.epoch <= epoch)
-        && piece.base.as_ref().is_none_or(|base| is_sound_base(base) && follows(base))
-        && piece.entries.iter().all(is_sound_entry)
+    slice.after_epoch <= epoch
+        && slice.forks.iter().all(|fork| fork.epoch <= epoch)
+        && slice.base.as_ref().is_none_or(|base| is_sound_base(base) && follows(base))
+        && slice.entries.iter().all(is_sound_entry)
 }
 
 fn is_sound_base(base: &Base) -> bool {

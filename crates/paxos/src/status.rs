@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use synod_types::{Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Slot, Tip};
 
-use crate::driver::State;
+use crate::state::State;
 use crate::{Config, Core, StoreProgress, Time};
 
 /// What a log node is doing.
@@ -99,7 +99,7 @@ impl Core {
 
     /// The leader of the promised epoch, if it has been heard from. It may have failed since.
     pub fn leader(&self) -> Option<MemberId> {
-        if matches!(self.state, State::Leader(_)) { Some(self.member()) } else { self.following.leader }
+        if matches!(self.state, State::Leader(_)) { Some(self.member()) } else { self.follower.leader }
     }
 
     /// Whether its chosen log has reached the epoch of the leader that it follows.
@@ -110,8 +110,11 @@ impl Core {
     /// Who holds a live lease, and in which epoch, as far as this node knows.
     pub fn primary(&self, now: Time) -> Option<(Epoch, MemberId)> {
         let start = self.log.base().epochs.last()?;
-        let is_live = start.epoch == self.promised && now < self.loyalty.primary_until;
-        Some((start.epoch, start.primary.filter(|&primary| is_live && self.loyalty.leader == Some(primary))?))
+        let is_live = start.epoch == self.promised && now < self.leader_lease.primary_until;
+        Some((
+            start.epoch,
+            start.primary.filter(|&primary| is_live && self.leader_lease.leader == Some(primary))?,
+        ))
     }
 
     /// All of the above and more, for people.

@@ -67,7 +67,9 @@ impl Core {
     /// The local store has reported, or (`None`) its connection has closed.
     pub fn handle_store(&mut self, now: Time, report: Option<StoreReport>) {
         match report {
-            Some(report) => self.store = LocalStore { report, live_until: now + self.config.silence() },
+            Some(report) => {
+                self.store = LocalStore { report, live_until: now + self.config.liveness_timeout() }
+            }
             None => {
                 self.store.live_until = now;
                 self.end_lease(now, Reason::StoreGone);

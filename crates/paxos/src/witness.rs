@@ -7,7 +7,7 @@
 
 use synod_types::{Incarnation, MemberId, Membership, NodeId, Witness};
 
-use crate::driver::State;
+use crate::state::State;
 use crate::{Core, Envelope, Event, Message, Output, Reason, Time};
 
 /// Room for every member's disk and a few former ones each. Non-voters are forgotten first.
@@ -50,7 +50,7 @@ impl Witnesses {
 
     /// Whether a node that gave this account of itself is to be believed. An account from an
     /// earlier boot is not: it is either a late message or an old disk.
-    pub fn bear_out(&self, claim: &Witness) -> bool {
+    pub fn trusts(&self, claim: &Witness) -> bool {
         !self.0.iter().any(|known| known.node == claim.node && (known.old || known.boot > claim.boot))
     }
 
@@ -64,7 +64,7 @@ impl Witnesses {
 impl Core {
     /// Takes in what an envelope shows of its sender and others. False if it must go no further.
     pub(crate) fn hear_witnesses(&mut self, now: Time, envelope: &Envelope) -> bool {
-        let me = self.account();
+        let me = self.own_witness();
         let mut exposed = false;
         for &seen in envelope.witnesses.iter().chain([&envelope.from]) {
             if seen.node == me.node {
@@ -80,12 +80,9 @@ impl Core {
             return false;
         }
         if let State::Leader(leader) = &mut self.state {
-            leader
-                .peers
-                .iter_mut()
-                .for_each(|peer| peer.forget_unless(|claim| self.witnesses.bear_out(claim)));
+            leader.peers.iter_mut().for_each(|peer| peer.forget_unless(|claim| self.witnesses.trusts(claim)));
         }
-        let believed = self.witnesses.bear_out(&envelope.from);
+        let believed = self.witnesses.trusts(&envelope.from);
         // Never in answer to a testimony, or two old disks would accuse each other for ever.
         if !believed && envelope.message != Message::Testimony {
             self.send_with_witnesses(envelope.from.node.member, Message::Testimony);
@@ -96,7 +93,7 @@ impl Core {
     /// Goes on under a new identity, which has promised and accepted nothing that it could have
     /// forgotten. The entries stay: the leader keeps those that are right.
     fn renounce(&mut self, now: Time) {
-        self.stand_down(now, Reason::OldDisk);
+        self.step_down(now, Reason::OldDisk);
         let old = self.me.node;
         let incarnation = Incarnation(old.incarnation.0.rotate_left(1) ^ self.me.nonce);
         self.me.node = NodeId { incarnation, ..old };

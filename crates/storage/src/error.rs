@@ -26,7 +26,7 @@ pub enum Error {
     #[error("{0}")]
     Version(io::Error),
 
-    #[error("the disk failed ({0}); mend or replace it and start this log node again")]
+    #[error("the disk failed ({0}); repair or replace it and start this log node again")]
     Disk(io::Error),
 }
 

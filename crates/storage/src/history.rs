@@ -223,7 +223,7 @@ impl HistoryReader {
     }
 }
 
-/// Reads every entry from the disk itself, so that damage is found while peers can still mend it.
+/// Reads every entry from the disk itself, so that damage is found while peers can still repair it.
 pub struct Scrubber {
     reader: HistoryReader,
     next: Slot,

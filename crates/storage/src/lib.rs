@@ -20,7 +20,7 @@ mod storage;
 
 pub use error::Error;
 pub use history::{Filler, History, HistoryReader, Read, Scrubber};
-pub use outcomes::{Adoption, Import, Lookup, Outcomes, Page, Preface, Snapshot, Summary};
+pub use outcomes::{Adoption, Completeness, Import, Lookup, Outcomes, Page, Preface, Snapshot};
 pub use point::{FOUNDING, span_of};
-pub use recover::{Opened, Renewal};
+pub use recover::{Opened, Reincarnation};
 pub use storage::{Options, Storage};

@@ -18,7 +18,7 @@ const READ_BYTES: usize = 1 << 20;
 
 /// Why a folder was given a new incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Renewal {
+pub enum Reincarnation {
     /// There was nothing in it.
     Empty,
     /// Its files are copies, and so may be old.
@@ -35,7 +35,7 @@ pub enum Renewal {
     EntryLost(Slot),
 }
 
-impl fmt::Display for Renewal {
+impl fmt::Display for Reincarnation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Empty => write!(f, "the folder is empty"),
@@ -56,7 +56,7 @@ pub struct Opened {
     /// For starting the core.
     pub recovered: Recovered,
     /// Set if it has just lost its vote.
-    pub renewal: Option<Renewal>,
+    pub reincarnation: Option<Reincarnation>,
 }
 
 impl Storage {
@@ -68,10 +68,10 @@ impl Storage {
         check_owner(&*folder, &found, options)?;
         let is_revoked = folder.open(REVOKED)?.is_some();
         let doubt = match found.newest() {
-            _ if is_revoked => Some(Renewal::Revoked),
-            Some(_) => (!found.is_original()?).then_some(Renewal::Copied),
-            None if folder.list()?.is_empty() => Some(Renewal::Empty),
-            None => Some(Renewal::StateLost),
+            _ if is_revoked => Some(Reincarnation::Revoked),
+            Some(_) => (!found.is_original()?).then_some(Reincarnation::Copied),
+            None if folder.list()?.is_empty() => Some(Reincarnation::Empty),
+            None => Some(Reincarnation::StateLost),
         };
         let (mut durable, skip_from) = match found.newest() {
             Some(saved) => (saved.durable.clone(), saved.skip_from),
@@ -91,14 +91,14 @@ impl Storage {
         let is_mixed = log.is_mixed_after(base);
         let receipts = Receipts::open(&*folder, options);
         let verdict = receipts.judge(&durable, sequence, &entries);
-        let renewal = doubt
-            .or(is_mixed.then_some(Renewal::Copied))
-            .or((!log.is_end_certain()).then_some(Renewal::EndUnknown))
-            .or((log.end() != end).then_some(Renewal::EntryLost(Slot(end.index + 1))))
-            .or((verdict == Verdict::Old).then_some(Renewal::RolledBack));
+        let reincarnation = doubt
+            .or(is_mixed.then_some(Reincarnation::Copied))
+            .or((!log.is_end_certain()).then_some(Reincarnation::EndUnknown))
+            .or((log.end() != end).then_some(Reincarnation::EntryLost(Slot(end.index + 1))))
+            .or((verdict == Verdict::Old).then_some(Reincarnation::RolledBack));
         // A new incarnation has promised and accepted nothing, so it has forgotten nothing.
-        let verified = renewal.is_some() || verdict == Verdict::Current;
-        if renewal.is_some() {
+        let verified = reincarnation.is_some() || verdict == Verdict::Current;
+        if reincarnation.is_some() {
             durable.node.incarnation = fresh;
         }
         let saved = state.save(&durable, None)?;
@@ -123,7 +123,7 @@ impl Storage {
             storage.write(&Write::Verified)?;
         }
         storage.sync()?;
-        Ok(Opened { storage, recovered: Recovered { durable, entries, verified }, renewal })
+        Ok(Opened { storage, recovered: Recovered { durable, entries, verified }, reincarnation })
     }
 }
 

@@ -120,7 +120,7 @@ fn entries_that_a_forced_recovery_gave_up_fill_no_hole() {
 }
 
 #[test]
-fn damage_that_nobody_reads_is_found_and_mended() {
+fn damage_that_nobody_reads_is_found_and_repaired() {
     let mut cluster = Cluster::new(Log::of(2));
     let (a, _b) = (cluster.start(A, WHOLE), cluster.add(B, WHOLE));
     cluster.run_for(5 * SECOND);

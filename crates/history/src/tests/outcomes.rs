@@ -184,7 +184,7 @@ fn a_peer_that_has_got_no_further_sends_no_pages() {
     cluster.run_for(SECOND);
     let (mut session, after) = (a.history.session(), a.history.0.outcomes.through());
     let mut ask = || session.answer(Request::Outcomes { after }).unwrap();
-    assert!(matches!([ask(), ask()], [Response::Preface(_), Response::Summary(_)]));
+    assert!(matches!([ask(), ask()], [Response::Preface(_), Response::Completeness(_)]));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The state that the loop thread owns, and the one place where the core is polled.
 
+mod attached_store;
 mod outputs;
-mod seat;
 mod shared;
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use synod_types::{Epoch, Holdings, MemberId, Position, Recovered, Slot};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-pub use self::seat::Seat;
+pub use self::attached_store::AttachedStore;
 pub use self::shared::Shared;
 use crate::disk::Disk;
 use crate::history::History;
@@ -35,7 +35,7 @@ pub struct Node {
     pub core: Core,
     pub links: Links,
     /// The local store, while one is attached.
-    pub seat: Option<Seat>,
+    pub store: Option<AttachedStore>,
     /// The chosen position, for subscriptions to wait on.
     pub chosen: watch::Sender<Position>,
     /// The newest ticket answered, and its confirmed position.
@@ -56,7 +56,7 @@ impl Node {
             Core::new(synod_paxos::Config::new(config.lease), recovered, rand::random(), Duration::ZERO);
         Self {
             links: Links::default(),
-            seat: None,
+            store: None,
             chosen: watch::Sender::new(core.base().tip.position),
             confirmed: watch::Sender::default(),
             view: watch::Sender::new(view_of(&core, Duration::ZERO)),
@@ -77,13 +77,13 @@ impl Node {
             leader: self.core.leader(),
             promised: self.core.promised(),
             chosen: self.core.base().tip.position,
-            store: self.seat.as_ref().and_then(Seat::report),
+            store: self.store.as_ref().and_then(AttachedStore::report),
             followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
             standbys: self.core.standbys(now).collect(),
             certificate: context.credentials.status(),
             history: context.history.status(),
             holdings: Holdings {
-                flushed: self.seat.as_ref().and_then(Seat::report).unwrap_or_default().flushed,
+                flushed: self.store.as_ref().and_then(AttachedStore::report).unwrap_or_default().flushed,
                 log: context.history.positions(self.core.base().tip.position),
             },
         }
@@ -105,7 +105,7 @@ impl Node {
 
     /// The epoch whose lease the local store holds, if it does.
     pub fn lease(&self) -> Option<Epoch> {
-        self.seat.as_ref()?.lease()
+        self.store.as_ref()?.lease()
     }
 
     fn is_voter(&self) -> bool {

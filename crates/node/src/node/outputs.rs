@@ -31,8 +31,8 @@ impl Node {
             self.carry_out(output, now, shared)?;
         }
         self.outputs = outputs;
-        if let Some(seat) = &mut self.seat {
-            seat.bring_up_to_date(&self.core, now);
+        if let Some(store) = &mut self.store {
+            store.bring_up_to_date(&self.core, now);
         }
         self.links.flush();
 
@@ -66,13 +66,13 @@ impl Node {
             }
             Output::Granted { epoch, tip } => {
                 info!("granted the lease of epoch {epoch} to the store, at position {}", tip.position);
-                let seat = self.seat.as_mut().expect("a store that goes away gives up its claim");
-                seat.grant(&mut self.core, now, epoch, tip);
+                let store = self.store.as_mut().expect("a store that goes away gives up its claim");
+                store.grant(&mut self.core, now, epoch, tip);
             }
             Output::LeaseEnded { epoch, reason } => {
                 warn!("the lease of epoch {epoch} has ended: {reason}");
-                if let Some(seat) = &mut self.seat {
-                    seat.end_lease(epoch);
+                if let Some(store) = &mut self.store {
+                    store.end_lease(epoch);
                 }
             }
             Output::Confirmed { through, position } => drop(self.confirmed.send_replace((through, position))),
@@ -121,13 +121,13 @@ impl Node {
 
         shared.history.exchange_with(&mut self.core, peers);
         self.core.set_headroom(Headroom::of(shared.history.status().disk));
-        if let Some(seat) = &mut self.seat {
-            seat.tell_headroom(self.core.headroom(now));
-            if let Some(heir) = seat.lease().and_then(|_| self.core.heir_with_room(now))
-                && self.core.prefer(now, heir)
+        if let Some(store) = &mut self.store {
+            store.tell_headroom(self.core.headroom(now));
+            if let Some(successor) = store.lease().and_then(|_| self.core.successor_with_room(now))
+                && self.core.prefer(now, successor)
             {
-                warn!("a disk here is full: handing the lease over to member {heir}, which has room");
-                seat.ask_to_hand_over();
+                warn!("a disk here is full: handing the lease over to member {successor}, which has room");
+                store.ask_to_hand_over();
             }
         }
     }

@@ -90,7 +90,7 @@ fn done(node: &Shared) -> Answer {
 
 /// Asks the local store, if it is the primary of the ID's epoch.
 pub async fn fence(node: &Shared, id: TxnId, user: Option<String>) -> Answer {
-    let Some(asked) = node.update(|node, _| Some(node.seat.as_mut()?.fence(id, user))) else {
+    let Some(asked) = node.update(|node, _| Some(node.store.as_mut()?.fence(id, user))) else {
         return Answer::NotYet;
     };
     match timeout(node.config.lease, asked).await {
@@ -121,13 +121,15 @@ async fn switch_over(node: &Shared, to: Option<MemberId>) -> Result<bool, String
     Ok(next.await.is_some_and(|(_, primary)| to.map_or(primary != me, |to| primary == to)))
 }
 
-/// Names the heir, and asks the store to finish its commits and release. False if there is no heir.
+/// Names the successor, and asks the store to finish its commits and release. False if there is no successor.
 fn begin_handover(node: &Shared, epoch: Epoch, to: Option<MemberId>) -> bool {
     node.update(|node, now| {
-        let heir = to.or(node.core.heir(now)).filter(|_| node.lease() == Some(epoch));
-        let Some(heir) = heir.filter(|&heir| node.core.prefer(now, heir)) else { return false };
-        info!("handing the lease of epoch {epoch} over to member {heir}");
-        node.seat.iter().for_each(|seat| seat.ask_to_hand_over());
+        let successor = to.or(node.core.successor(now)).filter(|_| node.lease() == Some(epoch));
+        let Some(successor) = successor.filter(|&successor| node.core.prefer(now, successor)) else {
+            return false;
+        };
+        info!("handing the lease of epoch {epoch} over to member {successor}");
+        node.store.iter().for_each(|store| store.ask_to_hand_over());
         true
     })
 }

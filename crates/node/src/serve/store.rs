@@ -10,10 +10,10 @@ use synod_types::{Batch, TurnedAway};
 use tokio::time::timeout;
 use tracing::info;
 
-use crate::node::{Node, Seat, Shared};
+use crate::node::{AttachedStore, Node, Shared};
 
 /// How long a newcomer waits for the seat: the end of its predecessor may still be on the way.
-const WAIT_FOR_SEAT: Duration = Duration::from_millis(200);
+const WAIT_FOR_DETACH: Duration = Duration::from_millis(200);
 
 /// An overloaded log has room again once something is chosen, or else synced, which is not watched.
 const RETRY_OVERLOADED: Duration = Duration::from_millis(1);
@@ -23,22 +23,22 @@ pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Conn
     // A store that has been silent for a period has no lease to lose, and may well be the
     // newcomer's own former connection, whose end never arrived.
     let is_free =
-        |node: &Node, now| node.seat.as_ref().is_none_or(|seat| now > seat.heard_at + lease).then_some(());
-    if node.wait_for(WAIT_FOR_SEAT, is_free).await.is_none() {
+        |node: &Node, now| node.store.as_ref().is_none_or(|store| now > store.heard_at + lease).then_some(());
+    if node.wait_for(WAIT_FOR_DETACH, is_free).await.is_none() {
         return sender.send(&ToStore::AlreadyAttached).await;
     }
     sender.post(&ToStore::Attached { attachment: number, lease });
     node.update(|node, now| {
         node.core.handle_store(now, None);
-        node.seat = Some(Seat::new(number, sender, now));
+        node.store = Some(AttachedStore::new(number, sender, now));
     });
     info!("the store has attached");
     let _leaving = Leaving { node, number };
     loop {
         let message: FromStore = receiver.recv().await?;
         node.update(|node, now| {
-            let seat = node.seat.as_mut().filter(|seat| seat.number == number).ok_or(Error::Closed)?;
-            seat.handle(&mut node.core, now, message);
+            let store = node.store.as_mut().filter(|store| store.number == number).ok_or(Error::Closed)?;
+            store.handle(&mut node.core, now, message);
             Ok::<_, Error>(())
         })?;
     }
@@ -68,10 +68,10 @@ pub async fn append(node: &Shared, connection: Connection, number: u64) -> Resul
 }
 
 fn offer(node: &mut Node, now: Time, number: u64, batch: &Batch) -> Result<Result<(), TurnedAway>, Error> {
-    let seat = node.seat.as_ref().filter(|seat| seat.number == number).ok_or(Error::Closed)?;
-    Ok(seat.append(&mut node.core, now, batch).inspect_err(|&reason| {
+    let store = node.store.as_ref().filter(|store| store.number == number).ok_or(Error::Closed)?;
+    Ok(store.append(&mut node.core, now, batch).inspect_err(|&reason| {
         if reason != TurnedAway::Overloaded {
-            seat.turn_away(batch, reason);
+            store.turn_away(batch, reason);
         }
     }))
 }
@@ -85,7 +85,7 @@ struct Leaving<'a> {
 impl Drop for Leaving<'_> {
     fn drop(&mut self) {
         self.node.update(|node, now| {
-            if node.seat.take_if(|seat| seat.number == self.number).is_some() {
+            if node.store.take_if(|store| store.number == self.number).is_some() {
                 info!("the store has gone");
                 node.core.handle_store(now, None);
             }

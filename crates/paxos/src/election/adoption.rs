@@ -1,13 +1,13 @@
-//! Fetching a higher log than one's own, a bounded piece at a time.
+//! Fetching a higher log than one's own, a bounded slice at a time.
 
 use synod_types::{Epoch, MemberId, Slot, Witness};
 
 use super::tally::Count;
 use super::{Candidate, Phase, Survey};
-use crate::driver::State;
-use crate::follower::Misfit;
+use crate::follower::Mismatch;
 use crate::log::Log;
-use crate::{Core, Halt, Held, Message, Output, Piece, Time};
+use crate::state::State;
+use crate::{Core, Halt, LogSlice, MatchHint, Message, Output, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Adoption {
@@ -33,31 +33,31 @@ impl Core {
 
     fn fetch_next(&mut self, adoption: &Adoption) {
         if !adoption.is_done(&self.log) {
-            let held = self.log.held(adoption.matched);
-            self.send(adoption.source, Message::Fetch { epoch: self.promised, held });
+            let hint = self.log.match_hint(adoption.matched);
+            self.send(adoption.source, Message::Fetch { epoch: self.promised, hint });
         }
     }
 
-    pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, held: Held) {
+    pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, hint: MatchHint) {
         // After a higher promise this may no longer be the log that was described.
         if self.promised <= epoch {
-            let piece = self.log.piece(self.log.common(held), self.config.in_flight_bytes);
-            self.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, piece });
+            let slice = self.log.slice(self.log.common(hint), self.config.in_flight_bytes);
+            self.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
         }
     }
 
-    pub(crate) fn handle_fetched(&mut self, now: Time, source: MemberId, epoch: Epoch, piece: Piece) {
+    pub(crate) fn handle_fetched(&mut self, now: Time, source: MemberId, epoch: Epoch, slice: LogSlice) {
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
         if epoch != self.promised || source != adoption.source || adoption.is_done(&self.log) {
             return;
         }
-        let matched = match self.take_piece(now, piece) {
+        let matched = match self.take_slice(now, slice) {
             Ok(matched) => matched,
             // A node that surveys hears no leader, so this is where it learns that it was given up.
-            Err(Misfit::Diverged) if matches!(self.divergence(), Halt::GivenUp { .. }) => {
+            Err(Mismatch::Diverged) if matches!(self.divergence(), Halt::GivenUp { .. }) => {
                 return self.out.push(Output::Halt(self.divergence()));
             }
-            // Any other piece that does not fit ends the attempt, by letting it run out of time.
+            // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,
         };
         if matched > adoption.matched {

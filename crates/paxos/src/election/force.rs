@@ -10,7 +10,7 @@ use std::time::Duration;
 use synod_types::{Entry, NodeId, Position, Survivor};
 
 use super::Forced;
-use crate::{Accept, Beat, Core, Halt, Message, Piece, Time};
+use crate::{Accept, Core, Halt, Heartbeat, LogSlice, Message, Time};
 
 impl Core {
     /// This node's account for [`Recovery::plan`](synod_types::Recovery::plan). `files` are the
@@ -44,7 +44,7 @@ impl Core {
             Message::Prepare { epoch, forced: true, .. } if epoch > self.promised => {
                 self.forced_epoch = Some(epoch);
             }
-            Message::Accept(Accept { epoch, .. }) | Message::Beat(Beat { epoch, .. })
+            Message::Accept(Accept { epoch, .. }) | Message::Heartbeat(Heartbeat { epoch, .. })
                 if self.forced_epoch == Some(epoch) && epoch == self.promised =>
             {
                 self.end_survey();
@@ -53,10 +53,10 @@ impl Core {
         }
     }
 
-    /// Whether `piece` shows that a recovery was forced from a lower log than this one, and so perhaps
+    /// Whether `slice` shows that a recovery was forced from a lower log than this one, and so perhaps
     /// without commits that are here. That cannot happen to a member that was kept.
-    pub(crate) fn is_given_up_by(&self, piece: &Piece) -> bool {
-        let missed = piece.forks.iter().find(|fork| fork.epoch.is_forced_since(self.log.last_epoch()));
+    pub(crate) fn is_given_up_by(&self, slice: &LogSlice) -> bool {
+        let missed = slice.forks.iter().find(|fork| fork.epoch.is_forced_since(self.log.last_epoch()));
         missed.is_some_and(|fork| fork.from < self.log.height())
     }
 

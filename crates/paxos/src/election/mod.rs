@@ -11,7 +11,7 @@ mod adoption;
 mod force;
 mod survey;
 mod tally;
-mod turn;
+mod timer;
 mod voter;
 
 use std::collections::BTreeSet;
@@ -22,10 +22,10 @@ use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Witness};
 use self::adoption::Adoption;
 pub(crate) use self::survey::Survey;
 use self::tally::Tally;
-pub(crate) use self::turn::Turn;
-use crate::driver::State;
-use crate::loyalty::Loyalty;
-use crate::{Core, Event, Message, Reason, Summary, Time};
+pub(crate) use self::timer::ElectionTimer;
+use crate::leader_lease::LeaderLease;
+use crate::state::State;
+use crate::{Core, Event, LogSummary, Message, Reason, Time};
 
 /// An operator's order to go on without a majority.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -45,7 +45,7 @@ pub(crate) struct Candidate {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
-    Probing { willing: Tally, resend_at: Time },
+    Probing { granted: Tally, resend_at: Time },
     Preparing { epoch: Epoch, promises: Tally },
     Adopting(Adoption),
 }
@@ -59,8 +59,8 @@ impl Candidate {
     }
 
     /// Whether a leader has turned up that makes this candidacy pointless.
-    pub fn is_needless(&self, now: Time, loyalty: &Loyalty) -> bool {
-        now < loyalty.free_at(self.vacant)
+    pub fn is_needless(&self, now: Time, leader_lease: &LeaderLease) -> bool {
+        now < leader_lease.expires_at(self.vacant)
     }
 }
 
@@ -73,75 +73,75 @@ impl Core {
 
     pub(crate) fn poll_election(&mut self, now: Time) {
         if matches!(&self.state, State::Candidate(candidate) if now >= candidate.gives_up_at) {
-            self.stand_down(now, Reason::Released);
+            self.step_down(now, Reason::Released);
             self.poll_survey(now);
         }
-        self.poll_turn(now);
+        self.poll_election_timer(now);
         self.poll_preparing(now);
         self.poll_adopting(now);
     }
 
-    pub(crate) fn poll_turn(&mut self, now: Time) {
+    pub(crate) fn poll_election_timer(&mut self, now: Time) {
         if let Some((at, vacant)) = self.stands_at(now)
             && now >= at
         {
-            self.stand_down(now, Reason::Released);
-            let phase = Phase::Probing { willing: Tally::default(), resend_at: now };
+            self.step_down(now, Reason::Released);
+            let phase = Phase::Probing { granted: Tally::default(), resend_at: now };
             // Being willing is not binding, so old answers are thrown away now and then.
-            let gives_up_at = now + self.config.silence();
+            let gives_up_at = now + self.config.liveness_timeout();
             self.state = State::Candidate(Candidate { vacant, forced: None, gives_up_at, phase });
         }
         self.poll_probing(now);
     }
 
     fn poll_probing(&mut self, now: Time) {
-        let State::Candidate(Candidate { vacant, phase: Phase::Probing { willing, resend_at }, .. }) =
+        let State::Candidate(Candidate { vacant, phase: Phase::Probing { granted, resend_at }, .. }) =
             &mut self.state
         else {
             return;
         };
         let (vacant, resend) = (*vacant, now >= *resend_at);
         if resend {
-            *resend_at = now + self.config.resend();
+            *resend_at = now + self.config.resend_interval();
         }
-        let count = willing.count(self.me.node, self.log.summary(), &self.witnesses);
+        let count = granted.count(self.me.node, self.log.summary(), &self.witnesses);
         if count.elects() {
             if vacant || self.store_is_ready(now, count.best.chosen) {
                 self.prepare(now, vacant, None);
             } else {
                 // The others have shown how far behind this store is. One of them will do better.
                 self.state = State::Follower;
-                self.turn.stand_back(count.best.chosen, now + self.config.stagger());
+                self.election_timer.defer(count.best.chosen, now + self.config.stagger());
             }
         } else if resend {
-            let audience = willing.audience(self.log.membership());
-            self.canvass(audience, &Message::Probe { vacant });
+            let recipients = granted.recipients(self.log.membership());
+            self.broadcast(recipients, &Message::Probe { vacant });
         }
     }
 
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
         let own = self.log.membership();
-        let mut audience = match &self.state {
-            State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) => {
-                willing.audience(own)
+        let mut recipients = match &self.state {
+            State::Candidate(Candidate { phase: Phase::Probing { granted, .. }, .. }) => {
+                granted.recipients(own)
             }
-            _ => Tally::default().audience(own),
+            _ => Tally::default().recipients(own),
         };
         if !self.disk.has_synced(self.identity_saved) || !(self.verified || forced.is_some()) {
             return;
         }
-        self.stand_down(now, Reason::Released);
-        let highest = self.promised.max(self.turn.highest_seen);
+        self.step_down(now, Reason::Released);
+        let highest = self.promised.max(self.election_timer.highest_seen);
         let mut epoch = highest.next_for(self.member());
-        let mut gives_up_at = self.turn.give_way(now, &self.config);
+        let mut gives_up_at = self.election_timer.back_off(now, &self.config);
         if let Some(Forced { voters, since_1970 }) = &forced {
             epoch = highest.forced_for(self.member(), *since_1970);
-            audience = voters.iter().map(|voter| voter.member).collect();
+            recipients = voters.iter().map(|voter| voter.member).collect();
             gives_up_at += self.config.lease;
         }
-        self.turn.highest_seen = epoch;
-        self.tell(Event::Standing { epoch, vacant });
-        self.canvass(audience, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
+        self.election_timer.highest_seen = epoch;
+        self.emit(Event::Standing { epoch, vacant });
+        self.broadcast(recipients, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
         let phase = Phase::Preparing { epoch, promises: Tally::default() };
         self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
     }
@@ -184,13 +184,13 @@ impl Core {
         self.end_survey();
     }
 
-    pub(crate) fn handle_willing(&mut self, from: Witness, summary: Summary) {
-        if let State::Candidate(Candidate { phase: Phase::Probing { willing, .. }, .. }) = &mut self.state {
-            willing.add(from, summary);
+    pub(crate) fn handle_probe_granted(&mut self, from: Witness, summary: LogSummary) {
+        if let State::Candidate(Candidate { phase: Phase::Probing { granted, .. }, .. }) = &mut self.state {
+            granted.add(from, summary);
         }
     }
 
-    pub(crate) fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: Summary) {
+    pub(crate) fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: LogSummary) {
         if let State::Candidate(Candidate { phase: Phase::Preparing { epoch, promises }, .. }) =
             &mut self.state
             && *epoch == promised
@@ -199,9 +199,9 @@ impl Core {
         }
     }
 
-    fn canvass(&mut self, mut audience: BTreeSet<MemberId>, message: &Message) {
-        audience.remove(&self.member());
-        for to in audience {
+    fn broadcast(&mut self, mut recipients: BTreeSet<MemberId>, message: &Message) {
+        recipients.remove(&self.member());
+        for to in recipients {
             self.send_with_witnesses(to, message.clone());
         }
     }

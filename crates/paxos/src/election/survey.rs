@@ -26,18 +26,18 @@ use synod_types::{Epoch, MemberId, Witness, Write};
 
 use super::adoption::Adoption;
 use super::tally::Tally;
-use crate::driver::State;
-use crate::{Core, Event, Message, Summary, Time};
+use crate::state::State;
+use crate::{Core, Event, LogSummary, Message, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Survey {
-    Asking { answers: Tally, unverified: BTreeSet<MemberId>, promised: Epoch, resend_at: Time },
+    Collecting { answers: Tally, unverified: BTreeSet<MemberId>, promised: Epoch, resend_at: Time },
     Adopting { adoption: Adoption, gives_up_at: Time },
 }
 
 impl Survey {
     pub fn new(now: Time) -> Self {
-        Self::Asking {
+        Self::Collecting {
             answers: Tally::default(),
             unverified: BTreeSet::new(),
             promised: Epoch(0),
@@ -46,7 +46,7 @@ impl Survey {
     }
 
     pub fn deadline(&self) -> Time {
-        let (Self::Asking { resend_at: at, .. } | Self::Adopting { gives_up_at: at, .. }) = self;
+        let (Self::Collecting { resend_at: at, .. } | Self::Adopting { gives_up_at: at, .. }) = self;
         *at
     }
 }
@@ -82,10 +82,10 @@ impl Core {
         &mut self,
         from: Witness,
         theirs: Epoch,
-        summary: Summary,
+        summary: LogSummary,
         is_unverified: bool,
     ) {
-        if let State::Surveying(Survey::Asking { answers, unverified, promised, .. }) = &mut self.state {
+        if let State::Surveying(Survey::Collecting { answers, unverified, promised, .. }) = &mut self.state {
             answers.add(from, summary);
             match is_unverified {
                 true => unverified.insert(from.node.member),
@@ -101,7 +101,8 @@ impl Core {
         {
             self.state = State::Surveying(Survey::new(now));
         }
-        if let State::Surveying(Survey::Asking { answers, unverified, promised, resend_at }) = &mut self.state
+        if let State::Surveying(Survey::Collecting { answers, unverified, promised, resend_at }) =
+            &mut self.state
         {
             let count = answers.count(self.me.node, self.log.summary(), &self.witnesses);
             if count.covers_the_others(unverified) {
@@ -113,15 +114,15 @@ impl Core {
                 self.state = State::Surveying(Survey::Adopting { adoption, gives_up_at });
             } else if now >= *resend_at {
                 *resend_at = now + self.config.heartbeat();
-                let audience = answers.audience(self.log.membership());
-                self.canvass(audience, &Message::Survey);
+                let recipients = answers.recipients(self.log.membership());
+                self.broadcast(recipients, &Message::Survey);
             }
         }
         // No need to wait for the disk: every vote waits for all writes before it.
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.log))
         {
             self.end_survey();
-            self.tell(Event::Rejoined);
+            self.emit(Event::Rejoined);
         }
     }
 
@@ -139,7 +140,7 @@ impl Core {
     /// it lacks, which are none while it fetches the highest log.
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
-        let Survey::Asking { answers, .. } = survey else { return Some(Vec::new()) };
+        let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };
         Some(answers.count(self.me.node, self.log.summary(), &self.witnesses).silent_voters())
     }
 }

@@ -5,22 +5,22 @@ use std::collections::BTreeSet;
 use synod_types::{MemberId, Membership, NodeId, Witness};
 
 use crate::witness::Witnesses;
-use crate::{Summary, quorum};
+use crate::{LogSummary, quorum};
 
 /// The latest answer of each member that gave one, in order of member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Tally(Vec<(Witness, Summary)>);
+pub(crate) struct Tally(Vec<(Witness, LogSummary)>);
 
 /// Who answered, this node included, and the highest log among them.
 pub(crate) struct Count {
     me: NodeId,
     others: Vec<NodeId>,
     pub holder: NodeId,
-    pub best: Summary,
+    pub best: LogSummary,
 }
 
 impl Tally {
-    pub fn add(&mut self, from: Witness, summary: Summary) {
+    pub fn add(&mut self, from: Witness, summary: LogSummary) {
         match self.0.binary_search_by_key(&from.node.member, |(known, _)| known.node.member) {
             Ok(at) => self.0[at] = (from, summary),
             Err(at) => self.0.insert(at, (from, summary)),
@@ -29,16 +29,16 @@ impl Tally {
 
     /// Whom to ask next: every member of every log seen, and everyone who has answered. Which log
     /// is highest depends on who answers, so a learner or a former member may yet decide the count.
-    pub fn audience(&self, own: &Membership) -> BTreeSet<MemberId> {
+    pub fn recipients(&self, own: &Membership) -> BTreeSet<MemberId> {
         let memberships = self.0.iter().map(|(_, summary)| &summary.membership).chain([own]);
         let named = memberships.flat_map(Membership::members).map(|member| member.id);
         named.chain(self.0.iter().map(|(from, _)| from.node.member)).collect()
     }
 
     /// Witnesses are consulted now, not as answers come: a later answer may expose an earlier one.
-    pub fn count(&self, me: NodeId, mine: Summary, witnesses: &Witnesses) -> Count {
+    pub fn count(&self, me: NodeId, mine: LogSummary, witnesses: &Witnesses) -> Count {
         let mut count = Count { me, others: Vec::new(), holder: me, best: mine };
-        for (from, summary) in self.0.iter().filter(|(from, _)| witnesses.bear_out(from)) {
+        for (from, summary) in self.0.iter().filter(|(from, _)| witnesses.trusts(from)) {
             count.others.push(from.node);
             if summary.height() > count.best.height() {
                 (count.holder, count.best) = (from.node, summary.clone());
@@ -96,8 +96,13 @@ mod tests {
         let mut tally = Tally::default();
         tally.add(
             from,
-            Summary { last_epoch: Epoch(84), end: Slot(34), chosen: Position(0), membership: of(&[2, 3, 4]) },
+            LogSummary {
+                last_epoch: Epoch(84),
+                end: Slot(34),
+                chosen: Position(0),
+                membership: of(&[2, 3, 4]),
+            },
         );
-        assert_eq!(tally.audience(&of(&[2, 3, 5])), [1, 2, 3, 4, 5].map(MemberId::new).into());
+        assert_eq!(tally.recipients(&of(&[2, 3, 5])), [1, 2, 3, 4, 5].map(MemberId::new).into());
     }
 }

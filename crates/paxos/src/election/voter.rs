@@ -6,15 +6,15 @@
 use synod_types::{Epoch, MemberId, Witness};
 
 use super::{Candidate, Phase};
-use crate::driver::State;
+use crate::state::State;
 use crate::{Core, Message, Reason, Time};
 
 impl Core {
     pub(crate) fn handle_probe(&mut self, now: Time, candidate: MemberId, vacant: bool) {
         let is_about_to_lead =
             matches!(self.state, State::Candidate(Candidate { phase: Phase::Adopting(_), .. }));
-        if !is_about_to_lead && !self.loyalty.shuts_out(now, candidate, vacant) {
-            self.send_with_witnesses(candidate, Message::Willing { summary: self.log.summary() });
+        if !is_about_to_lead && !self.leader_lease.blocks(now, candidate, vacant) {
+            self.send_with_witnesses(candidate, Message::ProbeGranted { summary: self.log.summary() });
         }
     }
 
@@ -29,11 +29,11 @@ impl Core {
         // lost its disk and thinks of the same number again.
         if epoch <= own
             || epoch.proposer() != Some(candidate)
-            || self.loyalty.shuts_out(now, candidate, vacant)
+            || self.leader_lease.blocks(now, candidate, vacant)
         {
             return;
         }
-        self.stand_down(now, Reason::Outranked);
+        self.step_down(now, Reason::Preempted);
         self.promise(now, epoch);
         self.owed_promise = Some((candidate, from.nonce));
     }

@@ -12,7 +12,7 @@
 use synod_types::{Headroom, MemberId};
 
 use super::Leader;
-use crate::driver::State;
+use crate::state::State;
 use crate::{Core, Time, quorum};
 
 impl Core {
@@ -28,7 +28,7 @@ impl Core {
     }
 
     /// The member to hand the lease to, if this one's own disks stop writes and that one's would not.
-    pub fn heir_with_room(&self, now: Time) -> Option<MemberId> {
+    pub fn successor_with_room(&self, now: Time) -> Option<MemberId> {
         let State::Leader(leader) = &self.state else { return None };
         let is_full = self.headroom.is_used_up() || self.store.progress(now).report.is_full;
         if !is_full || self.majority_headroom(leader, now)?.is_used_up() {

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use synod_types::{Epoch, MemberId, Position, TurnedAway};
 
 use super::progress::Progress;
-use crate::driver::State;
+use crate::state::State;
 use crate::{Config, Core, LeaseState, Output, Reason, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,7 +29,7 @@ impl Lease {
         let until = match self {
             Self::Vacant => return LeaseState::Vacant,
             Self::Released => return LeaseState::Released,
-            Self::Promised => now + config.loyalty(),
+            Self::Promised => now + config.lease_validity(),
             Self::Held { until } => until,
         };
         LeaseState::Held(until.min(limit).saturating_sub(now))
@@ -41,13 +41,13 @@ impl Core {
     pub fn renew(&mut self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
         self.check_lease(now, epoch)?;
         if let State::Leader(leader) = &mut self.state {
-            let until = now + self.config.loyalty();
-            // After a stall the followers' loyalty is well used up, and cannot wait for the next beat.
-            if self.loyalty.primary_until + 3 * self.config.heartbeat() < until {
-                leader.beat_at = now;
+            let until = now + self.config.lease_validity();
+            // After a stall the followers' loyalty is well used up, and cannot wait for the next heartbeat.
+            if self.leader_lease.primary_until + 3 * self.config.heartbeat() < until {
+                leader.heartbeat_at = now;
             }
             leader.lease = Lease::Held { until };
-            self.loyalty.primary_until = until;
+            self.leader_lease.primary_until = until;
         }
         Ok(())
     }
@@ -59,7 +59,7 @@ impl Core {
         }
     }
 
-    /// Makes `member` the heir for the rest of this epoch. False unless its store is ready.
+    /// Makes `member` the successor for the rest of this epoch. False unless its store is ready.
     pub fn prefer(&mut self, now: Time, member: MemberId) -> bool {
         let is_ready = self.ready_peers(now).any(|peer| peer.member == member);
         if is_ready && let State::Leader(leader) = &mut self.state {
@@ -69,7 +69,7 @@ impl Core {
     }
 
     /// Who would stand first if the lease ended now. Only a leader knows.
-    pub fn heir(&self, now: Time) -> Option<MemberId> {
+    pub fn successor(&self, now: Time) -> Option<MemberId> {
         let State::Leader(leader) = &self.state else { return None };
         let merit = |peer: &&Progress| {
             (Some(peer.member) == leader.preferred, peer.store.report.applied, Reverse(peer.member))
@@ -79,7 +79,7 @@ impl Core {
 
     /// How far the best successor's store has applied. A primary slows down rather than leave it
     /// far behind. `None` if every other store is silent or far behind already.
-    pub fn successor(&self, now: Time) -> Option<Position> {
+    pub fn successor_applied(&self, now: Time) -> Option<Position> {
         self.ready_peers(now).map(|peer| peer.store.report.applied).max()
     }
 
@@ -115,7 +115,7 @@ impl Core {
         let State::Leader(leader) = &mut self.state else { return };
         match leader.lease {
             Lease::Promised if self.log.chosen() >= leader.opened_at => {
-                leader.lease = Lease::Held { until: now + self.config.loyalty() };
+                leader.lease = Lease::Held { until: now + self.config.lease_validity() };
                 self.out.push(Output::Granted { epoch: self.promised, tip: self.log.tip() });
             }
             Lease::Held { until } if now >= until => self.end_lease(now, Reason::NotRenewed),
@@ -132,6 +132,6 @@ impl Core {
             Lease::Promised => {}
         }
         leader.lease = Lease::Released;
-        self.beat(now, Core::send);
+        self.send_heartbeats(now, Core::send);
     }
 }

@@ -14,7 +14,7 @@ use synod_types::{Addresses, Identity, Member, MemberId, Membership, NodeId, Rec
 use super::Leader;
 use super::copies::{Copies, Holdback};
 use super::progress::Progress;
-use crate::driver::State;
+use crate::state::State;
 use crate::{Core, Event, Time, quorum};
 
 /// What an operator may ask for.
@@ -75,7 +75,9 @@ pub enum ChangeRefused {
     Busy,
     #[error("that member is the leader; switch over to another first")]
     IsLeader,
-    #[error("too few of the remaining members are up to form a majority; mend or remove the dead ones first")]
+    #[error(
+        "too few of the remaining members are up to form a majority; repair or remove the dead ones first"
+    )]
     NoMajority,
     #[error("too few of the remaining voters hold a copy of the data yet")]
     TooFewCopies,
@@ -146,7 +148,7 @@ impl Core {
         let State::Leader(leader) = &mut self.state else { return };
         let was_choosing_held = std::mem::replace(&mut leader.holdback, holdback).choosing;
         if let Some(Due { next, event, .. }) = ready {
-            event.into_iter().for_each(|event| self.tell(event));
+            event.into_iter().for_each(|event| self.emit(event));
             self.propose_membership(now, next);
         }
         if was_choosing_held {
@@ -199,7 +201,7 @@ impl Core {
             .retain(|peer| memberships.iter().any(|membership| membership.get(peer.member).is_some()));
         for id in memberships.iter().flat_map(|membership| membership.members()).map(|member| member.id) {
             if id != self.me.node.member && !leader.peers.iter().any(|peer| peer.member == id) {
-                leader.peers.push(Progress::new(id, self.log.end(), now + self.config.silence()));
+                leader.peers.push(Progress::new(id, self.log.end(), now + self.config.liveness_timeout()));
             }
         }
     }

@@ -14,9 +14,9 @@ use self::copies::Holdback;
 use self::lease::Lease;
 pub use self::membership::{Change, ChangeRefused};
 use self::progress::Progress;
-use crate::confirm::Question;
-use crate::driver::State;
-use crate::{Beat, Config, Core, Event, Message, Reason, Retention, Time, quorum};
+use crate::confirm::ReadRequest;
+use crate::state::State;
+use crate::{Config, Core, Event, Heartbeat, Message, Reason, Retention, Time, quorum};
 
 /// The state of a node that leads the epoch it has promised.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -24,13 +24,13 @@ pub(crate) struct Leader {
     /// The slot of the epoch record.
     pub opened_at: Slot,
     pub peers: Vec<Progress>,
-    /// The number of beats sent.
+    /// The number of heartbeats sent.
     pub round: u64,
-    pub questions: Vec<Question>,
+    pub read_requests: Vec<ReadRequest>,
     lease: Lease,
-    /// The heir that an operator asked for.
+    /// The successor that an operator asked for.
     preferred: Option<MemberId>,
-    beat_at: Time,
+    heartbeat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
     /// The chosen point at each of the last few heartbeats, oldest first.
@@ -42,7 +42,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn deadline(&self) -> Time {
-        self.notice_at.map_or(self.beat_at, |at| at.min(self.beat_at))
+        self.notice_at.map_or(self.heartbeat_at, |at| at.min(self.heartbeat_at))
     }
 
     /// What is known of that very identity; nothing, if another disk answers for its member.
@@ -58,17 +58,17 @@ impl Core {
             opened_at: self.log.end().next(),
             peers: Vec::new(),
             round: 0,
-            questions: Vec::new(),
+            read_requests: Vec::new(),
             lease: if has_primary { Lease::Promised } else { Lease::Vacant },
             preferred: None,
-            beat_at: now,
+            heartbeat_at: now,
             notice_at: None,
             recently_chosen: [self.log.end().next(); _],
             removal: None,
             holdback: Holdback::default(),
         }));
-        self.tell(Event::Leading { epoch, vacant: !has_primary, after });
-        self.turn.settle(now);
+        self.emit(Event::Leading { epoch, vacant: !has_primary, after });
+        self.election_timer.reset(now);
         self.retained.allow(Retention::default(), after);
         self.track_members(now);
         self.propose(Record::Epoch {
@@ -90,7 +90,7 @@ impl Core {
         let entry = Entry { slot, epoch, position, record };
         self.log.push(entry.clone());
         self.disk.append(entry);
-        self.disk.vouch(Mark { promised: epoch, slot });
+        self.disk.mark_when_synced(Mark { promised: epoch, slot });
     }
 
     pub(crate) fn poll_leader(&mut self, now: Time) {
@@ -98,26 +98,26 @@ impl Core {
         self.poll_voters(now);
         self.poll_lease(now);
         let State::Leader(leader) = &self.state else { return };
-        if now >= leader.beat_at {
-            match self.trouble(leader, now) {
+        if now >= leader.heartbeat_at {
+            match self.reason_to_resign(leader, now) {
                 Some(reason) => return self.resign(now, reason),
-                None => self.heartbeat(now),
+                None => self.tick(now),
             }
         }
         // A sole voter's round is over as soon as it begins.
-        while self.answer_questions() {
-            self.beat(now, Core::send);
+        while self.answer_reads() {
+            self.send_heartbeats(now, Core::send);
         }
         self.replicate(now);
     }
 
     /// Why this node should let another lead. It must notice by itself: if it can send but not
-    /// hear, its beats would keep everyone loyal to a primary that commits nothing.
-    fn trouble(&self, leader: &Leader, now: Time) -> Option<Reason> {
+    /// hear, its heartbeats would keep everyone loyal to a primary that commits nothing.
+    fn reason_to_resign(&self, leader: &Leader, now: Time) -> Option<Reason> {
         let backlog = self.disk.unsynced_bytes();
         let disk_is_stuck = backlog >= self.config.backlog_bytes
-            && now > self.disk.moved_at() + self.config.silence() + Config::transfer(backlog);
-        if now >= self.backed_until(leader) {
+            && now > self.disk.moved_at() + self.config.liveness_timeout() + Config::transfer_time(backlog);
+        if now >= self.quorum_until(leader) {
             Some(Reason::NoMajority)
         } else {
             disk_is_stuck.then_some(Reason::DiskStalled)
@@ -125,7 +125,7 @@ impl Core {
     }
 
     /// When this leader will be without a majority, unless it hears more.
-    fn backed_until(&self, leader: &Leader) -> Time {
+    fn quorum_until(&self, leader: &Leader) -> Time {
         let live_until = |voter: NodeId| match leader.peers.iter().find(|peer| peer.member == voter.member) {
             Some(peer) => peer.node().is_none_or(|node| node == voter).then(|| peer.live_until()),
             None => (voter == self.me.node).then_some(Time::MAX),
@@ -133,58 +133,60 @@ impl Core {
         quorum::reached(self.log.membership(), live_until).unwrap_or_default()
     }
 
-    pub(crate) fn handle_outranked(&mut self, now: Time, promised: Epoch) {
+    pub(crate) fn handle_preempted(&mut self, now: Time, promised: Epoch) {
         // Even if that epoch has no leader: its voter is of no use until someone goes above it.
-        self.turn.highest_seen = self.turn.highest_seen.max(promised);
+        self.election_timer.highest_seen = self.election_timer.highest_seen.max(promised);
         if matches!(self.state, State::Leader(_)) && promised > self.promised {
-            self.resign(now, Reason::Outranked);
+            self.resign(now, Reason::Preempted);
         }
     }
 
     pub(crate) fn resign(&mut self, now: Time, reason: Reason) {
         self.end_lease(now, reason);
-        self.loyalty.end(now);
+        self.leader_lease.end(now);
         self.state = State::Follower;
-        self.tell(Event::Resigned { epoch: self.promised, reason });
+        self.emit(Event::Resigned { epoch: self.promised, reason });
     }
 
-    fn heartbeat(&mut self, now: Time) {
+    fn tick(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
-        // Beats are nearly all that an idle cluster costs. The slack that they buy matters under load.
+        // Heartbeats are nearly all that an idle cluster costs. The slack that they buy matters under load.
         let [.., last] = leader.recently_chosen;
         let is_idle = last == self.log.end();
-        leader.beat_at = now + self.config.heartbeat() * if is_idle { 2 } else { 1 };
+        leader.heartbeat_at = now + self.config.heartbeat() * if is_idle { 2 } else { 1 };
         leader.recently_chosen[0] = last.max(self.log.chosen());
         leader.recently_chosen.rotate_left(1);
         let State::Leader(leader) = &self.state else { return };
         self.retained.allow(self.allowed_retention(leader, now), self.log.base().tip.position);
-        self.beat(now, Core::send_with_witnesses);
+        self.send_heartbeats(now, Core::send_with_witnesses);
         self.probe_for_loss();
         self.spare_full_disks(now);
     }
 
-    /// Starts a new round, and takes the beat to heart as a follower would.
-    fn beat(&mut self, now: Time, send: fn(&mut Core, MemberId, Message)) {
+    /// Starts a new round, and takes the heartbeat to heart as a follower would.
+    fn send_heartbeats(&mut self, now: Time, send: fn(&mut Core, MemberId, Message)) {
         let State::Leader(leader) = &self.state else { return };
-        // Loyalty runs from the last word of a majority at the latest. A leader that has gone deaf
+        // LeaderLease runs from the last word of a majority at the latest. A leader that has gone deaf
         // will release the lease, but cannot count on that message getting out.
-        let backed = self.backed_until(leader).saturating_add(self.config.loyalty() - self.config.silence());
-        let (lease, heir) = (leader.lease.state(now, backed, &self.config), self.heir(now));
+        let backed = self
+            .quorum_until(leader)
+            .saturating_add(self.config.lease_validity() - self.config.liveness_timeout());
+        let (lease, successor) = (leader.lease.state(now, backed, &self.config), self.successor(now));
         let State::Leader(leader) = &mut self.state else { return };
         leader.round += 1;
-        let beat = Beat {
+        let heartbeat = Heartbeat {
             epoch: self.promised,
             round: leader.round,
             chosen: self.log.chosen(),
             lease,
-            heir,
+            successor,
             retention: self.retained.retention(),
         };
         let followers: Vec<_> = leader.peers.iter().map(|peer| peer.member).collect();
-        self.loyalty.hear(now, &self.config, self.me.node.member, beat.lease);
-        self.loyalty.heir = heir;
+        self.leader_lease.observe(now, &self.config, self.me.node.member, heartbeat.lease);
+        self.leader_lease.successor = successor;
         for to in followers {
-            send(self, to, Message::Beat(beat.clone()));
+            send(self, to, Message::Heartbeat(heartbeat.clone()));
         }
     }
 }

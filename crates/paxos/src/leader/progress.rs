@@ -26,7 +26,7 @@ pub(crate) struct Progress {
     pub headroom: Headroom,
     /// It is sent no entries, because its disk is full.
     pub is_paused: bool,
-    /// The last slot and the size of each piece that is sent and not yet accepted.
+    /// The last slot and the size of each slice that is sent and not yet accepted.
     in_flight: VecDeque<(Slot, usize)>,
     in_flight_bytes: usize,
     live_until: Time,
@@ -64,10 +64,10 @@ impl Progress {
         now < self.live_until()
     }
 
-    /// A large piece is given longer.
+    /// A large slice is given longer.
     pub fn live_until(&self) -> Time {
         let awaited = self.in_flight.iter().find(|(end, _)| *end > self.matched);
-        self.live_until + Config::transfer(awaited.map_or(0, |&(_, bytes)| bytes))
+        self.live_until + Config::transfer_time(awaited.map_or(0, |&(_, bytes)| bytes))
     }
 
     pub fn status(&self, now: Time) -> PeerStatus {
@@ -102,7 +102,7 @@ impl Progress {
     }
 
     pub fn record_ack(&mut self, now: Time, ack: &Ack, live_until: Time) {
-        // Answering beats is not enough, for entries travel on another connection. But a slow
+        // Answering heartbeats is not enough, for entries travel on another connection. But a slow
         // disk does not count against it: no other leader would find that disk any faster.
         if ack.matched > self.matched || ack.matched >= self.sent {
             self.live_until = live_until;

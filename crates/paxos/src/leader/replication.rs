@@ -8,12 +8,12 @@ use synod_types::planted::{self, Bug};
 use synod_types::{Entry, Epoch, Slot, Witness};
 
 use super::progress::Progress;
-use crate::driver::State;
-use crate::{Accept, Ack, Core, Envelope, Held, Message, Output, Piece, Time, quorum};
+use crate::state::State;
+use crate::{Accept, Ack, Core, Envelope, LogSlice, MatchHint, Message, Output, Time, quorum};
 
 impl Core {
     pub(crate) fn handle_ack(&mut self, now: Time, from: Witness, ack: Ack) {
-        let live_until = now + self.config.silence();
+        let live_until = now + self.config.liveness_timeout();
         if ack.matched.max(ack.accepted) <= self.log.end()
             && let Some(peer) = self.peer_answering(&from, ack.epoch)
         {
@@ -21,8 +21,15 @@ impl Core {
         }
     }
 
-    pub(crate) fn handle_reject(&mut self, now: Time, from: Witness, epoch: Epoch, attempt: u32, held: Held) {
-        let (common, live_until) = (self.log.common(held), now + self.config.silence());
+    pub(crate) fn handle_reject(
+        &mut self,
+        now: Time,
+        from: Witness,
+        epoch: Epoch,
+        attempt: u32,
+        hint: MatchHint,
+    ) {
+        let (common, live_until) = (self.log.common(hint), now + self.config.liveness_timeout());
         if let Some(peer) = self.peer_answering(&from, epoch)
             && peer.attempt == attempt
         {
@@ -51,7 +58,7 @@ impl Core {
         // last epoch is higher than the entry's. Behind this epoch's record it no longer can.
         let counts = |slot: &Slot| *slot >= leader.opened_at || planted::is_on(Bug::CountInherited);
         let Some(chosen) = accepted.filter(|slot| *slot > self.log.chosen()).filter(counts) else { return };
-        leader.notice_at.get_or_insert(now + self.config.notice());
+        leader.notice_at.get_or_insert(now + self.config.notice_delay());
         let was_changing = self.log.is_changing_membership();
         self.choose_through(chosen);
         if was_changing {
@@ -60,15 +67,15 @@ impl Core {
     }
 
     pub(super) fn replicate(&mut self, now: Time) {
-        let from = self.account();
+        let from = self.own_witness();
         let State::Leader(leader) = &mut self.state else { return };
         let (epoch, chosen) = (self.promised, self.log.chosen());
         let notice_is_due = leader.notice_at.take_if(|at| now >= *at).is_some();
         for peer in &mut leader.peers {
             while peer.sent < self.log.end() && peer.has_room(&self.config) {
-                let piece = self.log.piece(peer.sent, self.config.piece_bytes);
-                peer.record_sent(piece.end(), piece.entries.iter().map(Entry::bytes).sum());
-                self.out.push(accept(from, epoch, chosen, peer, piece));
+                let slice = self.log.slice(peer.sent, self.config.slice_bytes);
+                peer.record_sent(slice.end(), slice.entries.iter().map(Entry::bytes).sum());
+                self.out.push(accept(from, epoch, chosen, peer, slice));
             }
             if notice_is_due && peer.told < chosen.min(peer.sent) {
                 self.out.push(accept(from, epoch, chosen, peer, self.log.marker(peer.sent)));
@@ -77,7 +84,7 @@ impl Core {
     }
 
     pub(super) fn probe_for_loss(&mut self) {
-        let from = self.account();
+        let from = self.own_witness();
         let State::Leader(leader) = &mut self.state else { return };
         for peer in leader.peers.iter_mut().filter(|peer| peer.matched < peer.sent && leader.round > 1) {
             self.out.push(accept(from, self.promised, self.log.chosen(), peer, self.log.marker(peer.sent)));
@@ -85,8 +92,8 @@ impl Core {
     }
 }
 
-fn accept(from: Witness, epoch: Epoch, chosen: Slot, peer: &mut Progress, piece: Piece) -> Output {
+fn accept(from: Witness, epoch: Epoch, chosen: Slot, peer: &mut Progress, slice: LogSlice) -> Output {
     peer.told = chosen;
-    let message = Message::Accept(Accept { epoch, attempt: peer.attempt, chosen, piece });
+    let message = Message::Accept(Accept { epoch, attempt: peer.attempt, chosen, slice });
     Output::Send { to: peer.member, envelope: Envelope { from, witnesses: Vec::new(), message } }
 }

@@ -2,7 +2,7 @@
 //!
 //! Time stands still, and any node may stand for election at any moment. That covers every
 //! behaviour of every clock, since timers only ever start elections or make a node keep silent.
-//! For the same reason probes are left out, and beats unless reads are in the bounds.
+//! For the same reason probes are left out, and heartbeats unless reads are in the bounds.
 //!
 //! Messages arrive in any order or never. Duplicates are left to the simulator: they multiply the
 //! states, and take no path that a late message does not. A disk keeps any prefix of its unsynced

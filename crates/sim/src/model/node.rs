@@ -27,7 +27,7 @@ impl Node {
 
     pub fn start(disk: Recovered) -> Self {
         // One entry a message, so that a follower can hold any prefix of the leader's log.
-        let config = Config { piece_bytes: 1, ..Config::new(Duration::from_secs(1)) };
+        let config = Config { slice_bytes: 1, ..Config::new(Duration::from_secs(1)) };
         let nonce = disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
         let mut core = Core::new(config, disk.clone(), nonce, NOW);
         core.handle_store(NOW, Some(StoreReport { stands: true, ..StoreReport::default() }));

@@ -32,7 +32,7 @@ pub struct State {
     messages: Vec<Shared<(MemberId, Envelope)>>,
     oracle: Shared<Oracle>,
     left: Bounds,
-    has_beats: bool,
+    has_heartbeats: bool,
     pub(super) violation: Option<String>,
 }
 
@@ -59,7 +59,7 @@ impl State {
             messages: Vec::new(),
             oracle: Shared::new(Oracle::new(founders)),
             left: Bounds { crashes: 0, ..bounds },
-            has_beats: bounds.reads > 0,
+            has_heartbeats: bounds.reads > 0,
             violation: None,
         };
         for member in state.members() {
@@ -234,7 +234,7 @@ impl State {
             if self.left.wipes > 0 { Epoch(0) } else { self.nodes[index(to)].disk.durable.promised };
         match &envelope.message {
             Message::Probe { .. } => false,
-            Message::Beat(_) => self.has_beats,
+            Message::Heartbeat(_) => self.has_heartbeats,
             Message::Prepare { epoch, .. } | Message::Promise { epoch, .. } => *epoch > promised,
             Message::Reject { attempt, .. } if *attempt >= MAX_BACK_UPS => false,
             Message::Ack(ack) => ack.epoch >= promised,
@@ -242,7 +242,7 @@ impl State {
                 *epoch >= promised
             }
             // It can only make a leader resign, which is no different from its falling silent.
-            Message::Outranked { .. } => false,
+            Message::Preempted { .. } => false,
             _ => true,
         }
     }

@@ -88,7 +88,7 @@ impl World {
     }
 
     /// Whether every member that lost data has all of it in its store again.
-    pub(super) fn every_loss_is_mended(&self) -> bool {
+    pub(super) fn every_loss_is_repaired(&self) -> bool {
         self.oracle.base().membership.members().iter().all(|member| !self.has_lost_data(member.id))
     }
 

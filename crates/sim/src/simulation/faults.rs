@@ -1,4 +1,4 @@
-//! What can go wrong, and mending it.
+//! What can go wrong, and repairing it.
 
 use std::time::Duration;
 
@@ -312,12 +312,12 @@ impl World {
     }
 
     /// The promises cover the loss of a minority of disks. Mostly the next goes once the last is
-    /// mended. Rollbacks overlap where the members stay the same, since they may hide each other.
+    /// repaired. Rollbacks overlap where the members stay the same, since they may hide each other.
     fn may_lose_a_disk(&self) -> bool {
         let has_spare = self.plan.only_rollbacks && self.plan.spares == 0 && self.may_lose_another_disk();
         self.plan.loses_majority_of_disks
             || has_spare
-            || (self.everyone_votes() && self.every_loss_is_mended())
+            || (self.everyone_votes() && self.every_loss_is_repaired())
     }
 
     fn draw_backup(&mut self, time: Duration) -> Fault {

@@ -123,6 +123,6 @@ impl Machine {
             database: None,
             upkeep,
         });
-        Ok(opened.renewal.is_some())
+        Ok(opened.reincarnation.is_some())
     }
 }

@@ -101,7 +101,7 @@ fn heal_and_audit(world: &mut World) -> Verdict {
     demand_progress(world, &members, world.now + PATIENCE * LEASE)?;
     let chosen = world.oracle.base().tip.position;
     world.run_until("every member to hold a copy", PATIENCE * LEASE, |world| {
-        world.every_loss_is_mended() && members.iter().all(|&member| world.holds_a_copy(member, chosen))
+        world.every_loss_is_repaired() && members.iter().all(|&member| world.holds_a_copy(member, chosen))
     })?;
     members.iter().try_for_each(|&member| world.audit_disk(member, chosen))?;
     world.audit_outcomes(&members, PATIENCE * LEASE)

@@ -135,12 +135,12 @@ impl Plan {
         let kinds: Vec<_> = all.into_iter().filter(|_| random.random_bool(0.45)).collect();
         let millis = Duration::from_millis;
         let only_rollbacks = random.random_bool(0.15);
-        // Tiny limits bring skipping, back-pressure and piecewise fetches within reach of a short run.
+        // Tiny limits bring skipping, back-pressure and sliced fetches within reach of a short run.
         let config = Config {
             window_bytes: pick(random, &[0, 1 << 10, 16 << 10, 1 << 20]),
             backlog_bytes: pick(random, &[1 << 10, 1 << 20]),
             in_flight_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
-            piece_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
+            slice_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
             ready_lag: pick(random, &[5, 100_000]),
             ..Config::new(LEASE)
         };

@@ -88,7 +88,7 @@ pub(super) enum Step {
     Start(MemberId),
     Strike,
     RollBack(MemberId),
-    /// A loss that had to wait until the last one was mended.
+    /// A loss that had to wait until the last one was repaired.
     LoseDisk(MemberId),
     /// A request of one node's history reaches another's, or its response comes back.
     Call(Call),
@@ -246,8 +246,8 @@ impl World {
             return Ok(());
         }
         match machine.start(self.now, &self.plan, &mut self.random) {
-            Ok(renewed) => {
-                ensure!(!renewed || machine.is_tampered, "member {member}'s honest disk lost its vote");
+            Ok(reincarnated) => {
+                ensure!(!reincarnated || machine.is_tampered, "member {member}'s honest disk lost its vote");
                 let waits = machine.process.as_ref().is_some_and(|process| process.core.awaited().is_some());
                 ensure!(!waits || !machine.is_verified, "member {member} waits after a mere restart");
                 self.counts.surveys += u64::from(waits);
@@ -432,13 +432,13 @@ fn describe(input: &Input) -> String {
         Input::Deliver(envelope) => {
             let message = match &envelope.message {
                 Message::Accept(accept) => {
-                    let (piece, base) =
-                        (&accept.piece, if accept.piece.base.is_some() { "base " } else { "" });
+                    let (slice, base) =
+                        (&accept.slice, if accept.slice.base.is_some() { "base " } else { "" });
                     format!(
                         "Accept {} of epoch {} after {base}slot {}",
-                        piece.entries.len(),
+                        slice.entries.len(),
                         accept.epoch,
-                        piece.after
+                        slice.after
                     )
                 }
                 other => format!("{other:?}").chars().take(130).collect(),

@@ -58,8 +58,8 @@ fn kind(envelope: &Envelope) -> String {
     let name: String =
         format!("{:?}", envelope.message).chars().take_while(char::is_ascii_alphabetic).collect();
     let Message::Accept(accept) = &envelope.message else { return name };
-    match accept.piece.entries.first().map(|entry| &entry.record) {
-        _ if accept.piece.base.is_some() => "Accept of a base".into(),
+    match accept.slice.entries.first().map(|entry| &entry.record) {
+        _ if accept.slice.base.is_some() => "Accept of a base".into(),
         Some(Record::Batch(_)) => "Accept of a batch".into(),
         Some(Record::Epoch { .. }) => "Accept of an epoch".into(),
         Some(Record::Membership(_)) => "Accept of a membership".into(),
@@ -188,7 +188,7 @@ fn a_member_that_is_implausibly_far_behind_still_catches_up() {
     for _ in 0..5 {
         let promised = Epoch(cluster.core(A).promised().0 + 10 * LARGE);
         for to in [A, B] {
-            cluster.receive(to, [Envelope { message: Message::Outranked { promised }, ..from_c.clone() }]);
+            cluster.receive(to, [Envelope { message: Message::Preempted { promised }, ..from_c.clone() }]);
         }
         cluster.run_for(LEASE * 3, &[A, B]);
     }

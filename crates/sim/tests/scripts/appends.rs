@@ -92,8 +92,8 @@ fn no_more_than_a_window_of_chosen_entries_is_in_memory_or_beyond_the_saved_base
 }
 
 #[test]
-fn appends_between_two_polls_share_a_write_and_travel_in_bounded_pieces() {
-    let mut cluster = Cluster::led_by_a(3, Config { piece_bytes: 35_000, ..Cluster::config() });
+fn appends_between_two_polls_share_a_write_and_travel_in_bounded_slices() {
+    let mut cluster = Cluster::led_by_a(3, Config { slice_bytes: 35_000, ..Cluster::config() });
     let batches = [10_000, 10_000, 10_000, 10_000, 50_000].map(|bytes| cluster.sequence(A, &vec![0; bytes]));
     cluster.machine(A).outputs.clear();
     cluster.step(A, |core, now| batches.into_iter().for_each(|batch| core.append(now, batch).unwrap()));
@@ -108,7 +108,7 @@ fn entries_sent_to_b(cluster: &mut Cluster) -> Vec<usize> {
     let sent = cluster.intercept(A, B);
     cluster.receive(B, sent.clone());
     let entries = sent.into_iter().filter_map(|sent| match sent.message {
-        Message::Accept(accept) => Some(accept.piece.entries.len()),
+        Message::Accept(accept) => Some(accept.slice.entries.len()),
         _ => None,
     });
     entries.filter(|&count| count > 0).collect()

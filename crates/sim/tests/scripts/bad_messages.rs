@@ -59,7 +59,7 @@ fn a_read_is_not_confirmed_by_an_answer_to_another_boot() {
 }
 
 #[test]
-fn a_candidate_adopts_only_the_piece_that_it_asked_for() {
+fn a_candidate_adopts_only_the_slice_that_it_asked_for() {
     let mut cluster = Cluster::led_by_a(3, Cluster::config());
     cluster.append(A);
     let a = cluster.in_flight[0].1.from;
@@ -91,7 +91,7 @@ fn a_follower_takes_no_entry_that_does_not_continue_its_log() {
         cluster.append(A);
         deliver_altered(&mut cluster, A, B, |sent| {
             if let Message::Accept(accept) = &mut sent.message {
-                accept.piece.entries.iter_mut().for_each(alter);
+                accept.slice.entries.iter_mut().for_each(alter);
             }
         });
         assert_eq!(end_of(&cluster, B), before);
@@ -106,7 +106,7 @@ fn a_follower_takes_no_entry_of_an_epoch_above_its_promise() {
     let before = end_of(&cluster, B);
     deliver_altered(&mut cluster, A, B, |sent| {
         if let Message::Accept(accept) = &mut sent.message {
-            accept.piece.entries.iter_mut().for_each(|entry| entry.epoch = Epoch(91));
+            accept.slice.entries.iter_mut().for_each(|entry| entry.epoch = Epoch(91));
         }
     });
     assert_eq!(end_of(&cluster, B), before);

@@ -58,16 +58,16 @@ fn an_epoch_is_remembered_until_a_majority_of_stores_have_flushed_it() {
 
 /// The founding slot's epoch is never forgotten, but that of the entry after it is.
 #[test]
-fn a_piece_from_the_very_start_of_the_log_is_no_contradiction() {
+fn a_slice_from_the_very_start_of_the_log_is_no_contradiction() {
     let mut cluster = Cluster::led_by_a(3, Cluster::config());
     let first = cluster.oracle.entry(Base::FOUNDING_SLOT.next()).unwrap().clone();
     elect_until_forgotten(&mut cluster);
     cluster.append(B);
     let mut sent = cluster.intercept(B, C);
     for envelope in &mut sent {
-        if let Message::Accept(Accept { piece, .. }) = &mut envelope.message {
-            (piece.after, piece.after_epoch) = (Base::FOUNDING_SLOT, Epoch(0));
-            piece.entries = vec![first.clone()];
+        if let Message::Accept(Accept { slice, .. }) = &mut envelope.message {
+            (slice.after, slice.after_epoch) = (Base::FOUNDING_SLOT, Epoch(0));
+            slice.entries = vec![first.clone()];
         }
     }
     cluster.receive(C, sent);

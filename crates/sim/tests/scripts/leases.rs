@@ -94,15 +94,15 @@ fn the_successor_is_the_live_voter_whose_store_is_furthest_on() {
         cluster.machine(member).store = store_at(applied);
     }
     cluster.run_for(LEASE / 5, &[A, B, C, D]);
-    assert_eq!(cluster.core(A).heir(cluster.now), Some(D));
+    assert_eq!(cluster.core(A).successor(cluster.now), Some(D));
 
     cluster.run_for(LEASE, &[A, B, C]);
     let (core, now) = (cluster.core(A), cluster.now);
-    assert_eq!((core.heir(now), core.successor(now)), (Some(C), Some(Position(2))));
+    assert_eq!((core.successor(now), core.successor_applied(now)), (Some(C), Some(Position(2))));
     assert_eq!(core.standbys(now).collect::<Vec<_>>(), [(B, Position(1)), (C, Position(2))]);
     assert!(!cluster.step(A, |core, now| core.prefer(now, D)));
     assert!(cluster.step(A, |core, now| core.prefer(now, B)));
-    assert_eq!(cluster.core(A).heir(now), Some(B));
+    assert_eq!(cluster.core(A).successor(now), Some(B));
 }
 
 #[test]

@@ -25,8 +25,9 @@ fn a_follower_takes_no_entry_for_chosen_until_it_has_matched_it() {
 
     cluster.now += LEASE / 10;
     cluster.poll(B);
-    let beats = cluster.intercept(B, A).into_iter().filter(|sent| matches!(sent.message, Message::Beat(_)));
-    cluster.receive(A, beats);
+    let heartbeats =
+        cluster.intercept(B, A).into_iter().filter(|sent| matches!(sent.message, Message::Heartbeat(_)));
+    cluster.receive(A, heartbeats);
     assert_eq!(cluster.core(A).leader(), Some(B));
     assert_eq!(cluster.core(A).base().tip.position, Position(0));
 }
@@ -35,7 +36,7 @@ fn a_follower_takes_no_entry_for_chosen_until_it_has_matched_it() {
 #[test]
 fn an_inherited_entry_is_not_chosen_until_the_epoch_record_behind_it_is() {
     // One entry a message, so that a follower can get the inherited entry and no more.
-    let mut cluster = Cluster::led_by_a(3, Config { piece_bytes: 1, ..Cluster::config() });
+    let mut cluster = Cluster::led_by_a(3, Config { slice_bytes: 1, ..Cluster::config() });
     let payment = cluster.append(A);
     cluster.in_flight.clear();
 

@@ -16,16 +16,16 @@ fn who_stands_without_a(cluster: &mut Cluster, among: &[MemberId]) -> Vec<Member
     among.iter().copied().filter(|&member| cluster.machine(member).outputs.iter().any(stands)).collect()
 }
 
-fn with_heir(size: u8, config: Config, heir: MemberId) -> Cluster {
+fn with_successor(size: u8, config: Config, successor: MemberId) -> Cluster {
     let mut cluster = Cluster::led_by_a(size, config);
-    assert!(cluster.step(A, |core, now| core.prefer(now, heir)));
+    assert!(cluster.step(A, |core, now| core.prefer(now, successor)));
     cluster.run_for(LEASE / 5, &cluster.members());
     cluster
 }
 
 #[test]
-fn the_heir_stands_first_and_then_the_lowest_number_and_the_last_leader_last() {
-    let cluster = || with_heir(5, Cluster::config(), D);
+fn the_successor_stands_first_and_then_the_lowest_number_and_the_last_leader_last() {
+    let cluster = || with_successor(5, Cluster::config(), D);
     assert_eq!(who_stands_without_a(&mut cluster(), &[E, D, C, B]), [D]);
     assert_eq!(who_stands_without_a(&mut cluster(), &[E, C, B]), [B]);
 
@@ -36,7 +36,7 @@ fn the_heir_stands_first_and_then_the_lowest_number_and_the_last_leader_last() {
 
 #[test]
 fn a_member_whose_disk_is_busy_does_not_stand() {
-    let mut cluster = with_heir(5, Cluster::config(), B);
+    let mut cluster = with_successor(5, Cluster::config(), B);
     cluster.stall_disk(B, true);
     cluster.append(A);
     cluster.deliver(A, B);
@@ -45,7 +45,7 @@ fn a_member_whose_disk_is_busy_does_not_stand() {
 
 #[test]
 fn a_member_that_learns_how_far_behind_its_store_is_lets_another_stand() {
-    let mut cluster = with_heir(3, Config { ready_lag: 1, ..Cluster::config() }, B);
+    let mut cluster = with_successor(3, Config { ready_lag: 1, ..Cluster::config() }, B);
     let [.., last] = [(); 3].map(|()| cluster.append(A));
     cluster.machine(C).store = Some(StoreReport { stands: true, applied: last, ..StoreReport::default() });
     cluster.run_for(LEASE / 100, &[A, C]);
@@ -60,7 +60,7 @@ fn a_member_that_learns_how_far_behind_its_store_is_lets_another_stand() {
 
 #[test]
 fn a_candidate_asks_the_voters_that_only_a_newer_log_names() {
-    let mut cluster = with_heir(3, Cluster::config(), C);
+    let mut cluster = with_successor(3, Cluster::config(), C);
     cluster.start_empty(D);
     cluster.step(A, |core, now| core.change_membership(now, Change::Add(D, Default::default()))).unwrap();
     cluster.run_for(LEASE / 5, &[A, B, D]);

@@ -11,7 +11,7 @@ use synod_types::ClusterId;
 
 use super::anchor::Anchor;
 use super::page::Outline;
-use super::{Page, Summary};
+use super::{Completeness, Page};
 
 const INDEX: &str = "outcomes";
 const DRAFT: &str = "outcomes.new";
@@ -21,7 +21,7 @@ const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 2 };
 #[derive(Default, Serialize, Deserialize)]
 pub struct Index {
     pub anchor: Anchor,
-    pub summary: Summary,
+    pub completeness: Completeness,
     pub outlines: Vec<Outline>,
     pub open: Option<Page>,
     pub last_number: u64,

@@ -2,7 +2,7 @@
 //!
 //! Every ID in here is chosen in this node's own log (see [`anchor`]), so sets from any source and in
 //! any order can simply be added up.
-//! What needs care is saying that an ID is *absent*, and one [`Summary`] carries all of that: every
+//! What needs care is saying that an ID is *absent*, and one [`Completeness`] carries all of that: every
 //! ID up to its point is in some page, unless it is no higher than the highest that has expired.
 //!
 //! New IDs go into one open page in memory. Full pages go to disk and leave only an outline, so
@@ -57,14 +57,14 @@ pub enum Lookup {
 
 /// How complete a collection of pages is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
+pub struct Completeness {
     /// Every ID chosen up to here is in a page, or has expired.
     pub through: Point,
     /// No expired ID is higher.
     pub forgotten: Option<TxnId>,
 }
 
-impl Default for Summary {
+impl Default for Completeness {
     fn default() -> Self {
         Self { through: FOUNDING, forgotten: None }
     }
@@ -83,8 +83,8 @@ pub struct Outcomes {
 #[derive(Default)]
 struct State {
     anchor: Anchor,
-    summary: Summary,
-    /// A run recorded beyond a gap. The summary jumps over it once the gap has closed.
+    completeness: Completeness,
+    /// A run recorded beyond a gap. The completeness jumps over it once the gap has closed.
     ahead: Option<Span>,
     open: Option<Page>,
     /// The former open page, until its file is written.
@@ -128,10 +128,17 @@ impl Outcomes {
             index = Index::default();
             files.write_index(&index)?;
         }
-        let Index { anchor, summary, outlines, open, last_number, clock, open_since } = index;
+        let Index { anchor, completeness, outlines, open, last_number, clock, open_since } = index;
         files.keep_only(&outlines, u64::MAX)?;
-        let state =
-            State { anchor, summary, open, outlines, clock, saved: summary.through, ..State::default() };
+        let state = State {
+            anchor,
+            completeness,
+            open,
+            outlines,
+            clock,
+            saved: completeness.through,
+            ..State::default()
+        };
         let saving =
             Saving { clock: Clock::resume(clock), last_number, open_since, waiting: Vec::new(), swept: 0 };
         Ok(Self { files, history, state: state.into(), saving: saving.into() })
@@ -139,7 +146,7 @@ impl Outcomes {
 
     /// How far they are complete.
     pub fn through(&self) -> Point {
-        self.state.lock().summary.through
+        self.state.lock().completeness.through
     }
 
     /// How many pages have proved damaged since they were opened.
@@ -155,7 +162,7 @@ impl Outcomes {
     /// Adds a chosen entry. Entries may repeat, and may jump ahead of some that come later.
     pub fn record(&self, entry: &Entry) {
         let (span, state) = (span_of(entry), &mut *self.state.lock());
-        if span.through <= state.summary.through {
+        if span.through <= state.completeness.through {
             return;
         }
         if entry.batch().is_some() {
@@ -167,15 +174,15 @@ impl Outcomes {
 
     /// Whether a transaction was chosen.
     pub fn lookup(&self, id: TxnId) -> io::Result<Lookup> {
-        let (summary, outlines) = {
+        let (completeness, outlines) = {
             let state = self.state.lock();
             if state.in_memory().any(|page| page.contains(id)) {
                 return Ok(Lookup::Committed);
             }
             let outlines = state.outlines.iter().filter(|outline| outline.may_contain(id));
-            (state.summary, outlines.cloned().collect::<Vec<_>>())
+            (state.completeness, outlines.cloned().collect::<Vec<_>>())
         };
-        let mut through = summary.through;
+        let mut through = completeness.through;
         for outline in &outlines {
             match self.read_page(outline)? {
                 Some(page) if page.contains(id) => return Ok(Lookup::Committed),
@@ -183,7 +190,7 @@ impl Outcomes {
                 None => through = through.min(outline.span.after),
             }
         }
-        Ok(match summary.forgotten {
+        Ok(match completeness.forgotten {
             Some(highest) if id <= highest => Lookup::Forgotten,
             _ => Lookup::Absent { through: Position(through.key) },
         })
@@ -222,7 +229,7 @@ impl Outcomes {
             self.files.keep_only(&index.outlines, index.last_number)?;
         }
         let mut state = self.state.lock();
-        state.saved = index.summary.through.min(state.summary.through);
+        state.saved = index.completeness.through.min(state.completeness.through);
         Ok(())
     }
 
@@ -268,7 +275,7 @@ impl State {
 
     /// Notes that every ID of `span` is now in a page.
     fn cover(&mut self, span: Span) {
-        let through = &mut self.summary.through;
+        let through = &mut self.completeness.through;
         match &mut self.ahead {
             _ if span.after <= *through => *through = span.through.max(*through),
             Some(ahead) if span.after == ahead.through => ahead.through = span.through,
@@ -288,10 +295,10 @@ impl State {
     }
 
     fn draft(&self, saving: &Saving) -> Draft {
-        let Self { anchor, summary, clock, losses, expiries, .. } = *self;
+        let Self { anchor, completeness, clock, losses, expiries, .. } = *self;
         let Saving { last_number, open_since, .. } = *saving;
         let (outlines, open) = (self.outlines.clone(), self.open.clone());
-        let index = Index { anchor, summary, outlines, open, last_number, clock, open_since };
+        let index = Index { anchor, completeness, outlines, open, last_number, clock, open_since };
         Draft { index, losses, expiries }
     }
 
@@ -299,7 +306,7 @@ impl State {
     fn expire(&mut self, deadline: u64) {
         let expired = self.outlines.extract_if(.., |outline| outline.closed_at < deadline);
         let highest = expired.map(|outline| outline.highest).max();
-        self.summary.forgotten = self.summary.forgotten.max(highest);
+        self.completeness.forgotten = self.completeness.forgotten.max(highest);
         self.changed |= highest.is_some();
         self.expiries += u64::from(highest.is_some());
     }
@@ -308,7 +315,7 @@ impl State {
     fn lose(&mut self, page: &Outline) {
         if let Some(at) = self.outlines.iter().position(|outline| outline.number == page.number) {
             self.outlines.remove(at);
-            self.summary.through = self.summary.through.min(page.span.after);
+            self.completeness.through = self.completeness.through.min(page.span.after);
             self.saved = self.saved.min(page.span.after);
             (self.ahead, self.losses, self.changed) = (None, self.losses + 1, true);
         }

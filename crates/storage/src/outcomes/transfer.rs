@@ -10,7 +10,7 @@ use synod_types::{Epoch, Slot, TxnId};
 
 use super::anchor::Anchor;
 use super::page::Outline;
-use super::{Outcomes, Page, Summary};
+use super::{Completeness, Outcomes, Page};
 
 impl Outcomes {
     /// What a peer lacks whose outcomes are complete up to `after`. Reading it all is a scrub.
@@ -19,7 +19,7 @@ impl Outcomes {
         Snapshot {
             outcomes: self.clone(),
             preface: Preface { anchor: state.anchor, clock: state.clock },
-            summary: state.summary,
+            completeness: state.completeness,
             on_disk: state
                 .outlines
                 .iter()
@@ -34,7 +34,7 @@ impl Outcomes {
     /// Starts to take over what a peer has beyond the point reached here.
     pub fn adoption(self: &Arc<Self>) -> Adoption {
         let state = self.state.lock();
-        Adoption { outcomes: self.clone(), after: state.summary.through, losses: state.losses }
+        Adoption { outcomes: self.clone(), after: state.completeness.through, losses: state.losses }
     }
 }
 
@@ -50,7 +50,7 @@ pub struct Preface {
 pub struct Snapshot {
     outcomes: Arc<Outcomes>,
     preface: Preface,
-    summary: Summary,
+    completeness: Completeness,
     on_disk: Vec<Outline>,
     in_memory: Vec<Page>,
 }
@@ -62,8 +62,8 @@ impl Snapshot {
     }
 
     /// How complete the pages are. It holds only once all are read, since one may prove damaged.
-    pub fn summary(&self) -> Summary {
-        self.summary
+    pub fn completeness(&self) -> Completeness {
+        self.completeness
     }
 
     /// The next page, or `None` after the last.
@@ -71,7 +71,7 @@ impl Snapshot {
         while let Some(outline) = self.on_disk.pop() {
             match self.outcomes.read_page(&outline)? {
                 Some(page) => return Ok(Some(page)),
-                None => self.summary.through = self.summary.through.min(outline.span.after),
+                None => self.completeness.through = self.completeness.through.min(outline.span.after),
             }
         }
         Ok(self.in_memory.pop())
@@ -109,7 +109,7 @@ impl Adoption {
     /// at most `epoch`, the epoch of that slot. From then on no ID of those epochs is called absent.
     pub fn give_up(self, through: Point, epoch: Epoch) {
         self.draw_on(Anchor { slot: Slot(through.index), epoch });
-        self.finish(Summary { through, forgotten: Some(TxnId { epoch, number: u64::MAX }) });
+        self.finish(Completeness { through, forgotten: Some(TxnId { epoch, number: u64::MAX }) });
     }
 
     fn draw_on(&self, anchor: Anchor) {
@@ -117,11 +117,11 @@ impl Adoption {
         state.anchor = state.anchor.max(anchor);
     }
 
-    fn finish(self, summary: Summary) {
+    fn finish(self, completeness: Completeness) {
         let mut state = self.outcomes.state.lock();
-        if state.losses == self.losses && summary.through > self.after {
-            state.summary.forgotten = state.summary.forgotten.max(summary.forgotten);
-            state.cover(Span { after: self.after, through: summary.through });
+        if state.losses == self.losses && completeness.through > self.after {
+            state.completeness.forgotten = state.completeness.forgotten.max(completeness.forgotten);
+            state.cover(Span { after: self.after, through: completeness.through });
         }
     }
 }
@@ -146,8 +146,8 @@ impl Import {
         outcomes.add_page(saving, page, closed_at)
     }
 
-    /// Takes over the snapshot's summary, after all its pages, unless a page was lost meanwhile.
-    pub fn finish(self, summary: Summary) {
-        self.adoption.finish(summary);
+    /// Takes over the snapshot's completeness, after all its pages, unless a page was lost meanwhile.
+    pub fn finish(self, completeness: Completeness) {
+        self.adoption.finish(completeness);
     }
 }

@@ -88,7 +88,7 @@ impl Run {
 
     /// Checks an opened folder, and returns the state that it is in.
     fn check(&self, opened: &Opened, seed: u64) -> Model {
-        assert_eq!(opened.renewal, None, "seed {seed}: a crash must not cost the vote");
+        assert_eq!(opened.reincarnation, None, "seed {seed}: a crash must not cost the vote");
         let state =
             self.states.iter().rfind(|state| state.recovered(opened.recovered.verified) == opened.recovered);
         let state = state.unwrap_or_else(|| panic!("seed {seed}: not a prefix of the writes"));
@@ -138,7 +138,7 @@ fn after_a_recovery_and_any_damage_a_folder_has_lost_either_nothing_or_its_vote(
 }
 
 fn damage_after(prelude: fn(&mut Run, &SimDisk, u64)) {
-    let mut renewed = 0;
+    let mut reincarnated = 0;
     for seed in 0..6000 {
         let (mut run, disk) = Run::lives(seed, 3);
         prelude(&mut run, &disk, seed);
@@ -168,7 +168,7 @@ fn damage_after(prelude: fn(&mut Run, &SimDisk, u64)) {
             Some(state) => drop(missing(&storage.history(), &state.chain)),
             None => assert!(!has_vote && recovered.durable.base == Base::default(), "seed {seed}"),
         }
-        renewed += usize::from(!has_vote);
+        reincarnated += usize::from(!has_vote);
     }
-    assert!((1000..5000).contains(&renewed), "both ends are reached: {renewed}");
+    assert!((1000..5000).contains(&reincarnated), "both ends are reached: {reincarnated}");
 }

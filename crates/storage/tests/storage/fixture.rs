@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use synod_segments::{Folder, SimDisk};
-use synod_storage::{Lookup, Renewal};
+use synod_storage::{Lookup, Reincarnation};
 use synod_types::*;
 
 use crate::support::*;
@@ -18,7 +18,7 @@ fn a_stored_folder_is_still_read() {
         copy.write_at(&fs::read(file.path()).unwrap(), 0).unwrap();
     }
     let (chain, opened) = (Chain::through(16), open(&disk));
-    assert_eq!(opened.renewal, Some(Renewal::Copied));
+    assert_eq!(opened.reincarnation, Some(Reincarnation::Copied));
     assert_eq!(opened.recovered.durable.base, chain.base_at(14));
     assert_eq!(opened.recovered.entries, chain.between(14, 16));
     assert_eq!(missing(&opened.storage.history(), &chain), []);

@@ -4,6 +4,6 @@ mod crashes;
 mod fixture;
 mod history;
 mod outcomes;
-mod renewal;
+mod reincarnation;
 mod state;
 mod support;

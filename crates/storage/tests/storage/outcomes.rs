@@ -52,7 +52,7 @@ fn transfer(from: &Arc<Outcomes>, to: &Arc<Outcomes>, now: Duration) -> std::io:
     while let Some(page) = snapshot.next_page()? {
         import.add_page(page, now)?;
     }
-    import.finish(snapshot.summary());
+    import.finish(snapshot.completeness());
     Ok(())
 }
 
@@ -326,7 +326,7 @@ fn a_page_that_is_damaged_during_a_transfer_voids_the_transfer() {
     disk.flip_bit("outcomes-00000001", 300);
     assert_eq!((ours.losses(), lookup(&ours, 6), ours.losses()), (0, absent(0), 1));
 
-    import.finish(snapshot.summary());
+    import.finish(snapshot.completeness());
     assert_eq!(lookup(&ours, 6), absent(0));
 }
 

@@ -28,7 +28,7 @@ fn an_unchanged_epoch_table_is_rewritten_only_now_and_then() {
         save();
         file.read_all().unwrap()[at] != !good
     });
-    assert!(saves.expect("damage is never mended") > 100, "the table was rewritten after {saves:?} saves");
+    assert!(saves.expect("damage is never repaired") > 100, "the table was rewritten after {saves:?} saves");
     drop(storage);
     assert_eq!(open(&disk).recovered.durable.base, end);
 }

@@ -19,7 +19,7 @@ fn outranked(member: u8, promised: Epoch) -> Envelope {
     let node = NodeId { member: MemberId::new(member), incarnation: Incarnation(777) };
     let from =
         Witness { node, boot: 1, nonce: 1, began: Mark::default(), reached: Mark::default(), old: false };
-    Envelope { from, witnesses: Vec::new(), message: Message::Outranked { promised } }
+    Envelope { from, witnesses: Vec::new(), message: Message::Preempted { promised } }
 }
 
 /// Member 1 is primary, and nothing but a message would change that.

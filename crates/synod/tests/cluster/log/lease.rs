@@ -59,14 +59,14 @@ async fn a_log_node_has_one_store_and_its_death_ends_the_lease() {
 #[tokio::test]
 async fn any_member_takes_a_switchover_and_watchers_see_it() {
     let cluster = patient_logs(3).await;
-    let (primary, heir) = (Engine::attach(&cluster, 1).await, Engine::attach(&cluster, 3).await);
+    let (primary, successor) = (Engine::attach(&cluster, 1).await, Engine::attach(&cluster, 3).await);
     primary.acquire().await;
     let (asked, three) = (cluster.admin(2), Some(MemberId::new(3)));
     let mut views = asked.watch();
 
-    heir.stand();
+    successor.stand();
     assert_eq!(asked.switchover(three).await.unwrap().primary, three);
-    heir.granted().await;
+    successor.granted().await;
     wait_until("the watcher", async || {
         views.borrow_and_update().as_ref().is_some_and(|view| view.primary == three)
     })
@@ -79,23 +79,23 @@ async fn any_member_takes_a_switchover_and_watchers_see_it() {
 #[tokio::test]
 async fn a_leader_that_is_told_to_stop_hands_over_first() {
     let cluster = patient_logs(3).await;
-    let (primary, heir) = (Engine::attach(&cluster, 1).await, Engine::attach(&cluster, 2).await);
+    let (primary, successor) = (Engine::attach(&cluster, 1).await, Engine::attach(&cluster, 2).await);
     primary.acquire().await;
-    heir.stand();
+    successor.stand();
     // There and back, so that each is known to be ready for it.
     cluster.admin(1).switchover(None).await.unwrap();
     primary.stand();
     cluster.admin(1).switchover(None).await.unwrap();
     let (lease, _) = primary.granted().await;
-    heir.stand();
-    heir.client.status().await.unwrap();
+    successor.stand();
+    successor.client.status().await.unwrap();
     for _ in 0..3 {
         // Each is a round in which member 2 may tell the leader that it stands.
-        heir.client.confirm().await.unwrap();
+        successor.client.confirm().await.unwrap();
     }
 
     assert!(cluster.stop(log(1)).await.success());
-    assert!(heir.granted().await.0.epoch() > lease.epoch());
+    assert!(successor.granted().await.0.epoch() > lease.epoch());
     assert!(
         cluster
             .output(log(1))

@@ -2,11 +2,11 @@
 
 use synod_types::{Epoch, MemberId, Position};
 
-use crate::driver::State;
+use crate::state::State;
 use crate::{Config, Core, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Turn {
+pub(crate) struct ElectionTimer {
     /// The highest epoch that anyone is known to have promised or prepared.
     pub highest_seen: Epoch,
     not_before: Time,
@@ -16,24 +16,24 @@ pub(crate) struct Turn {
     chosen_elsewhere: Position,
 }
 
-impl Turn {
+impl ElectionTimer {
     pub fn new(not_before: Time) -> Self {
         Self { highest_seen: Epoch(0), not_before, failures: 0, chosen_elsewhere: Position(0) }
     }
 
     /// An election has begun. Returns when it will have had its chance.
-    pub fn give_way(&mut self, now: Time, config: &Config) -> Time {
-        self.not_before = now + config.patience(self.failures);
+    pub fn back_off(&mut self, now: Time, config: &Config) -> Time {
+        self.not_before = now + config.election_timeout(self.failures);
         self.failures = self.failures.saturating_add(1);
         self.not_before
     }
 
     /// An election has given a leader.
-    pub fn settle(&mut self, not_before: Time) {
+    pub fn reset(&mut self, not_before: Time) {
         *self = Self { highest_seen: self.highest_seen, ..Self::new(not_before) };
     }
 
-    pub fn stand_back(&mut self, chosen_elsewhere: Position, not_before: Time) {
+    pub fn defer(&mut self, chosen_elsewhere: Position, not_before: Time) {
         self.not_before = not_before;
         self.chosen_elsewhere = self.chosen_elsewhere.max(chosen_elsewhere);
     }
@@ -47,15 +47,18 @@ impl Core {
         if !is_free || self.log.membership().get(self.member()).is_none() {
             return None;
         }
-        let vacant = !self.store_is_ready(now, self.log.base().tip.position.max(self.turn.chosen_elsewhere));
-        let free_at = self.loyalty.free_at(vacant);
-        let earliest = if vacant { free_at + self.config.vacancy() } else { free_at };
-        Some((earliest.max(self.turn.not_before) + self.config.stagger() * self.rank(), vacant))
+        let vacant =
+            !self.store_is_ready(now, self.log.base().tip.position.max(self.election_timer.chosen_elsewhere));
+        let expires_at = self.leader_lease.expires_at(vacant);
+        let earliest = if vacant { expires_at + self.config.vacancy_delay() } else { expires_at };
+        Some((earliest.max(self.election_timer.not_before) + self.config.stagger() * self.rank(), vacant))
     }
 
-    /// The heir goes first, then the others by number, and whoever just lost the lease last.
+    /// The successor goes first, then the others by number, and whoever just lost the lease last.
     fn rank(&self) -> u32 {
-        let order = |id: MemberId| (Some(id) != self.loyalty.heir, Some(id) == self.loyalty.leader, id);
+        let order = |id: MemberId| {
+            (Some(id) != self.leader_lease.successor, Some(id) == self.leader_lease.leader, id)
+        };
         let ahead = self.log.membership().voters().filter(|voter| order(voter.member) < order(self.member()));
         ahead.count() as u32
     }

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use synod_segments::{Folder, RealFolder, SimDisk, Wrapper};
-use synod_storage::{Error, Opened, Options, Renewal, Storage};
+use synod_storage::{Error, Opened, Options, Reincarnation, Storage};
 use synod_types::*;
 
 use crate::support::*;
@@ -17,10 +17,10 @@ fn tail_of(disk: &SimDisk) -> (String, u64) {
 fn an_empty_folder_knows_nothing_and_has_no_vote() {
     let disk = SimDisk::new(0);
     let opened = open(&disk);
-    assert_eq!(opened.renewal, Some(Renewal::Empty));
+    assert_eq!(opened.reincarnation, Some(Reincarnation::Empty));
     assert_eq!(opened.recovered.durable, Durable::new(MEMBER, FRESH, Base::default()));
     drop(opened);
-    assert_eq!(open(&disk).renewal, None);
+    assert_eq!(open(&disk).reincarnation, None);
 }
 
 #[test]
@@ -30,9 +30,9 @@ fn a_copy_loses_its_vote_and_nothing_else() {
     let copy = disk.copy();
     drop(open(&disk));
     disk.overwrite_with(&copy);
-    for (disk, renewal) in [(copy, Renewal::Copied), (disk, Renewal::RolledBack)] {
+    for (disk, reincarnation) in [(copy, Reincarnation::Copied), (disk, Reincarnation::RolledBack)] {
         let opened = open(&disk);
-        assert_eq!(opened.renewal, Some(renewal));
+        assert_eq!(opened.reincarnation, Some(reincarnation));
         assert_eq!(
             (opened.recovered.durable.node.incarnation, opened.recovered.durable.promised),
             (FRESH, Epoch(11))
@@ -61,7 +61,7 @@ fn entries_of_an_old_backup_copied_among_the_files_are_never_served_or_recovered
             disk.overwrite_with(&chains[backup].on_disk(2));
             let first = open(&disk).recovered;
             let mut opened = open(&disk);
-            assert_eq!((opened.renewal, &opened.recovered), (None, &first));
+            assert_eq!((opened.reincarnation, &opened.recovered), (None, &first));
 
             // Whichever it has recovered, the leader makes it hold ours, and that is chosen.
             let chain = &chains[ours];
@@ -94,12 +94,12 @@ impl Real {
     }
 
     /// Runs `line`, and then opens the folder.
-    fn after(&self, line: &str) -> (Option<Renewal>, bool) {
+    fn after(&self, line: &str) -> (Option<Reincarnation>, bool) {
         // Time stamps tick in milliseconds.
         let line = format!("sleep 0.02; {line}");
         assert!(Command::new("sh").args(["-ec", &line]).current_dir(&self.root).status().unwrap().success());
         let opened = Storage::open(self.folder(), &self.options, FRESH).unwrap();
-        (opened.renewal, opened.recovered.verified)
+        (opened.reincarnation, opened.recovered.verified)
     }
 
     fn reboot(&self) -> String {
@@ -121,7 +121,7 @@ fn real_copying_tools_that_make_new_files_are_caught_even_after_a_reboot() {
             let real = Real::new();
             assert_eq!(real.after("cp -a log old").0, None, "being copied from changes nothing");
             let line = if reboots { format!("{restore}; {}", real.reboot()) } else { restore.into() };
-            assert_eq!(real.after(&line).0, Some(Renewal::Copied), "{line}");
+            assert_eq!(real.after(&line).0, Some(Reincarnation::Copied), "{line}");
         }
     }
 }
@@ -134,7 +134,7 @@ fn real_copying_tools_that_write_in_place_are_caught_by_the_receipt() {
     ] {
         let real = Real::new();
         assert_eq!(real.after("cp -a log old").0, None, "being copied from changes nothing");
-        assert_eq!(real.after(restore).0, Some(Renewal::RolledBack), "{restore}");
+        assert_eq!(real.after(restore).0, Some(Reincarnation::RolledBack), "{restore}");
     }
 }
 
@@ -170,10 +170,10 @@ fn a_receipt_exposes_the_loss_of_any_synced_write() {
         storage.sync().unwrap();
         disk.kill();
         snapshot.take_place_of(&disk);
-        assert_eq!(open(&snapshot).renewal, Some(Renewal::RolledBack), "{writes:?}");
+        assert_eq!(open(&snapshot).reincarnation, Some(Reincarnation::RolledBack), "{writes:?}");
         assert!(matches!(
             open(&disk),
-            Opened { renewal: None, recovered: Recovered { verified: true, .. }, .. }
+            Opened { reincarnation: None, recovered: Recovered { verified: true, .. }, .. }
         ));
     }
 }
@@ -193,10 +193,10 @@ fn a_disk_that_has_booted_cold_since_its_receipt_keeps_its_vote_but_is_not_verif
     moved.kill();
 
     backup.take_place_of(&moved);
-    assert_eq!(open(&backup).renewal, Some(Renewal::RolledBack));
+    assert_eq!(open(&backup).reincarnation, Some(Reincarnation::RolledBack));
     moved.take_place_of(&disk);
     let opened = open(&moved);
-    assert_eq!((opened.renewal, opened.recovered.verified), (None, false));
+    assert_eq!((opened.reincarnation, opened.recovered.verified), (None, false));
 }
 
 #[test]
@@ -206,7 +206,7 @@ fn losing_the_last_accepted_entry_costs_the_vote_and_keeps_the_others() {
     let used = open(&disk).storage.history().files().pop().unwrap().bytes;
     disk.flip_bit(&tail_of(&disk).0, 8 * (used - 20));
     let opened = open(&disk);
-    assert_eq!(opened.renewal, Some(Renewal::EntryLost(Slot(40))));
+    assert_eq!(opened.reincarnation, Some(Reincarnation::EntryLost(Slot(40))));
     assert_eq!(opened.recovered.entries, chain.between(30, 39));
 }
 
@@ -217,19 +217,19 @@ fn one_lost_state_file_or_damaged_history_does_not_cost_the_vote() {
     for name in ["state-a", "state-b", &disk.files()[0].0] {
         disk.delete(name);
         let opened = open(&disk);
-        assert_eq!((opened.renewal, opened.recovered.durable), (None, *chain.durable_at(40)));
+        assert_eq!((opened.reincarnation, opened.recovered.durable), (None, *chain.durable_at(40)));
     }
 }
 
 #[test]
-fn a_crash_while_one_state_file_is_mended_does_not_break_the_other() {
+fn a_crash_while_one_state_file_is_repaired_does_not_break_the_other() {
     for (seed, lost) in (0..2000).zip(["state-a", "state-b"].into_iter().cycle()) {
         let disk = created(seed);
         disk.delete(lost);
         disk.fail_after(seed / 2 % 25);
         drop(try_open(&disk));
         disk.crash();
-        assert_eq!(open(&disk).renewal, None, "seed {seed}");
+        assert_eq!(open(&disk).reincarnation, None, "seed {seed}");
     }
 }
 
@@ -246,7 +246,11 @@ fn a_skip_that_only_one_state_file_knows_of_outlives_a_crash_while_it_is_finishe
         drop(try_open(&disk));
         disk.crash();
         let opened = open(&disk);
-        assert_eq!((opened.renewal, opened.recovered.durable.base.slot), (None, Slot(20)), "seed {seed}");
+        assert_eq!(
+            (opened.reincarnation, opened.recovered.durable.base.slot),
+            (None, Slot(20)),
+            "seed {seed}"
+        );
     }
 }
 
@@ -271,7 +275,7 @@ fn a_folder_that_is_taken_or_another_s_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_full_disk_says_so_and_keeps_its_vote_once_mended() {
+fn a_full_disk_says_so_and_keeps_its_vote_once_repaired() {
     let (chain, disk) = (Chain::through(99), created(0));
     disk.set_capacity(Some(9000));
     let mut storage = open(&disk).storage;
@@ -285,21 +289,21 @@ fn a_full_disk_says_so_and_keeps_its_vote_once_mended() {
     let opened = open(&disk);
     // The entry that failed may have been written all the same.
     assert!([&chain.0[..synced], &chain.0[..=synced]].contains(&&opened.recovered.entries[..]));
-    assert_eq!(opened.renewal, None);
+    assert_eq!(opened.reincarnation, None);
 }
 
 #[test]
 fn a_vote_is_lost_once_for_each_cause_and_the_cause_is_named() {
     let causes: [(fn(&SimDisk), _); 3] = [
-        (|disk| ["state-a", "state-b"].iter().for_each(|name| disk.delete(name)), Renewal::StateLost),
-        (|disk| disk.delete("watermark"), Renewal::EndUnknown),
-        (|disk| Storage::revoke_vote(disk).unwrap(), Renewal::Revoked),
+        (|disk| ["state-a", "state-b"].iter().for_each(|name| disk.delete(name)), Reincarnation::StateLost),
+        (|disk| disk.delete("watermark"), Reincarnation::EndUnknown),
+        (|disk| Storage::revoke_vote(disk).unwrap(), Reincarnation::Revoked),
     ];
     for (cause, named) in causes {
         let disk = Chain::through(9).on_disk(5);
         cause(&disk);
-        assert_eq!(open(&disk).renewal, Some(named));
-        assert_eq!(open(&disk).renewal, None);
+        assert_eq!(open(&disk).reincarnation, Some(named));
+        assert_eq!(open(&disk).reincarnation, None);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The lease as a follower sees it: whom it will not help to depose, and until when.
 //!
-//! Loyalty only makes a node keep silent, which the network may do to it anyway. So a wrong clock
+//! LeaderLease only makes a node keep silent, which the network may do to it anyway. So a wrong clock
 //! can hasten or delay a failover, and do nothing else.
 
 use synod_types::MemberId;
@@ -8,28 +8,28 @@ use synod_types::MemberId;
 use crate::{Config, LeaseState, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Loyalty {
+pub(crate) struct LeaderLease {
     /// The leader heard from last.
     pub leader: Option<MemberId>,
     /// Whom it named to stand first.
-    pub heir: Option<MemberId>,
+    pub successor: Option<MemberId>,
     /// Until then there is a primary.
     pub primary_until: Time,
     /// Until then there is a leader of a vacant epoch, so nobody need open another.
     pub vacant_until: Time,
 }
 
-impl Loyalty {
+impl LeaderLease {
     pub fn none(now: Time) -> Self {
-        Self { leader: None, heir: None, primary_until: now, vacant_until: now }
+        Self { leader: None, successor: None, primary_until: now, vacant_until: now }
     }
 
-    pub fn hear(&mut self, now: Time, config: &Config, leader: MemberId, lease: LeaseState) {
+    pub fn observe(&mut self, now: Time, config: &Config, leader: MemberId, lease: LeaseState) {
         self.end(now);
         self.leader = Some(leader);
         match lease {
-            LeaseState::Held(left) => self.primary_until = now + left.min(config.loyalty()),
-            LeaseState::Vacant => self.vacant_until = now + config.loyalty(),
+            LeaseState::Held(left) => self.primary_until = now + left.min(config.lease_validity()),
+            LeaseState::Vacant => self.vacant_until = now + config.lease_validity(),
             LeaseState::Released => {}
         }
     }
@@ -40,12 +40,12 @@ impl Loyalty {
     }
 
     /// From when a candidate of that kind is welcome.
-    pub fn free_at(&self, vacant: bool) -> Time {
+    pub fn expires_at(&self, vacant: bool) -> Time {
         if vacant { self.primary_until.max(self.vacant_until) } else { self.primary_until }
     }
 
-    pub fn shuts_out(&self, now: Time, candidate: MemberId, vacant: bool) -> bool {
+    pub fn blocks(&self, now: Time, candidate: MemberId, vacant: bool) -> bool {
         // A leader that stands again has given up what it had.
-        self.leader != Some(candidate) && now < self.free_at(vacant)
+        self.leader != Some(candidate) && now < self.expires_at(vacant)
     }
 }

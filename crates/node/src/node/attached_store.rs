@@ -16,20 +16,20 @@ use tokio::sync::oneshot;
 /// refusals and fences; never a grant, a lease's end or an epoch's closing, which it must ask for.
 const MAX_BACKLOG: usize = 4 << 20;
 
-pub struct Seat {
+pub struct AttachedStore {
     /// Names this attachment to the connection that carries its batches.
     pub number: u64,
     pub heard_at: Time,
     sender: Sender,
     report: Option<Report>,
     stands: bool,
-    tenure: Option<Tenure>,
+    term: Option<PrimaryTerm>,
     fences: HashMap<u64, oneshot::Sender<Position>>,
     fences_sent: u64,
 }
 
 /// From a grant until its epoch is closed.
-struct Tenure {
+struct PrimaryTerm {
     epoch: Epoch,
     has_ended: bool,
     /// The chosen position and the successor's, as last told.
@@ -38,7 +38,7 @@ struct Tenure {
     headroom: Option<Headroom>,
 }
 
-impl Seat {
+impl AttachedStore {
     pub fn new(number: u64, sender: Sender, now: Time) -> Self {
         Self {
             number,
@@ -46,7 +46,7 @@ impl Seat {
             sender,
             report: None,
             stands: false,
-            tenure: None,
+            term: None,
             fences: HashMap::new(),
             fences_sent: 0,
         }
@@ -58,7 +58,7 @@ impl Seat {
 
     /// The epoch whose lease it holds.
     pub fn lease(&self) -> Option<Epoch> {
-        self.tenure.as_ref().filter(|tenure| !tenure.has_ended).map(|tenure| tenure.epoch)
+        self.term.as_ref().filter(|term| !term.has_ended).map(|term| term.epoch)
     }
 
     pub fn handle(&mut self, core: &mut Core, now: Time, message: FromStore) {
@@ -83,15 +83,15 @@ impl Seat {
     }
 
     pub fn append(&self, core: &mut Core, now: Time, batch: &Batch) -> Result<(), TurnedAway> {
-        match &self.tenure {
-            Some(tenure) if tenure.epoch == batch.epoch() => core.append(now, batch.clone()),
+        match &self.term {
+            Some(term) if term.epoch == batch.epoch() => core.append(now, batch.clone()),
             _ => Err(TurnedAway::NotPrimary { primary: core.primary(now).map(|(_, member)| member) }),
         }
     }
 
     pub fn turn_away(&self, batch: &Batch, reason: TurnedAway) {
         let (after, through) = (batch.after().position, batch.through().position);
-        self.tell_if_heard(&ToStore::TurnedAway { epoch: batch.epoch(), after, through, reason });
+        self.send_unless_backlogged(&ToStore::TurnedAway { epoch: batch.epoch(), after, through, reason });
     }
 
     /// Asks the store about an ID of its own epoch. The answer is dropped if there will be none.
@@ -99,7 +99,7 @@ impl Seat {
         let (answer, answered) = oneshot::channel();
         self.fences_sent += 1;
         if self.lease() == Some(id.epoch)
-            && self.tell_if_heard(&ToStore::Fence { question: self.fences_sent, id, user })
+            && self.send_unless_backlogged(&ToStore::Fence { question: self.fences_sent, id, user })
         {
             // Askers give up, and a store need not answer. Sweeping now and then is bound enough.
             if self.fences_sent.is_multiple_of(1024) {
@@ -112,14 +112,14 @@ impl Seat {
 
     pub fn ask_to_hand_over(&self) {
         if let Some(epoch) = self.lease() {
-            self.tell_if_heard(&ToStore::HandOver { epoch });
+            self.send_unless_backlogged(&ToStore::HandOver { epoch });
         }
     }
 
     pub(super) fn grant(&mut self, core: &mut Core, now: Time, epoch: Epoch, tip: Tip) {
-        // An earlier tenure is closed by this very epoch's record, and must be told so first.
+        // An earlier term is closed by this very epoch's record, and must be told so first.
         self.bring_up_to_date(core, now);
-        self.tenure = Some(Tenure { epoch, has_ended: false, told: (tip.position, None), headroom: None });
+        self.term = Some(PrimaryTerm { epoch, has_ended: false, told: (tip.position, None), headroom: None });
         self.stands = false;
         self.tell_core(core, now);
         self.tell_headroom(core.headroom(now));
@@ -128,16 +128,15 @@ impl Seat {
 
     /// Tells a primary how much more the log's disks can take, if that has changed.
     pub(super) fn tell_headroom(&mut self, headroom: Headroom) {
-        let is_news = self.tenure.as_ref().is_some_and(|tenure| tenure.headroom != Some(headroom));
-        if is_news && self.tell_if_heard(&ToStore::Headroom(headroom)) {
-            self.tenure.iter_mut().for_each(|tenure| tenure.headroom = Some(headroom));
+        let is_news = self.term.as_ref().is_some_and(|term| term.headroom != Some(headroom));
+        if is_news && self.send_unless_backlogged(&ToStore::Headroom(headroom)) {
+            self.term.iter_mut().for_each(|term| term.headroom = Some(headroom));
         }
     }
 
     pub(super) fn end_lease(&mut self, epoch: Epoch) {
-        if let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.epoch == epoch && !tenure.has_ended)
-        {
-            tenure.has_ended = true;
+        if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch && !term.has_ended) {
+            term.has_ended = true;
             self.fences.clear();
             self.sender.queue(&ToStore::LeaseEnded { epoch });
         }
@@ -145,26 +144,26 @@ impl Seat {
 
     /// Tells the store what has become of its transactions, and sends all that is queued.
     pub(super) fn bring_up_to_date(&mut self, core: &Core, now: Time) {
-        if let Some(Tenure { epoch, told, .. }) = self.tenure {
+        if let Some(PrimaryTerm { epoch, told, .. }) = self.term {
             let closed = match core.base().closing(epoch) {
                 Closing::Open => None,
                 Closing::At(position) => Some(position),
                 // This node has skipped over the closing, so it can give no verdict at all.
                 Closing::Forgotten => {
                     self.end_lease(epoch);
-                    self.tenure = None;
+                    self.term = None;
                     return self.sender.flush();
                 }
             };
-            let news = (closed.unwrap_or(core.base().tip.position), core.successor(now));
+            let news = (closed.unwrap_or(core.base().tip.position), core.successor_applied(now));
             if news != told
-                && self.tell_if_heard(&ToStore::Chosen { epoch, through: news.0, successor: news.1 })
+                && self.send_unless_backlogged(&ToStore::Chosen { epoch, through: news.0, successor: news.1 })
             {
-                self.tenure.iter_mut().for_each(|tenure| tenure.told = news);
+                self.term.iter_mut().for_each(|term| term.told = news);
             }
             if let Some(at) = closed {
                 self.end_lease(epoch);
-                self.tenure = None;
+                self.term = None;
                 self.sender.queue(&ToStore::Closed { epoch, at });
             }
         }
@@ -180,12 +179,12 @@ impl Seat {
         }
     }
 
-    fn tell_if_heard(&self, message: &ToStore) -> bool {
-        let is_heard = self.sender.backlog() < MAX_BACKLOG;
-        if is_heard {
+    fn send_unless_backlogged(&self, message: &ToStore) -> bool {
+        let has_room = self.sender.backlog() < MAX_BACKLOG;
+        if has_room {
             self.sender.queue(message);
         }
-        is_heard
+        has_room
     }
 }
 

@@ -3,13 +3,13 @@
 use synod_types::planted::{self, Bug};
 use synod_types::{Durable, Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness, Write};
 
-use crate::confirm::Asking;
+use crate::confirm::PendingReads;
 use crate::disk::Disk;
-use crate::election::{Candidate, Survey, Turn};
-use crate::follower::Following;
+use crate::election::{Candidate, ElectionTimer, Survey};
+use crate::follower::FollowerState;
 use crate::leader::Leader;
+use crate::leader_lease::LeaderLease;
 use crate::log::Log;
-use crate::loyalty::Loyalty;
 use crate::retention::Retained;
 use crate::store::LocalStore;
 use crate::witness::Witnesses;
@@ -59,12 +59,12 @@ pub struct Core {
     pub(crate) disk: Disk,
     pub(crate) saved: Saved,
     pub(crate) state: State,
-    pub(crate) following: Following,
-    pub(crate) loyalty: Loyalty,
-    pub(crate) turn: Turn,
+    pub(crate) follower: FollowerState,
+    pub(crate) leader_lease: LeaderLease,
+    pub(crate) election_timer: ElectionTimer,
     pub(crate) witnesses: Witnesses,
     pub(crate) store: LocalStore,
-    pub(crate) asking: Asking,
+    pub(crate) reads: PendingReads,
     pub(crate) retained: Retained,
     pub(crate) headroom: Headroom,
     /// How far refused messages have widened what is [plausible](Self::is_plausible).
@@ -94,13 +94,13 @@ impl Core {
             disk: Disk::new(reached, now),
             saved: Saved::default(),
             state: if verified { State::Follower } else { State::Surveying(Survey::new(now)) },
-            following: Following::default(),
-            loyalty: Loyalty::none(now),
-            // Two beats, to hear of a leader before looking for one.
-            turn: Turn::new(now + 2 * config.heartbeat()),
+            follower: FollowerState::default(),
+            leader_lease: LeaderLease::none(now),
+            // Two heartbeats, to hear of a leader before looking for one.
+            election_timer: ElectionTimer::new(now + 2 * config.heartbeat()),
             witnesses: Witnesses(durable.witnesses),
             store: LocalStore::default(),
-            asking: Asking::default(),
+            reads: PendingReads::default(),
             retained: Retained::default(),
             headroom: Headroom::UNLIMITED,
             stretched: 0,
@@ -121,17 +121,17 @@ impl Core {
             return;
         }
         let Envelope { from, message, .. } = envelope;
-        self.turn.highest_seen = self.turn.highest_seen.max(from.reached.promised);
+        self.election_timer.highest_seen = self.election_timer.highest_seen.max(from.reached.promised);
         let (peer, my_nonce) = (from.node.member, self.me.nonce);
         self.notice_force(&message);
         match message {
             Message::Survey => self.handle_survey(now, from),
-            Message::Fetch { epoch, held } => self.handle_fetch(from, epoch, held),
+            Message::Fetch { epoch, hint } => self.handle_fetch(from, epoch, hint),
             Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
                 self.handle_surveyed(from, promised, summary, unverified);
             }
-            Message::Fetched { epoch, nonce, piece } if nonce == my_nonce => {
-                self.handle_fetched(now, peer, epoch, piece);
+            Message::Fetched { epoch, nonce, slice } if nonce == my_nonce => {
+                self.handle_fetched(now, peer, epoch, slice);
             }
             Message::Prepare { epoch, vacant, forced: true } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
@@ -140,13 +140,13 @@ impl Core {
             // Everything below is a vote of some kind, or leads to one.
             _ if !self.verified => self.survey_stranger(peer),
             Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
-            Message::Willing { summary } => self.handle_willing(from, summary),
+            Message::ProbeGranted { summary } => self.handle_probe_granted(from, summary),
             Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
             Message::Accept(accept) => self.handle_accept(now, peer, accept),
-            Message::Beat(beat) => self.handle_beat(now, peer, beat),
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(now, peer, heartbeat),
             Message::Ack(ack) => self.handle_ack(now, from, ack),
-            Message::Reject { epoch, attempt, held } => self.handle_reject(now, from, epoch, attempt, held),
-            Message::Outranked { promised } => self.handle_outranked(now, promised),
+            Message::Reject { epoch, attempt, hint } => self.handle_reject(now, from, epoch, attempt, hint),
+            Message::Preempted { promised } => self.handle_preempted(now, promised),
             Message::Confirm { ticket } => self.handle_confirm(peer, from.nonce, ticket),
             Message::Confirmed { nonce, ticket, position } if nonce == my_nonce => {
                 self.handle_confirmed(ticket, position);
@@ -167,8 +167,8 @@ impl Core {
 
     /// That member's log node is known not to be running, so its lease need not be waited out.
     pub fn handle_peer_down(&mut self, now: Time, member: MemberId) {
-        if self.loyalty.leader == Some(member) {
-            self.loyalty.end(now);
+        if self.leader_lease.leader == Some(member) {
+            self.leader_lease.end(now);
         }
     }
 
@@ -177,10 +177,10 @@ impl Core {
         if self.disk.has_synced(self.identity_saved) {
             self.poll_survey(now);
             self.poll_election(now);
-            self.poll_asking(now);
+            self.poll_reads(now);
             self.poll_leader(now);
             // A leader that has just resigned, or a candidate that stood back, may be due to stand.
-            self.poll_turn(now);
+            self.poll_election_timer(now);
             self.poll_follower(now);
             self.poll_saved(now);
         }
@@ -200,7 +200,7 @@ impl Core {
             State::Candidate(candidate) => Some(candidate.deadline()),
             State::Leader(leader) => Some(leader.deadline()),
         };
-        [state, self.asking.deadline()].into_iter().flatten().fold(self.saved.due, Time::min)
+        [state, self.reads.deadline()].into_iter().flatten().fold(self.saved.due, Time::min)
     }
 
     pub(crate) fn member(&self) -> MemberId {
@@ -208,22 +208,22 @@ impl Core {
     }
 
     /// What this node says of itself.
-    pub(crate) fn account(&self) -> Witness {
+    pub(crate) fn own_witness(&self) -> Witness {
         Witness { reached: self.disk.durable(), ..self.me }
     }
 
     pub(crate) fn send(&mut self, to: MemberId, message: Message) {
-        let envelope = Envelope { from: self.account(), witnesses: Vec::new(), message };
+        let envelope = Envelope { from: self.own_witness(), witnesses: Vec::new(), message };
         self.out.push(Output::Send { to, envelope });
     }
 
     pub(crate) fn send_with_witnesses(&mut self, to: MemberId, message: Message) {
         let witnesses = self.witnesses.for_peer(to, self.log.membership());
-        let envelope = Envelope { from: self.account(), witnesses, message };
+        let envelope = Envelope { from: self.own_witness(), witnesses, message };
         self.out.push(Output::Send { to, envelope });
     }
 
-    pub(crate) fn tell(&mut self, event: Event) {
+    pub(crate) fn emit(&mut self, event: Event) {
         self.out.push(Output::Event(event));
     }
 
@@ -231,13 +231,13 @@ impl Core {
     pub(crate) fn promise(&mut self, now: Time, epoch: Epoch) {
         self.promised = epoch;
         self.owed_promise = None;
-        self.following = Following::default();
+        self.follower = FollowerState::default();
         self.save(now);
-        self.disk.vouch(Mark { promised: epoch, slot: Slot(0) });
+        self.disk.mark_when_synced(Mark { promised: epoch, slot: Slot(0) });
     }
 
     /// Stops leading or standing, if it was.
-    pub(crate) fn stand_down(&mut self, now: Time, reason: Reason) {
+    pub(crate) fn step_down(&mut self, now: Time, reason: Reason) {
         match self.state {
             State::Leader(_) => self.resign(now, reason),
             State::Candidate(_) if self.verified => self.state = State::Follower,
@@ -255,12 +255,12 @@ impl Core {
     }
 
     pub(crate) fn save(&mut self, now: Time) -> WriteId {
-        let durable = self.snapshot(now);
+        let durable = self.state_to_save(now);
         self.disk.write(Write::Save(durable))
     }
 
     /// The state, for a write that is about to save it.
-    pub(crate) fn snapshot(&mut self, now: Time) -> Box<Durable> {
+    pub(crate) fn state_to_save(&mut self, now: Time) -> Box<Durable> {
         let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
         self.saved = Saved {
             chosen: base.slot,

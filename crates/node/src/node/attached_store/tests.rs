@@ -15,7 +15,7 @@ const REPORT: Report =
 /// A cluster whose primary is A, A's seat, and the store's end of the connection.
 struct Story {
     cluster: Cluster,
-    seat: Seat,
+    attached: AttachedStore,
     store: Receiver,
     epoch: Epoch,
 }
@@ -33,35 +33,35 @@ impl Story {
         let mut cluster = Cluster::led_by_a(3, Cluster::config());
         // From here on only the seat speaks for A's store.
         cluster.machine(A).store = None;
-        let (seat, epoch) =
-            (Seat::new(1, node.into_connection().sender, cluster.now), cluster.core(A).promised());
-        Self { cluster, seat, store: store.unwrap().receiver, epoch }
+        let (attached, epoch) =
+            (AttachedStore::new(1, node.into_connection().sender, cluster.now), cluster.core(A).promised());
+        Self { cluster, attached, store: store.unwrap().receiver, epoch }
     }
 
     async fn granted() -> Self {
         let mut story = Self::attached().await;
         let (epoch, tip) = (story.epoch, Tip::default());
         story.says(FromStore::Report(REPORT));
-        story.cluster.step(A, |core, now| story.seat.grant(core, now, epoch, tip));
+        story.cluster.step(A, |core, now| story.attached.grant(core, now, epoch, tip));
         let granted = [ToStore::Headroom(Headroom::UNLIMITED), ToStore::Granted { epoch, tip }];
         assert_eq!(story.told().await[..2], granted);
         story
     }
 
     fn says(&mut self, message: FromStore) {
-        self.cluster.step(A, |core, now| self.seat.handle(core, now, message));
+        self.cluster.step(A, |core, now| self.attached.handle(core, now, message));
     }
 
     fn append(&mut self) -> Result<(), TurnedAway> {
         let batch = self.cluster.sequence(A, b"a payment");
-        self.cluster.step(A, |core, now| self.seat.append(core, now, &batch))
+        self.cluster.step(A, |core, now| self.attached.append(core, now, &batch))
     }
 
     /// All that the store is told since the last call.
     async fn told(&mut self) -> Vec<ToStore> {
         const END: ToStore = ToStore::Attached { attachment: 0, lease: Duration::ZERO };
-        self.seat.bring_up_to_date(self.cluster.core(A), self.cluster.now);
-        self.seat.sender.post(&END);
+        self.attached.bring_up_to_date(self.cluster.core(A), self.cluster.now);
+        self.attached.sender.post(&END);
         let mut told = Vec::new();
         loop {
             match self.store.recv().await.unwrap() {
@@ -149,12 +149,12 @@ async fn a_store_stands_only_while_it_holds_no_lease() {
     story.says(FromStore::Stand(true));
     assert!(!story.stands());
 
-    story.seat.end_lease(story.epoch);
+    story.attached.end_lease(story.epoch);
     story.says(FromStore::Stand(true));
     assert!(story.stands());
     story.says(FromStore::Stand(false));
     assert!(!story.stands());
-    assert_eq!(story.seat.report(), Some(REPORT));
+    assert_eq!(story.attached.report(), Some(REPORT));
 }
 
 /// Only the primary of an ID's epoch can say that the ID will never be sequenced.
@@ -162,8 +162,8 @@ async fn a_store_stands_only_while_it_holds_no_lease() {
 async fn a_fence_is_answered_by_the_holder_of_its_epoch_or_not_at_all() {
     let mut story = Story::granted().await;
     let (epoch, other) = (story.epoch, story.epoch.next_for(A));
-    let mut foreign = story.seat.fence(TxnId { epoch: other, number: 1 }, None);
-    let [mut first, mut second] = [1, 2].map(|number| story.seat.fence(TxnId { epoch, number }, None));
+    let mut foreign = story.attached.fence(TxnId { epoch: other, number: 1 }, None);
+    let [mut first, mut second] = [1, 2].map(|number| story.attached.fence(TxnId { epoch, number }, None));
     let [ToStore::Fence { question, .. }, ToStore::Fence { .. }] = story.told().await[..] else {
         panic!("the store is asked about its own epoch's two IDs");
     };
@@ -171,12 +171,12 @@ async fn a_fence_is_answered_by_the_holder_of_its_epoch_or_not_at_all() {
     assert_eq!(first.try_recv(), Ok(Position(7)));
 
     // Fences whose askers have given up are swept away, and those that are awaited stay.
-    (0..2000).for_each(|number| drop(story.seat.fence(TxnId { epoch, number }, None)));
+    (0..2000).for_each(|number| drop(story.attached.fence(TxnId { epoch, number }, None)));
     story.told().await;
-    story.seat.end_lease(other);
+    story.attached.end_lease(other);
     assert_eq!(second.try_recv(), Err(oneshot::error::TryRecvError::Empty));
-    story.seat.end_lease(epoch);
-    story.seat.end_lease(epoch);
+    story.attached.end_lease(epoch);
+    story.attached.end_lease(epoch);
     assert_eq!(story.told().await, [ToStore::LeaseEnded { epoch }]);
     for dropped in [&mut foreign, &mut second] {
         assert_eq!(dropped.try_recv(), Err(oneshot::error::TryRecvError::Closed));
@@ -187,8 +187,8 @@ async fn a_fence_is_answered_by_the_holder_of_its_epoch_or_not_at_all() {
 async fn the_store_hears_of_a_refusal_and_of_a_request_to_hand_over() {
     let mut story = Story::granted().await;
     let (epoch, reason, batch) = (story.epoch, TurnedAway::Overloaded, story.cluster.sequence(A, b""));
-    story.seat.turn_away(&batch, reason);
-    story.seat.ask_to_hand_over();
+    story.attached.turn_away(&batch, reason);
+    story.attached.ask_to_hand_over();
     let refusal = ToStore::TurnedAway { epoch, after: Position(0), through: Position(1), reason };
     assert_eq!(story.told().await, [refusal, ToStore::HandOver { epoch }]);
 }
