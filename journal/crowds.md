@@ -24,7 +24,7 @@ change of authority, slows a caller without refusing it, and a misconfigured one
 Each identity has its own quota of connections. Routers are served off the consensus thread, without the 128 KiB read
 buffer, and share 500 heartbeats a second; a change of primary still reaches each at once.
 
-A knock takes a round trip, and only 512 callers may be waiting to knock. At first the oldest was dropped to make room,
+Pre-authentication takes a round trip, and only 512 callers may be waiting in it. At first the oldest was dropped to make room,
 so 20,000 silent connections a second would have kept out any member more than 25 ms away. Now the address that holds most
 places loses one. A flood from hundreds of addresses, or from the member's own, can still do it. The figures below were
 measured before that change.
@@ -34,7 +34,7 @@ A removed member keeps the secret until the authority is replaced, so its handsh
 ## The SQL port was the worst
 
 I had looked only at the cluster's own ports, and added the SQL port to the benchmark for completeness. A flood there left a
-twentieth of the payments. SQL clients have no secret to knock with. Pacing by address would let a stranger behind a router
+twentieth of the payments. SQL clients have no secret to answer with. Pacing by address would let a stranger behind a router
 keep real clients from logging in. So those handshakes run on one thread with a niceness of 10.
 
 ## Numbers

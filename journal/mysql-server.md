@@ -49,6 +49,6 @@ to try; we did not.
 
 ## Logins that hang
 
-Connections that have not logged in hold no session's place. They wait in a lobby of 4,096, and when it
-is full those older than a second are put out. Putting out the oldest at once is simpler, but after a
-failover thousands of real clients arrive together and would put each other out.
+Connections that have not logged in hold no session's place. Up to 4,096 such logins may be pending,
+and at that limit those older than a second are evicted. Evicting the oldest at once is simpler, but after a
+failover thousands of real clients arrive together and would evict each other.

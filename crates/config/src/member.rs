@@ -346,8 +346,8 @@ impl StoreConfig {
     }
 }
 
-/// Below 100 ms, renewals (twenty a period) would be due about as often as timers tick.
-/// Whether a cluster can work with this lease period.
+/// Checks that a cluster can work with this lease period. Below 100 ms, renewals (twenty a period) would
+/// be due about as often as timers tick.
 pub fn check_lease(lease: Duration) -> Result<(), String> {
     if (Duration::from_millis(100)..=Duration::from_secs(60)).contains(&lease) {
         return Ok(());

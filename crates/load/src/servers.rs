@@ -1,4 +1,5 @@
-//! Reaching whichever server takes writes, and running errands there that outlast a failover.
+//! Finds whichever server takes writes, and runs set-up and checking statements there, through any
+//! failover.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,4 +1,4 @@
-//! One connection's life: log in, answer requests in order, close.
+//! Serves one connection: it logs the client in, answers its requests in order, and closes.
 
 use std::future::poll_fn;
 use std::net::IpAddr;
@@ -60,7 +60,8 @@ pub async fn run(
     id: u32,
     mut pending_login: PendingLogin,
 ) {
-    // Boxed, so that an open connection does not carry the room that a TLS handshake needs.
+    // The future is boxed, so that an open connection does not keep the memory that a TLS handshake
+    // needs.
     let opened = pending_login.run(Box::pin(open(shared.clone(), socket, host, id))).await;
     drop(pending_login);
     let Some(Some(mut connection)) = opened else { return };
@@ -69,12 +70,14 @@ pub async fn run(
             break end;
         }
     };
-    // The session's locks, and its hold on the store, go before the client is waited for.
+    // The session's locks and its hold on the store are released first, because the client may be slow to
+    // read.
     let Connection { mut link, client, session, statements, _permit: permit, .. } = connection;
     drop((client, session, statements));
     let said = link.conclude(end).await;
     drop(permit);
-    // With no room to wait, the socket is just closed, and its client may miss the last answers.
+    // If too many sockets are waiting to close already, this one is closed at once, and its client may
+    // miss the last answers.
     if said.is_ok()
         && let Ok(_room) = shared.closing.try_acquire()
     {
@@ -127,7 +130,8 @@ impl Connection {
             self.answer(&request.payload).await?;
         }
 
-        // Nothing is sent until the rest is in, or a client that retries would never let us finish.
+        // The session must close. Read all that the client has sent before answering any of it, or a
+        // client that retries at each error would keep the connection open for ever.
         self.link.gather().await;
         loop {
             self.link.flush().await?;
@@ -233,8 +237,8 @@ impl Connection {
     }
 }
 
-/// Polls `event` once, so that this task is woken when it happens. Waiting for it afresh around
-/// every request would have all sessions take turns at one lock.
+/// Polls `event` once, so that this task is woken when it happens. Waiting for it afresh around every
+/// request would make all sessions contend for one lock.
 async fn subscribe(mut event: Pin<&mut impl Future>) {
     let once = poll_fn(|context| Poll::Ready(event.as_mut().poll(context).is_ready()));
     tokio::task::coop::unconstrained(once).await;

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use synod_telemetry::{Counter, Metrics};
 
-/// Shorter than a full lobby keeps a login, so that the client gets its error.
+/// How long a refusal is delayed. It is less than a pending login is kept when there are too many, so
+/// that the client gets its error.
 const DELAY: Duration = Duration::from_millis(500);
 
 /// A stranger must not be able to fill the disk, or push other lines out of the log's queue.
@@ -27,7 +28,7 @@ impl Denials {
         Self { count, recent: Mutex::new((Instant::now(), 0)) }
     }
 
-    /// Returns when the client may be told.
+    /// Counts and logs a failed login, and returns after the delay, when the client may be told.
     pub async fn deny(&self, user: &str, host: IpAddr) {
         self.count.inc();
         if self.may_log() {

@@ -18,8 +18,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A pause this long means that nothing more is queued at the client or in the router.
 const QUIET: Duration = Duration::from_millis(2);
 
-/// Bounds on taking in the last requests, for a client that never pauses. The bytes are more than
-/// the socket buffers at both ends hold.
+/// These bound the reading of a closing session's last requests, in case its client never pauses. The
+/// bytes are more than the socket buffers at both ends hold.
 const GATHER_TIME: Duration = Duration::from_secs(1);
 const GATHER_BYTES: usize = 16 << 20;
 
@@ -47,12 +47,12 @@ impl From<ServerError> for End {
 }
 
 pub struct Link {
-    /// Declared before the stream, so that it is dropped first.
+    /// This is declared before the stream, so that it is dropped first.
     socket_guard: SocketGuard,
     pub stream: Stream,
     pub inbox: Inbox,
     pub outbox: Outbox,
-    /// For the request being served, and any that have arrived behind it.
+    /// The memory charged for the request being served, and for any that have arrived behind it.
     received: Charge,
     unsent: Charge,
 }
@@ -66,7 +66,7 @@ impl Link {
     /// From now on the buffers count against `session`'s memory, and it can be disconnected.
     pub fn attach(&mut self, session: &Session) {
         // SAFETY: the stream is replaced only before a login. From here on it is closed only along
-        // with this link or by `hang_up`, and both drop the loan first.
+        // with this link or by `hang_up`, and both drop the guard first.
         session.attach(unsafe { self.socket_guard.share(self.stream.socket()) });
         (self.received, self.unsent) = (session.charge(), session.charge());
     }
@@ -138,7 +138,7 @@ impl Link {
         self.outbox.packet(|out| error.encode(out));
     }
 
-    /// Sends the last words, if the client is there to hear them.
+    /// Sends the final answers or the error, unless the client has gone.
     pub async fn conclude(&mut self, end: End) -> Result<(), End> {
         match end {
             End::Gone => return Err(end),
@@ -153,7 +153,7 @@ impl Link {
         self.stream.hang_up().await;
     }
 
-    /// Ends a login that came to nothing.
+    /// Closes a connection whose login failed. It always returns `None`, for the caller to pass on.
     pub async fn close<T>(mut self, end: End) -> Option<T> {
         self.conclude(end).await.ok()?;
         self.hang_up().await;

@@ -18,7 +18,8 @@ use crate::errors;
 use crate::link::{End, Link};
 use crate::server::Shared;
 
-/// All that a stranger can make us buffer. A login is a few hundred bytes.
+/// The most that a client can make the server buffer before it has logged in. A login is a few hundred
+/// bytes.
 const MAX_LOGIN_BYTES: usize = 16 << 10;
 
 /// Who is connected, and on what terms. It outlasts a change of user.
@@ -93,7 +94,7 @@ impl Client {
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;
         } else if let Some(database) = &self.shared.default_database {
-            // The default need not exist yet: someone has to log in to create it.
+            // The default database need not exist yet, since someone has to log in to create it.
             let _ = session.use_database(database.as_bytes()).await;
         }
         if self.admission.is_over() {

@@ -11,7 +11,7 @@ use rustix::net::{Shutdown, shutdown};
 use synod_sql::ClientSocket;
 use tokio::net::TcpStream;
 
-/// A loan of a socket, which ends when this is dropped.
+/// Shares a socket with other threads, until it is dropped.
 #[derive(Default)]
 pub struct SocketGuard(Arc<Socket>);
 
@@ -21,7 +21,7 @@ struct Socket(Mutex<Option<RawFd>>);
 impl SocketGuard {
     /// # Safety
     ///
-    /// The loan must be dropped before `socket` is closed.
+    /// The guard must be dropped before `socket` is closed.
     pub unsafe fn share(&self, socket: &TcpStream) -> Arc<dyn ClientSocket> {
         *self.0.0.lock() = Some(socket.as_raw_fd());
         self.0.clone()
@@ -37,7 +37,8 @@ impl Drop for SocketGuard {
 impl Socket {
     fn with<T>(&self, action: impl FnOnce(BorrowedFd<'_>) -> T) -> Option<T> {
         let shared = self.0.lock();
-        // SAFETY: the socket stays open until the loan ends, which cannot happen while the lock is held.
+        // SAFETY: the socket stays open until the guard is dropped, which cannot finish while the lock is
+        // held.
         shared.map(|socket| action(unsafe { BorrowedFd::borrow_raw(socket) }))
     }
 }

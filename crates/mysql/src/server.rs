@@ -19,7 +19,7 @@ use crate::{connection, tls};
 /// How long a server that is stopping waits for its sessions to give their last answers.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
-/// Sockets that may wait to be closed, even where sessions are few.
+/// At least this many sockets may wait to be closed, even where few sessions are allowed.
 const MANY_CLOSING: usize = 1024;
 
 /// Each member numbers its connections in a range of its own, so that a `KILL` which a failover sends
@@ -44,15 +44,17 @@ pub(crate) struct Shared {
     pub replica: Replica,
     pub tls: Option<tls::Handshaker>,
     pub require_tls: bool,
-    /// With none, anyone may log in. The configuration allows that only on loopback.
+    /// Who may log in. If the list is empty anyone may, which the configuration allows only on loopback.
     pub users: Vec<User>,
     pub default_database: Option<String>,
     pub sessions: Sessions,
     /// One permit for each session that may still be opened.
     pub permits: Arc<Semaphore>,
-    /// A read-only user's session on a primary needs one of these too, so that payments find places.
+    /// A read-only user's session on a primary needs one of these too, so that readers cannot use up the
+    /// connections that payments need.
     pub read_only_permits: Arc<Semaphore>,
-    /// Everybody but an administrator needs one of these, so that the others' sessions can be killed.
+    /// Everybody but an administrator needs one of these, so that an administrator can always log in and
+    /// kill other sessions.
     pub ordinary_permits: Arc<Semaphore>,
     /// One permit for each ended session whose socket may wait for its client to close it.
     pub closing: Semaphore,

@@ -35,9 +35,11 @@ struct Statement {
 #[derive(Default)]
 struct LongData {
     by_parameter: BTreeMap<usize, Vec<u8>>,
-    /// A piece has no answer of its own, so its fault is reported by the execution.
+    /// The protocol has no answer to a piece, so an error in one is kept here and reported by the
+    /// execution.
     fault: Option<ServerError>,
-    /// Likewise a want of memory, which also ends the transaction, and so goes through the session.
+    /// A lack of memory is kept in the same way. It also ends the transaction, so it is reported through
+    /// the session.
     refusal: Option<synod_sql::Error>,
     charge: Option<Charge>,
 }
@@ -147,7 +149,8 @@ impl Statements {
         }
     }
 
-    /// Closes all. Their numbers are not given out again, so a stale one cannot run another's SQL.
+    /// Closes all statements. Their numbers are not given out again, so a stale number cannot run another
+    /// statement's SQL.
     pub fn clear(&mut self) {
         *self = Self { last_id: self.last_id, ..Self::default() };
     }

@@ -41,7 +41,8 @@ impl Handshaker {
         let runtime = Builder::new_current_thread().build().expect("such a runtime needs no resources");
         let (thread, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let run = move || {
-            // On Linux this concerns the calling thread only. If it fails, the limit is one core.
+            // On Linux this affects the calling thread only. If it fails, handshakes are still limited to
+            // one core.
             let _ = rustix::process::nice(NICENESS);
             runtime.block_on(stopped)
         };
@@ -53,7 +54,7 @@ impl Handshaker {
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        // A set, so that the handshake ends when the login is given up.
+        // A `JoinSet` aborts its task when dropped, so the handshake ends when the login is given up.
         let mut task = JoinSet::new();
         task.spawn_on(self.tls.accept(socket), &self.thread);
         task.join_next().await.expect("one was spawned")?

@@ -142,7 +142,8 @@ fn is_identity(name: &str) -> bool {
     name.to_ascii_lowercase().ends_with(".synod")
 }
 
-/// Not the library's default of P-384, with which each end of a handshake takes 4 ms of CPU.
+/// Makes a key. The library's default of P-384 is not used, because each end of a handshake would take 4
+/// ms of CPU.
 fn new_key() -> Result<KeyPair, Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable("new key"))
 }

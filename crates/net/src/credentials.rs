@@ -151,7 +151,8 @@ impl Credentials {
         Some(self.trust.as_ref()?.lock().tls.clone())
     }
 
-    /// Decides on a peer whose certificate TLS has verified, and keeps watch over its connection.
+    /// Lets in a peer whose certificate TLS has verified, unless it is revoked. The connection is
+    /// recorded, so that a later revocation can cut it.
     pub(crate) fn admit(&self, peer: Identity, shown: Details, socket: &Socket) -> Result<(), String> {
         let Some(mut trust) = self.trust.as_ref().map(|trust| trust.lock()) else { return Ok(()) };
         trust.judge(peer, &shown)?;

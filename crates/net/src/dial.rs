@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 
 use crate::{Connection, Credentials, Error, Identity, Purpose, connection, handshake};
 
-/// A tenth of the default lease. Earlier attempts stay alive, so a slower link still connects.
+/// How often a dial starts a new attempt: a tenth of the default lease. Earlier attempts stay alive, so a
+/// slower link still connects.
 const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
 
 /// Calls `address` (`host:port`), where `member`, or else any member, must be listening.
@@ -47,7 +48,7 @@ pub async fn dial<P: Purpose>(
     }
 }
 
-/// What `address` stands for, provided that these credentials are good enough to go there.
+/// Resolves `address`. Credentials without TLS are refused for anything but loopback.
 pub(crate) async fn resolve(credentials: &Credentials, address: &str) -> Result<Vec<SocketAddr>, Error> {
     let found: Vec<_> = lookup_host(address)
         .await

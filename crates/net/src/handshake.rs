@@ -2,8 +2,8 @@
 //!
 //! 1. Each sends a fixed preamble in the clear, so that a wrong port, version or TLS setting gets
 //!    a plain explanation instead of a TLS alert.
-//! 2. Unless both are without TLS: the caller answers a [knock](crate::preauth)'s challenge, which came
-//!    with the listener's preamble, and goes straight on to TLS.
+//! 2. Unless both are without TLS: the caller answers the [pre-authentication](crate::preauth) challenge,
+//!    which came with the listener's preamble, and goes straight on to TLS.
 //! 3. The caller sends a [`Hello`] and its [`Purpose`]; the listener answers with its own `Hello`
 //!    or a refusal.
 

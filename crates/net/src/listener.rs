@@ -1,9 +1,9 @@
-//! Accepting connections, such that no crowd takes what the members need.
+//! Accepts connections in such a way that no flood of callers can starve the members.
 //!
-//! - **Time.** Handshakes run on a thread of their own. Those of routers and of strangers are paced,
-//!   each in a [`Queue`] that a cheap [knock](crate::preauth) chooses, and members never wait for either.
-//! - **Places.** When too many handshakes hang, the address that has most loses its *oldest*. So a
-//!   prompt caller gets in, and so does a distant one unless it shares its address with the crowd.
+//! - **Time.** Handshakes run on a thread of their own. Those of routers and of strangers are paced, each
+//!   in a [`Queue`] that [pre-authentication](crate::preauth) chooses, and members never wait for either.
+//! - **Pending handshakes.** When too many handshakes hang, the address that has most loses its *oldest*.
+//!   So a prompt caller gets in, and so does a distant one unless it shares its address with the crowd.
 //! - **Descriptors.** Each identity has its own quota of open connections, and all that routers and
 //!   strangers can hold stays well below the process's limit.
 
@@ -29,8 +29,8 @@ use crate::{Caller, Credentials, Error, Identity, Purpose, connection};
 /// The kernel's queue: enough for a burst of routers that all call a restarted node at once.
 const BACKLOG: u32 = 4096;
 
-/// Handshakes under way, before the knock and in each queue after it. What strangers can hold in all
-/// fits in the thousand descriptors that a store keeps for the cluster's own use.
+/// The most handshakes under way before pre-authentication, and in each queue after it. All that
+/// strangers can hold fits in the thousand descriptors that a store keeps for the cluster's own use.
 const MAX_HANDSHAKES: usize = 512;
 
 /// A handshake takes a few hundred microseconds of CPU. So routers get about a quarter of a core
@@ -45,10 +45,11 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 const MAX_ROUTER_CONNECTIONS: usize = 50_000;
 const MAX_CONNECTIONS: usize = 1024;
 
-/// Connections let in but not yet collected. When it is full, their handshakes stay under way.
+/// The most connections that are let in but not yet taken by [`Listener::accept`]. Further ones count as
+/// handshakes under way.
 const MAX_UNCOLLECTED: usize = 16;
 
-/// A misconfigured peer redials ten times a second; one line now and then says it all.
+/// A misconfigured peer redials ten times a second, so refusals are logged no more often than this.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// A port that lets in only callers of this cluster with a permitted [`Purpose`].
@@ -179,8 +180,8 @@ impl Pace {
         })
     }
 
-    /// Runs `handshake` at the next free turn, unless that is too far off. Those that wait take half
-    /// of the places at most, so that none is dropped as the oldest just before its turn.
+    /// Runs `handshake` at the next free turn, unless that is too far off. Waiting handshakes may fill
+    /// only half of the limit, so that none is dropped as the oldest just before its turn.
     fn schedule(&mut self, from: IpAddr, handshake: impl Future<Output = ()> + Send + 'static) {
         let now = Instant::now();
         let turn = self.next_turn.max(now);

@@ -1,4 +1,4 @@
-//! A cheap proof, before TLS, that a caller holds one of the cluster's keys.
+//! Pre-authentication: a cheap proof, before TLS, that a caller holds one of the cluster's keys.
 //!
 //! A TLS handshake costs the listener a signature and a key exchange before it learns anything
 //! about the caller, and a stranger can ask for that by replaying a few bytes. So the listener
@@ -17,7 +17,7 @@ const PEM_LABEL: &str = "SYNOD HANDSHAKE SECRET";
 pub(crate) type Challenge = [u8; 16];
 pub(crate) type Response = [u8; 32];
 
-/// Whose turn a handshake competes with.
+/// The queue in which a handshake waits. It competes only with the others in that queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Queue {
     /// Members and administrators.
@@ -26,8 +26,8 @@ pub(crate) enum Queue {
     Strangers,
 }
 
-/// Members and administrators share one. The routers' is derived from it, so a member can check
-/// both and a router cannot pass for a member.
+/// The secret with which a caller answers the challenge. Members and administrators share one. The
+/// routers' is derived from it, so a member can check both and a router cannot pass for a member.
 pub(crate) struct Secret(Vec<u8>);
 
 impl Secret {

@@ -67,7 +67,7 @@ impl Receiver {
         if size <= frame::LARGE_BYTES {
             return receive.await;
         }
-        // A set, so that cancelling this call ends the task.
+        // A `JoinSet` aborts its task when dropped, so cancelling this call ends the task.
         let mut task = JoinSet::new();
         task.spawn_on(receive, elsewhere);
         task.join_next().await.and_then(Result::ok).unwrap_or(Err(Error::Closed))
@@ -77,7 +77,8 @@ impl Receiver {
         self.buffer.reserve(READ_BYTES);
         match self.stream.read_buf(&mut self.buffer).await {
             Ok(1..) => Ok(()),
-            // A process that dies says no TLS goodbye, and frames show truncation well enough.
+            // A process that dies sends no TLS `close_notify`. That is no error here, because a truncated
+            // frame is noticed anyway.
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
             _ if self.buffer.is_empty() => Err(Error::Closed),
             _ => Err(BadFrame::Truncated.into()),

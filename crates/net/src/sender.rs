@@ -103,7 +103,8 @@ impl Sender {
             return self.queue(&message);
         }
         let frame = spawn_blocking(move || {
-            // With room to spare, so that the frames behind it are added without moving it.
+            // The buffer has room to spare, so that the frames behind this one can be added without
+            // moving it.
             let mut frame = Vec::with_capacity(bytes + frame::LARGE_BYTES);
             frame::encode(&message, &mut frame);
             frame

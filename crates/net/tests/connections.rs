@@ -136,7 +136,7 @@ async fn connections_that_hang_before_logging_in_starve_nobody() {
     tokio::time::timeout(Duration::from_secs(4), call(&credentials, &address)).await.unwrap().unwrap();
 }
 
-/// A knock takes a round trip, in which a flood can open more connections than there are places.
+/// Pre-authentication takes a round trip, in which a flood can open more connections than may be pending.
 #[tokio::test]
 async fn a_flood_does_not_push_out_a_distant_member_before_its_preauth() {
     let authority = Authority::generate(CLUSTER).unwrap();

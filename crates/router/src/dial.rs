@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::Router;
 use crate::route::Route;
 
-/// How often a primary that is not ready yet is tried. Small beside a switchover's pause.
+/// How often a primary that is not ready yet is tried. This adds little to the pause of a switchover.
 const RETRY: Duration = Duration::from_millis(2);
 
 /// A greeting has about a hundred bytes.
@@ -27,7 +27,8 @@ pub struct Upstream {
 }
 
 impl Router {
-    /// Waits for as long as it takes. A store that is frozen is left as soon as the route changes.
+    /// Connects to the primary, waiting for as long as that takes. An attempt on a frozen store is
+    /// abandoned as soon as the route changes.
     pub(crate) async fn dial(&self) -> Upstream {
         let mut routes = self.route.clone();
         loop {

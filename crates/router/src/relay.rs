@@ -1,4 +1,7 @@
-//! One client's session: joined to the primary, relayed byte for byte, and closed.
+//! Relays one client's session to the primary, byte for byte.
+//!
+//! In a failover the session is not moved. The former primary is given a short time to deliver the
+//! outcomes of the commits in flight, and then the connection is closed, so that the client reconnects.
 
 use std::future::pending;
 use std::io;
@@ -16,18 +19,22 @@ use tokio::time::timeout;
 use crate::Router;
 use crate::dial::Upstream;
 
-/// A new connection waits this many lease periods for a primary: a failover and two that fail.
+/// A new connection waits this many lease periods for a primary, which allows for three attempts at a
+/// failover.
 const HOLD_PERIODS: u32 = 3;
 
-/// Well within the time that the door allows a login, so that the client gets the error.
+/// The longest that a new connection waits. It is well within the listener's limit on a login, so that
+/// the client gets the error.
 const MAX_HOLD: Duration = Duration::from_secs(8);
 
-/// A deposed primary's session is closed after silence for this fraction of a lease period. A live
-/// one learns its outcomes when we learn of its successor, and answers at once. A frozen one's
-/// clients lose this much of the quarter period that a failover leaves them.
+/// A session on a deposed primary is closed once the store has been silent for the lease period divided
+/// by this. A store that is alive learns its commits' outcomes when the router learns of its successor,
+/// and answers at once. If the store is frozen, this wait adds to its clients' outage, so it must be a
+/// small part of the quarter of a lease period that a failover has to spare.
 const GRACE_DIVISOR: u32 = 20;
 
-/// However much a deposed primary still has to say. Its own longest wait, by default.
+/// A session on a deposed primary is closed after this long even if answers still flow. It is the longest
+/// that the store itself waits for an outcome, by default.
 const MAX_DRAIN: Duration = Duration::from_secs(5);
 
 /// A buffer starts at a size that holds a payment, and doubles while reads fill it.
@@ -87,7 +94,8 @@ impl Router {
             pending().await
         };
         let answers = async {
-            // The store speaks again only to a client that has tried to log in.
+            // After its greeting the store sends nothing until the client tries to log in, so the
+            // connection counts as a pending login until then.
             let mut more = tokio::select! {
                 more = pending_login.run(answers.read()) => more?,
                 _ = &mut deposed => return Some(()),
@@ -120,7 +128,8 @@ impl Router {
         Some(())
     }
 
-    /// A task of its own watches the route, so that relaying touches nothing that sessions share.
+    /// Returns a channel that fires when `upstream`'s primary is deposed. A separate task watches the
+    /// route, so that relaying touches nothing that sessions share.
     fn when_deposed(&self, &Upstream { member, epoch, .. }: &Upstream) -> oneshot::Receiver<()> {
         let (mut session, deposed) = oneshot::channel();
         let mut routes = self.route.clone();
@@ -146,7 +155,7 @@ impl<'a> Pipe<'a> {
         Self { from, to, buffer: Vec::with_capacity(FIRST_BUFFER_BYTES) }
     }
 
-    /// Whether bytes came, rather than the end. Safe to cancel.
+    /// Reads once, and returns false at the end of the stream. It is safe to cancel.
     async fn read(&mut self) -> bool {
         self.from.read_buf(&mut self.buffer).await.is_ok_and(|bytes| bytes > 0)
     }

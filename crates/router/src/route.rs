@@ -1,4 +1,4 @@
-//! Where the primary is.
+//! Keeps track of which member is the primary.
 //!
 //! Every log node pushes its view on a connection of its own, and the highest epoch wins. Nothing
 //! waits for an answer, so a frozen member delays nobody.
@@ -23,8 +23,9 @@ pub struct Route {
 }
 
 impl Route {
-    /// Whether this ends the sessions that went to `member` in `epoch`. A member that is primary
-    /// again closes its old sessions itself, and may have newer ones that only look old to us.
+    /// Whether this route ends the sessions that went to `member` in `epoch`. It does not if the same
+    /// member is primary again: that member closes its old sessions itself, and a session that we date to
+    /// the old epoch may really belong to the new one.
     pub fn deposes(&self, member: MemberId, epoch: Epoch) -> bool {
         self.epoch > epoch && self.primary.as_ref().is_none_or(|(primary, _)| *primary != member)
     }
@@ -49,8 +50,9 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
             publish.send_replace(route);
         }
-        // The file's addresses stay watched whatever a view says. Otherwise a removed member that
-        // answers first could move all the others away, and the router would never hear of its removal.
+        // The addresses in the router's file stay watched, whatever a view says. Otherwise a removed
+        // member that answers first could give false addresses for all the others, and the router would
+        // never hear of its removal.
         let learned = directory.dialled.iter().map(|(&member, addresses)| (member, addresses.log.clone()));
         let wanted: BTreeSet<_> =
             peers.iter().map(|peer| (peer.id, peer.log.clone())).chain(learned).collect();
@@ -73,7 +75,8 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
 /// What each member's log node last said, by member and address.
 type Watches = BTreeMap<(MemberId, String), watch::Receiver<Option<View>>>;
 
-/// One view for each member, so that a member which answers at two addresses cannot second itself.
+/// Picks one view for each member, so that a member which answers at two addresses is not counted as two
+/// witnesses.
 fn newest_views(watches: &mut Watches) -> Vec<View> {
     let heard = watches
         .iter_mut()
@@ -90,9 +93,11 @@ pub fn agreed_revocations(views: &[View]) -> Revocations {
     Revocations::seconded(&views.iter().map(|view| view.membership.revoked()).collect::<Vec<_>>())
 }
 
-/// Every member heard of, which is nine at most. One that has left stays: it costs a dial now and then.
+/// The addresses of every member that the router has heard of, which is nine at most. A member that has
+/// left is kept, since it costs only a dial now and then.
 pub struct Directory {
-    /// From the router's file, until the membership adds that member or moves it.
+    /// The addresses to dial. They come from the router's file, until the membership adds a member or
+    /// changes its address.
     pub dialled: BTreeMap<MemberId, Addresses>,
     recorded: BTreeMap<MemberId, Addresses>,
 }
@@ -107,7 +112,8 @@ impl Directory {
 
     /// Learns addresses from `views`, and picks the route that they point to.
     pub fn route(&mut self, views: Vec<View>) -> Route {
-        // Within an epoch, naming a primary wins: the greeting shows soon enough if it is one no more.
+        // Within an epoch, a view that names a primary wins. If that member is primary no longer, its
+        // greeting will say so.
         let rank = |view: &&View| (view.epoch, view.primary.is_some(), view.membership.members().len());
         let Some(best) = views.iter().max_by_key(rank) else { return Route::default() };
         for member in best.membership.members() {

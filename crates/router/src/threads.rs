@@ -6,7 +6,7 @@ use std::io;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
-/// Enough for about 150,000 round trips a second, and as many threads as a store has by default.
+/// Eight threads relay about 150,000 round trips a second, and are as many as a store has by default.
 const MAX_THREADS: usize = 8;
 
 /// Runtimes of one thread each, which take sessions in turn. Each starts with its first session.
@@ -22,7 +22,8 @@ impl RelayThreads {
         Self { started: Vec::new(), count, next: 0 }
     }
 
-    /// Moves `socket` to the next thread, and runs `serve` there. Fails if resources have run out.
+    /// Moves `socket` to the next thread in turn, and runs `serve` there. It fails if the process has run
+    /// out of threads or file descriptors.
     pub fn spawn<F>(&mut self, socket: TcpStream, serve: impl FnOnce(TcpStream) -> F) -> io::Result<()>
     where
         F: Future<Output = ()> + Send + 'static,

@@ -141,14 +141,14 @@ pub fn take_point(bytes: &mut &[u8]) -> Point {
     Point { index: bytes.get_u64_le(), key: bytes.get_u64_le() }
 }
 
-/// A point, and where in its segment the next record starts.
+/// A point in the log, with the offset in its segment at which the next record starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
     pub offset: u64,
     pub point: Point,
 }
 
-/// A few places of one segment, in order. It only saves time: any part of it may be missing.
+/// A few locations in one segment, in order. It only saves time, so any part of it may be missing.
 #[derive(Clone, Debug, Default)]
 pub struct SparseIndex(Vec<Location>);
 
@@ -169,7 +169,7 @@ impl SparseIndex {
         self.0.extend_from_slice(&other.0[self.0.len()..]);
     }
 
-    /// The last place before the record that `seek` names.
+    /// The last location before the record that `seek` names.
     pub fn before(&self, seek: Seek) -> Option<Location> {
         self.0[..self.0.partition_point(|location| seek.is_after(location.point))].last().copied()
     }

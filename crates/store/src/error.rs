@@ -16,7 +16,8 @@ pub enum Error {
     /// The transaction was sequenced, and the log's verdict did not arrive in time.
     #[error("the outcome of the transaction is unknown")]
     Unknown(Option<TxnId>),
-    /// It has done least of the transactions in a cycle of waits. The others wait until it is dropped.
+    /// The transaction was picked to break a deadlock, because it has done the least work of those in the
+    /// cycle. The others wait until it is dropped.
     #[error("deadlock")]
     Deadlock,
     /// The row changed after the transaction's snapshot.
@@ -80,7 +81,7 @@ pub enum Error {
 /// Why a store cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// Its files are damaged. None of the damage was served; a peer's checkpoint mends it.
+    /// Its files are damaged. No damaged row was served, and a peer's checkpoint repairs it.
     #[error("the store's files are damaged: {0}")]
     Corrupt(String),
     /// The disk is full or failing, or the folder is in use.

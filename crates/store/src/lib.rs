@@ -1,17 +1,17 @@
 //! A transactional row store whose commits are decided by a log that it never talks to.
 //!
-//! A [`Store`] holds the *chosen* prefix of the log and nothing else. It shows transactions whole
-//! and in log order, whether they come from [`Store::apply`] or from its own [`PrimaryTerm`] as primary.
-//! All that is not chosen yet (locks, open transactions, sequenced versions) belongs to the term
-//! and ends with it, so being deposed never needs an undo.
+//! A [`Store`] holds the *chosen* prefix of the log and nothing else. It shows transactions whole and in
+//! log order, whether they come from [`Store::apply`] or from its own [`PrimaryTerm`] as primary. All
+//! that is not chosen yet (locks, open transactions, sequenced versions) belongs to that term and ends
+//! with it, so being deposed never needs an undo.
 //!
 //! ```text
 //!  Transaction --commit--> sequencer --PrimaryTerm::next_batch--> the log
-//!    |      |                  |                                |
+//!    |      |                  |                                     |
 //!    | lock |                  '------ PrimaryTerm::chosen <---------+
-//!    |      v                                |                  |
-//!    |   row table                           v                  v
-//!    '--read--> Snapshot = chosen layers in memory <---- Store::apply
+//!    |      v                                |                       |
+//!    |   row table                           v                       v
+//!    '--read--> Snapshot = chosen layers in memory <--------- Store::apply
 //!                          + the engine, which a thread writes them to
 //! ```
 //!

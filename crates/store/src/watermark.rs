@@ -54,13 +54,14 @@ impl Watermark {
         all.into_values().for_each(Waker::wake);
     }
 
-    /// Resolves to true at `goal`, or to false if closed short of it.
+    /// Resolves to true when the level reaches `goal`, or to false if the watermark is closed before
+    /// that.
     pub fn reach(&self, goal: Position) -> Reach<'_> {
         Reach { mark: self, goal, queued: None }
     }
 
     fn answer(&self, goal: Position) -> Option<bool> {
-        // In this order, so that a rise just before closing is never missed.
+        // `closed` is read before the level, so that a rise just before closing is never missed.
         let closed = self.is_closed();
         let reached = self.get() >= goal;
         (reached || closed).then_some(reached)

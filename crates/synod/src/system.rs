@@ -18,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// The exception is a part of a SQL statement that touches nothing shared: that costs only its session.
 pub fn abort_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
-        // Through the queue, since a blocked pipe must not keep the process alive.
+        // The message goes through the log queue, since a blocked pipe must not keep the process alive.
         logging::init();
         let thread = std::thread::current();
         let trace = std::backtrace::Backtrace::force_capture();

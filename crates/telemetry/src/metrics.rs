@@ -169,7 +169,7 @@ impl fmt::Debug for Metrics {
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        // A copy, so that a slow computed value never holds the lock.
+        // The list is copied, so that a slow computed value never holds the lock.
         let families = self.families.lock().clone();
         for (name, Family { help, kind, by_labels }) in &families {
             // The library adds this suffix to counters. We spell names in full, so that a search finds them.

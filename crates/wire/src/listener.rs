@@ -1,8 +1,8 @@
-//! Letting clients in and seeing them out.
+//! Accepts MySQL clients, and closes their connections without losing answers.
 //!
-//! Connections that have not logged in wait in a lobby of their own, from which the oldest are put
-//! out to make room. However many of them hang, they hold no session's place and delay a real
-//! login by about [`PATIENCE`] at most.
+//! A connection that has not logged in yet is a *pending login*. These are limited apart from sessions,
+//! and the oldest are evicted to make room. However many of them hang, they do not count against
+//! `max_connections`, and delay a real login by about [`EVICT_AFTER`] at most.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,17 +16,17 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// Places in the lobby, and in the kernel's queue before it: enough for every pool of a busy
-/// cluster to reconnect at once after a failover.
+/// The most pending logins, and also the length of the kernel's queue. It is enough for every pool of a
+/// busy cluster to reconnect at once after a failover.
 const MAX_PENDING: usize = 4096;
 
-/// Nobody is put out sooner than this, so a burst of real logins queues instead.
+/// No login is evicted sooner than this, so a burst of real logins queues instead.
 const EVICT_AFTER: Duration = Duration::from_secs(1);
 
-/// How long a login may take when nobody needs its place. MySQL's `connect_timeout`.
+/// How long a login may take if it is not evicted. This is MySQL's `connect_timeout`.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How often a full lobby is searched for a place.
+/// How often the listener looks for room while it has too many pending logins.
 const RETRY: Duration = Duration::from_millis(2);
 
 /// A client whose machine vanished is noticed, and its locks are freed, after about 20 s.
@@ -43,11 +43,11 @@ const LINGER: Duration = Duration::from_secs(10);
 pub struct ClientListener {
     socket: TcpListener,
     max_pending: usize,
-    /// When each visit began, oldest first. Dropping the sender ends it.
+    /// When each pending login began, oldest first. Dropping the sender evicts it.
     pending: VecDeque<(Instant, oneshot::Sender<()>)>,
 }
 
-/// One connection's place in the lobby.
+/// A connection that has not logged in yet. Drop this once it has.
 #[derive(Debug)]
 pub struct PendingLogin {
     deadline: Instant,
@@ -55,7 +55,7 @@ pub struct PendingLogin {
 }
 
 impl PendingLogin {
-    /// Runs a step of the login. `None` means that the visit took too long or its place is needed.
+    /// Runs a step of the login. `None` means that the login has taken too long or was evicted.
     pub async fn run<T>(&mut self, login: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             outcome = timeout_at(self.deadline, login) => outcome.ok(),
@@ -79,7 +79,7 @@ impl ClientListener {
         })
     }
 
-    /// Lets no more than `places` clients log in at once. The rest wait in the kernel's queue.
+    /// Lets no more than `max_pending` clients log in at once. The rest wait in the kernel's queue.
     pub fn with_max_pending(self, max_pending: usize) -> Self {
         Self { max_pending: max_pending.min(self.max_pending), ..self }
     }
@@ -103,13 +103,14 @@ impl ClientListener {
                     self.pending.push_back((now, evict));
                     return (socket, peer, PendingLogin { deadline: now + LOGIN_TIMEOUT, evicted });
                 }
-                // Most likely out of file descriptors, which the lobby must not hoard.
+                // The process is most likely out of file descriptors, so pending logins must give some
+                // back.
                 Err(_) => self.make_room(0).await,
             }
         }
     }
 
-    /// If `crowd` or more are still logging in, puts out those who have had their time.
+    /// If `threshold` or more logins are pending, evicts those that are older than [`EVICT_AFTER`].
     async fn make_room(&mut self, threshold: usize) {
         self.pending.retain(|(_, pending_login)| !pending_login.is_closed());
         if self.pending.len() >= threshold {

@@ -100,7 +100,8 @@ impl Inbox {
         Ok(None)
     }
 
-    /// Even one pending byte would keep the whole buffer of the packets before it.
+    /// Gives back a large buffer. Otherwise even one pending byte would keep the memory of all the
+    /// packets before it.
     fn shrink(&mut self) {
         self.most_held = self.most_held.max(self.received.len());
         if self.most_held > KEPT_BYTES && self.received.len() < self.most_held / 2 {

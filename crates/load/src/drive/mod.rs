@@ -19,7 +19,7 @@ use crate::tally::{Ledger, Tally};
 use crate::workload::Workload;
 use crate::{Args, LoadReport, Second, block_on};
 
-/// How often a thread that waits for the run to start or end looks.
+/// How often a thread checks whether the run has started or ended.
 const POLL_EVERY: Duration = Duration::from_millis(10);
 
 /// How long all the connections may take to open.

@@ -84,7 +84,7 @@ impl Payer {
         let (worker, limit) = (&*self.worker, self.worker.run.servers.timeout);
         let record = |outcome| worker.outcomes.borrow_mut().set(due.index, outcome);
         let before = worker.outcomes.borrow().get(due.index);
-        // First, because this attempt may be abandoned at any point.
+        // This is recorded before sending, because the attempt may be abandoned at any point.
         record(Outcome::Unknown);
 
         let Err(error) = within(limit, self.send(connection)).await else {

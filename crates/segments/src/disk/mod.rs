@@ -1,6 +1,6 @@
-//! The seam between our files and the disk under them.
+//! The interface between our files and the disk under them, which is either real or simulated.
 //!
-//! It lies at file operations, so that the real formats and the real recovery meet the torn writes
+//! It consists of file operations, so that the real formats and the real recovery meet the torn writes
 //! and lost syncs of the [`SimDisk`].
 
 mod memory;
@@ -55,7 +55,7 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Makes its bytes and its size durable.
     fn sync(&self) -> io::Result<()>;
-    /// What tells it from a copy.
+    /// What tells this file from a copy of it.
     fn identity(&self) -> io::Result<Identity>;
     /// Drops a range from the page cache, so that the next read of it reaches the disk.
     fn uncache(&self, _offset: u64, _length: u64) {}

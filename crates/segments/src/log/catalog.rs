@@ -13,12 +13,14 @@ use crate::{File, Folder, Point, Seek, Span};
 
 #[derive(Clone)]
 pub struct Segment {
-    /// Never reused, so that a late report of damage cannot hit a successor.
+    /// IDs are never reused, so that a late report of damage cannot be taken for one about a later
+    /// segment.
     pub id: u64,
     pub kind: Kind,
     pub span: Span,
     pub bytes: u64,
-    /// In order. Not stored: after a restart it is found again, and its patch is already there.
+    /// The damaged spans, in order. They are not stored: after a restart the damage is found again, and
+    /// any patch for it is still there.
     pub damage: Vec<Span>,
     /// Set while it has no footer, or its name is about to change.
     pub open: Option<(Arc<dyn File>, SparseIndex)>,

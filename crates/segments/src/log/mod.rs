@@ -138,7 +138,7 @@ impl Log {
         self.move_tail(keep.min(self.end()), resume)
     }
 
-    /// Ends the tail at `place`. The new generation is what kills the records beyond it.
+    /// Ends the tail at `location`. Raising the generation is what invalidates the records beyond it.
     fn rewind(&mut self, location: Location) -> io::Result<()> {
         self.commit(Watermark { synced: location, ready: false, ..self.watermark })?;
         self.tail.end = location;

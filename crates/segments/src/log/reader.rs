@@ -39,7 +39,7 @@ pub enum Found {
 /// Reads a log. Going on from where the last read stopped costs no seek.
 pub struct Reader {
     segments: Segments,
-    /// The segment last read, and the place reached in it.
+    /// The segment last read, and the location reached in it.
     cursor: Option<(u64, Location)>,
     uncached: bool,
 }
@@ -129,7 +129,7 @@ impl Reader {
         Ok(Found::Hole)
     }
 
-    /// A place in `segment` shortly before the record wanted.
+    /// A location in `segment` shortly before the record wanted.
     fn start(&self, segment: &Segment, file: &dyn File, from: Seek) -> io::Result<Location> {
         if let Some((id, location)) = self.cursor
             && id == segment.id

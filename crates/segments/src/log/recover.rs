@@ -61,7 +61,8 @@ fn recover_watermark(segments: &Segments) -> io::Result<(Arc<dyn File>, Watermar
     if let Some(file) = folder.open(watermark::NAME)?
         && let Some(watermark) = Watermark::read(&*file, owner)?
     {
-        // It is an old copy if a file that it would have us remove is newer than itself.
+        // The watermark is an old copy if it says to remove a file that is newer than the watermark
+        // itself.
         let doomed = files.iter().filter(|segment| segment.span.after >= watermark.sealed);
         found = (newest_generation(segments, doomed)? <= watermark.generation).then_some((file, watermark));
     }
@@ -118,7 +119,7 @@ fn rewrite(file: &dyn File, from: u64, to: u64) -> io::Result<()> {
     file.sync()
 }
 
-/// What the tail holds.
+/// What a scan of the tail segment found.
 struct TailScan {
     end: Location,
     /// Whether what follows the end was never synced.
@@ -156,7 +157,7 @@ impl TailScan {
                     index.note(scanner.location());
                 }
                 Step::Gap(span) => note_break(&mut scanner, at, Some(span.through))?,
-                // A record of an older generation has been cut.
+                // A record of an older generation was cut off earlier, so it counts as the end.
                 Step::Record(..) | Step::End => break at,
             }
         };

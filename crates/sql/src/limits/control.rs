@@ -1,9 +1,9 @@
-//! One session as others see it: what it is doing, and how to make it stop.
+//! Lets other threads see what a session is doing, and interrupt it.
 //!
-//! An interrupt never gives a false answer about a commit. Whether the commit or the interrupt came
-//! first is decided under one lock. If the interrupt did, nothing is sequenced. If the commit did,
-//! then an interrupt of the statement leaves it to get its verdict, and an interrupt of the session
-//! closes the connection without a word, which every client must take as "outcome unknown".
+//! An interrupt never gives a false answer about a commit. Whether the commit or the interrupt came first
+//! is decided under one lock. If the interrupt did, nothing is sequenced. If the commit did, then an
+//! interrupt of the statement leaves it to learn its outcome, and an interrupt of the session closes the
+//! connection without a word, which every client must take as "outcome unknown".
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -87,9 +87,9 @@ enum Phase {
 
 struct Activity {
     phase: Phase,
-    /// When the current request, or the silence, began.
+    /// When the current request began, or when the session became idle.
     since: Instant,
-    /// When the current statement, or the silence, will have lasted too long.
+    /// When the current statement, or the idle period, times out.
     deadline: Instant,
     request: Vec<u8>,
     database: Option<String>,
@@ -187,7 +187,8 @@ impl Control {
             activity.check()?;
         }
         poll_fn(|context| {
-            // The statement goes first. Once it has given its answer, it is too late to fail it.
+            // The statement is polled before the interrupt is checked, because once it has given its
+            // answer it is too late to fail it.
             if let Poll::Ready(result) = statement.as_mut().poll(context) {
                 return Poll::Ready(result);
             }
@@ -206,7 +207,8 @@ impl Control {
         self.activity.lock().check()
     }
 
-    /// Must succeed before a commit is sequenced.
+    /// Marks the start of a commit, unless the statement was interrupted first. A commit may be sequenced
+    /// only after this has succeeded.
     pub fn begin_commit(&self) -> Result<()> {
         let mut activity = self.activity.lock();
         activity.check().map(|()| activity.phase = Phase::Committing)

@@ -43,7 +43,8 @@ impl Charge {
         Self { session: Some(session), bytes: 0, counted: 0 }
     }
 
-    /// For so few bytes that they are worth counting only if they are kept, by [`grow`](Self::grow).
+    /// A charge that is not counted against the budget yet, because it is small. [`grow`](Self::grow)
+    /// counts it, if the memory is to be kept.
     pub(super) fn uncounted(bytes: usize) -> Self {
         Self { session: None, bytes, counted: 0 }
     }
@@ -58,7 +59,8 @@ impl Charge {
         self.count(bytes, false)
     }
 
-    /// The same, for what a statement holds only a few of at a time: if it is small, it is left out.
+    /// Like [`resize`](Self::resize), but a small amount is not counted. Use it for things of which a
+    /// statement holds only a few at a time.
     pub(crate) fn hold(&mut self, bytes: usize) -> Result<()> {
         self.resize(if bytes > SMALL_BYTES { bytes } else { 0 })
     }

@@ -66,7 +66,7 @@ impl Drop for Registration {
 }
 
 impl Sessions {
-    /// None so far. Their deadlines hold only while [`watch`](Self::watch) runs.
+    /// Starts with no sessions. Deadlines are enforced only while [`watch`](Self::watch) runs.
     pub fn new(limits: Limits, metrics: &Metrics) -> Self {
         let interrupts = |why: Interrupt| {
             let help = "Statements and sessions that were told to stop";

@@ -50,7 +50,7 @@ struct Long {
     session: Arc<Control>,
     core: Option<OwnedSemaphorePermit>,
     charge: Charge,
-    /// Kept here, in case the step passes over the error.
+    /// Why the step was told to stop. It is kept here in case the step ignores the error.
     stopped: Option<Error>,
 }
 

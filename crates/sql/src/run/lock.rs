@@ -10,8 +10,8 @@ use crate::error::Result;
 use crate::limits::{Charge, work};
 use crate::plan::{RowSelection, Scope, Seek, Span};
 
-/// Rows that a pass has locked cannot tear the next, so a third is rare. More than this many are
-/// error 1020.
+/// The most passes that a search makes before it fails with error 1020. Rows that one pass has locked
+/// cannot change under the next, so even a third is rare.
 const MAX_PASSES: usize = 100;
 
 /// What [`lock_rows`] found.
@@ -63,7 +63,8 @@ struct Search<'s> {
 impl Search<'_> {
     async fn run(&mut self, txn: &mut Transaction) -> Result<Locked> {
         if self.seek.spans.iter().any(|span| matches!(span, Span::Range(_))) {
-            // Locked first, these cannot be newer than the scans.
+            // Keys that are named in full are locked first, so that their rows cannot be newer than what
+            // the scans see.
             for span in &self.seek.spans {
                 if let Span::Point(key) = span {
                     consume_budget().await;
@@ -107,7 +108,8 @@ impl Search<'_> {
         Ok((!torn).then_some(locked))
     }
 
-    /// Returns whether it tore the pass.
+    /// Locks the rows that a scan finds, and returns whether one of them had changed, which tears the
+    /// pass.
     async fn lock_scanned(
         &mut self,
         txn: &mut Transaction,

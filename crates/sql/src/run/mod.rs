@@ -21,7 +21,8 @@ use crate::Error;
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         match error {
-            // Without an ID, what is unknown is another's commit. This one was never sequenced.
+            // An unknown outcome without an ID is that of another transaction, whose rows this one saw.
+            // This one was never sequenced, so it is not committed.
             StoreError::NotPrimary | StoreError::Unknown(None) => Self::not_primary("it is safe to retry"),
             StoreError::Unknown(Some(id)) => Self::outcome_unknown(id),
             StoreError::Deadlock => Self::deadlock(),

@@ -75,10 +75,12 @@ impl Session {
             run::write(&mut open.txn, &plan, &slots).await
         };
         match result.await {
-            // This answer promises nothing until the commit, which will wait for all that it rests on.
+            // This answer can be sent at once. It promises nothing until the commit, which waits until
+            // all that the transaction has seen is chosen.
             Ok(counts) if counts.changed > 0 || !open.lasting => Ok(counts),
             Err(error) if error.ends_transaction() => Err(error),
-            // "No such row", "already so" and "duplicate key" are things that the client learns.
+            // "No such row", "nothing changed" and "duplicate key" tell the client about the data, so
+            // they are not sent until that data is chosen.
             result => {
                 if result.is_err() {
                     open.txn.undo_statement();
@@ -129,7 +131,8 @@ impl Session {
                 Ok(commit) => return self.acknowledge(&commit).await.map(|()| Some(commit.position)),
                 Err(refusal) => refusal,
             };
-            // A stale primary's catalog proves nothing.
+            // A deposed primary may not know it yet, and its catalog may be out of date, so confirm that
+            // this one is current.
             self.confirm().await?;
             match (refusal, &mut change) {
                 (StoreError::DatabaseExists(_) | StoreError::TableExists(_), _) if tolerant => {

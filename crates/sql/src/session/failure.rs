@@ -107,9 +107,11 @@ impl Session {
         match stake {
             _ if error.ends_session() => (self.killed, self.state) = (Some(error.clone()), State::Idle),
             Stake::Autocommit => self.spend_id(),
-            // Whatever the reason: the statements sent behind a `BEGIN` would each commit alone.
+            // Any failure of `BEGIN` dooms the transaction, or the statements sent behind it would each
+            // commit alone.
             Stake::Begin => self.doom(error),
-            // There is no half of a payment to protect, and the snapshot is as good as before.
+            // The transaction has written nothing, so no part of it can be lost, and its snapshot is
+            // still valid.
             Stake::Snapshot if error.is_unavailability() => {}
             Stake::Snapshot | Stake::Locks if error.ends_transaction() => self.doom(error),
             // The statement was stopped before it could end the transaction.

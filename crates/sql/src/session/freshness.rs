@@ -15,8 +15,8 @@ use super::Session;
 use super::transaction::{Open, State};
 use crate::error::{Error, Result};
 
-/// Every read on the primary needs one round to a majority. That is no wait for the member to catch
-/// up, so a session that will not wait for locks or positions is still allowed this long for it.
+/// The least time that a read on the primary is allowed for its round trip to a majority. Every such read
+/// needs one, so even a session that has asked not to wait for locks or positions gets this long.
 const PRIMARY_ROUND: Duration = Duration::from_secs(1);
 
 impl Session {
@@ -26,7 +26,7 @@ impl Session {
         self.confirm().await
     }
 
-    /// The same, unless the open transaction already has its snapshot.
+    /// Like [`catch_up`](Self::catch_up), unless the open transaction already has its snapshot.
     pub(super) async fn catch_up_for_snapshot(&self) -> Result<()> {
         let wanted = self.variables.min_position;
         match if let State::Open(open) = &self.state { open.txn.snapshot_position() } else { None } {
@@ -62,7 +62,8 @@ impl Session {
             .await
     }
 
-    /// The wait that follows a statement that locked rows, before its answer.
+    /// Waits until what a locking statement saw is chosen and confirmed to be current. It must finish
+    /// before the statement is answered.
     pub(super) async fn prove(&self, open: &mut Open) -> Result<()> {
         let (settled, confirmed) = tokio::join!(open.txn.settle(), self.confirm());
         settled?;
@@ -71,8 +72,9 @@ impl Session {
         Ok(())
     }
 
-    /// A wait that succeeds after the role has ended proves nothing: the new primary may have
-    /// answered it, or another store than this session's may have got there.
+    /// Runs `wait`, and fails if this member's role ends first. A wait that succeeds after that proves
+    /// nothing, because a new primary may have answered it, or the position may have been reached by a
+    /// store that has replaced this session's.
     async fn while_in_role<T>(
         &self,
         wait: impl Future<Output = std::result::Result<T, WaitError>>,
@@ -91,8 +93,8 @@ impl Session {
         }
     }
 
-    /// The catalog; if `has` finds something missing, the latest one that can be had in time.
-    /// A client that creates a database and connects to a replica should not have to wait between.
+    /// Returns the catalog. If `has` finds something missing in it, this first waits to be up to date, so
+    /// that a client can create a database and at once use it on a replica.
     pub(super) async fn catalog_with(&self, has: impl FnOnce(&Catalog) -> bool) -> Arc<Catalog> {
         if !has(&self.admission.engine().catalog()) {
             // If this fails, the caller reports what is missing, which is true of this member.

@@ -1,7 +1,7 @@
 //! One client's session: its transaction, its variables, and when it may be answered.
 //!
-//! A session belongs to the role that its member had at login, for good. When that role ends the
-//! session tells the truth about the requests that it is still given, and asks to be closed.
+//! A session belongs to the role that its member had at login, for good. When that role ends, the session
+//! still gives a true answer or an error to each request that it is handed, and asks to be closed.
 
 mod change;
 mod failure;
@@ -33,7 +33,7 @@ use crate::syntax::Parser;
 use crate::syntax::ast::{Show, Statement};
 use crate::{Done, Sink, Status, Value};
 
-/// How much of a client's text is looked at outside a step. It is more than any name takes.
+/// The most of a client's text that is read outside a metered step. It is more than any name takes.
 const PEEK_BYTES: usize = 1024;
 
 /// Who is at the other end.
@@ -70,7 +70,8 @@ impl Login {
 pub struct Session {
     replica: Replica,
     admission: Admission,
-    /// The store's, as last seen: all sessions would otherwise share a lock for every statement.
+    /// The store's catalog as last seen. Without this copy, all sessions would share a lock for every
+    /// statement.
     catalog: Arc<Catalog>,
     registration: Registration,
     database: Option<String>,
@@ -329,7 +330,8 @@ impl Session {
             || self.reservation.as_ref().is_some_and(Reservation::is_fenced)
     }
 
-    /// Resolves when the member's role ends. One of these serves the session's whole life.
+    /// Resolves when the member's role ends. Call it once, and keep the future for the session's whole
+    /// life.
     pub fn closing(&self) -> impl Future<Output = ()> + Send + use<> {
         let admission = self.admission.clone();
         async move { admission.ended().await }

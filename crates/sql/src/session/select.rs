@@ -70,7 +70,8 @@ impl Session {
         output.finish(scope).await.map(|()| position)
     }
 
-    /// No row is sent before all are locked and proved, so one wait serves them all.
+    /// Runs `SELECT ... FOR UPDATE`. No row is sent before all are locked, chosen and confirmed, so one
+    /// wait serves them all.
     async fn read_locking(
         &mut self,
         open: &mut Open,

@@ -13,8 +13,9 @@ use crate::error::{Error, Result};
 pub enum State {
     Idle,
     Open(Open),
-    /// Rolled back under the client. Statements fail with this error until the client ends the
-    /// transaction too, so that those it has already sent cannot commit without the earlier ones.
+    /// The transaction was rolled back without the client asking. Statements fail with this error until
+    /// the client ends the transaction too, so that those it has already sent cannot commit without the
+    /// earlier ones.
     Doomed(Error),
 }
 
@@ -131,7 +132,8 @@ impl Session {
         if commit.id.is_some() {
             return Ok(commit.position);
         }
-        // Being chosen would have proved that this member was still the primary.
+        // Nothing went to the log, so nothing proves that this member is still the primary. If the
+        // transaction saw unconfirmed rows, a majority has to confirm that now.
         if open.unconfirmed {
             Box::pin(self.confirm()).await?;
         }

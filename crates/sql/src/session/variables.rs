@@ -13,7 +13,7 @@ use crate::{MAX_PACKET_BYTES, SERVER_VERSION, Value, plan};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(5);
 
-/// Long enough for anyone, and short enough to add to any instant.
+/// The longest wait that a session can set. It is short enough to add to any instant without overflow.
 const MAX_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Bounds what a session can make the server remember.
@@ -171,7 +171,7 @@ pub struct Variables {
     pub read_latest: bool,
     /// Whether transactions are `READ ONLY` unless they say otherwise.
     pub read_only: bool,
-    /// The same, for the next transaction alone.
+    /// Whether the next transaction alone is `READ ONLY`, if the client has said.
     pub next_read_only: Option<bool>,
     pub select_limit: u64,
     kept: BTreeMap<&'static str, Value<'static>>,

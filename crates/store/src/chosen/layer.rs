@@ -1,4 +1,4 @@
-//! A batch, read as the newest version of each row that it changes.
+//! A layer is a batch of transactions, read as the newest version of each row that the batch changes.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -10,10 +10,10 @@ use crate::engine::Put;
 use crate::record::Changes;
 use crate::{Key, KeyRange, Row};
 
-/// Holds no copy of any row: its index points into the batch.
+/// A batch with an index by key. It holds no copy of any row, because the index points into the batch.
 pub(crate) struct Layer {
     batch: Batch,
-    /// Built by the first reader, so that a store that only writes never pays for it.
+    /// The first reader builds this, so that a store that only writes never pays for it.
     index: OnceLock<Vec<Indexed>>,
 }
 
@@ -96,7 +96,7 @@ pub(super) fn net_effect<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> Vec
     puts.into_iter().map(|(_, put)| put).collect()
 }
 
-/// A key's first bytes as a number, which settles most comparisons without a visit to the batch.
+/// A key's first bytes as a number, which decides most comparisons without reading the batch.
 fn head(key: &[u8]) -> u128 {
     let mut bytes = [0; 16];
     let length = key.len().min(bytes.len());

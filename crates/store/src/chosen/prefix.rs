@@ -1,4 +1,5 @@
-//! What is visible: the engine's rows, and the chosen layers that it has yet to be given.
+//! The part of the log that readers see: the engine's rows, under the chosen layers that have not been
+//! written to the engine yet.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -20,7 +21,7 @@ pub(super) struct Prefix {
     pub unwritten: VecDeque<Unwritten>,
     /// The snapshot at `tip`, once someone has asked for it.
     snapshot: Option<Snapshot>,
-    /// Who wants a snapshot at a position still to come.
+    /// The callers that are waiting for a snapshot at a position that has not been applied yet.
     snapshot_requests: BTreeMap<Position, Vec<oneshot::Sender<Snapshot>>>,
 }
 
@@ -59,7 +60,7 @@ impl Prefix {
         snapshot.clone()
     }
 
-    /// Promises a snapshot at `position`, which is not behind the tip.
+    /// Returns a channel that gets the snapshot at `position`, which must not be behind the tip.
     pub fn request_snapshot(&mut self, position: Position) -> oneshot::Receiver<Snapshot> {
         self.snapshot_requests.retain(|_, waiting| {
             waiting.retain(|sender| !sender.is_closed());

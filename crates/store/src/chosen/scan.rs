@@ -11,8 +11,8 @@ use super::{Layer, Snapshot};
 use crate::engine::{Put, ScanLength};
 use crate::{Direction, Key, KeyRange, Result, Row};
 
-/// The first chunk is all that most scans need. Later ones grow, and are always read on another
-/// thread, so that a long scan cannot hold up commits.
+/// The size of the first chunk, which is all that most scans need. Later chunks grow, and are always read
+/// on another thread, so that a long scan cannot hold up commits.
 const FIRST_CHUNK_ROWS: usize = 32;
 const MAX_CHUNK_ROWS: usize = 4096;
 const MAX_CHUNK_BYTES: usize = 512 << 10;
@@ -73,7 +73,7 @@ impl Scan {
         Ok(self.ready.next())
     }
 
-    /// The most memory that the rows it has read ahead take, with the one that it gave last.
+    /// An upper bound on the memory of the rows that it has read ahead and of the row that it gave last.
     pub fn held_bytes(&self) -> usize {
         self.chunk_bytes
     }

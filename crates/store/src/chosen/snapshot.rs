@@ -33,13 +33,14 @@ pub(super) struct Sources {
 }
 
 impl View {
-    /// `engine` must be frozen at this view's position. Returns what the view no longer holds.
+    /// Replaces the view's layers with `engine`, which must be frozen at this view's position. Returns
+    /// what the view no longer holds.
     pub fn rebase(&self, engine: Arc<dyn ReadView>) -> Arc<Sources> {
         std::mem::replace(&mut self.sources.lock(), Arc::new(Sources { engine, layers: Vec::new() }))
     }
 }
 
-/// Sums up a run of rows, to compare stores by.
+/// A summary of consecutive rows, by which two stores can be compared.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     /// How many rows it covers.
@@ -73,12 +74,13 @@ impl Snapshot {
         &self.0.catalog
     }
 
-    /// The first `max_rows` rows of `range`. Blocks on the disk.
+    /// The first `max_rows` rows of `range`. It blocks the calling thread while it reads the disk.
     pub fn rows(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<(Key, Row)>> {
         self.walk(range).take(max_rows).collect()
     }
 
-    /// Sums up the first `max_rows` rows of `range`, in bounded memory. Blocks on the disk.
+    /// Sums up the first `max_rows` rows of `range`, in bounded memory. It blocks the calling thread
+    /// while it reads the disk.
     pub fn digest(&self, range: &KeyRange, max_rows: usize) -> Result<Digest> {
         self.walk(range).take(max_rows).try_fold(Digest::default(), |digest, next| {
             let (key, row) = next?;

@@ -1,4 +1,7 @@
-//! The handle to a store: applying chosen batches, snapshots, and the life of its folder.
+//! The handle to a store, through which it is opened, given chosen batches, read and closed.
+//!
+//! Readers see whole transactions in log order. After a crash the store opens at a position at or after
+//! the last one that it reported as flushed, and the log supplies the rest.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -34,15 +37,16 @@ pub(super) struct Shared {
     first_fault: FirstFault,
 
     pub prefix: Mutex<Prefix>,
-    /// Wakes the writer. Goes with `prefix`.
+    /// Wakes the writer thread, which waits on this with the lock of `prefix`.
     pub published: Condvar,
     /// Copies of the prefix's catalog and positions, so that statements need not take its lock.
     catalog: RwLock<Arc<Catalog>>,
     catalog_position: AtomicU64,
-    /// Closed with the store.
+    /// The last position that readers see. It is closed when the store is, which ends the waits on it.
     applied: Watermark,
 
-    /// Held while writing to the engine. Holds the position of the catalog that is stored there.
+    /// This lock is held while writing to the engine. Its value is the position of the catalog that the
+    /// engine has stored.
     pub writing: Mutex<Position>,
     pub written: AtomicU64,
     pub unwritten_bytes: AtomicUsize,
@@ -50,7 +54,7 @@ pub(super) struct Shared {
     pub room: Notify,
 
     pub unflushed: Mutex<Unflushed>,
-    /// Wakes the flusher. Goes with `unflushed`.
+    /// Wakes the flusher thread, which waits on this with the lock of `unflushed`.
     pub dirtied: Condvar,
     pub flushed: AtomicU64,
 }
@@ -79,7 +83,7 @@ pub struct Stats {
 }
 
 impl Store {
-    /// Opens the store in `dir`, or an empty one if there is none. Blocks.
+    /// Opens the store in `dir`, or an empty one if there is none. It blocks the calling thread.
     ///
     /// After a crash it is back at some position at or after the last that it reported as flushed.
     pub fn open(dir: &Path, options: Options) -> Result<Self> {
@@ -111,8 +115,8 @@ impl Store {
         Ok(Self(Arc::new(running)))
     }
 
-    /// Shows a chosen batch, skipping any part that is applied already. Waits only while the
-    /// engine is too far behind; if cancelled, it has done nothing.
+    /// Makes a chosen batch visible, skipping any part that is applied already. It waits only while the
+    /// engine is too far behind. If it is cancelled, it has done nothing.
     pub async fn apply(&self, batch: Batch) -> Result<()> {
         loop {
             let room = self.room().notified();
@@ -124,7 +128,7 @@ impl Store {
         }
     }
 
-    /// What the applied transactions end with.
+    /// The position, ID and running checksum of the last transaction applied.
     pub fn applied(&self) -> Tip {
         self.shared().prefix.lock().tip
     }
@@ -156,7 +160,8 @@ impl Store {
         self.shared().catalog.read().clone()
     }
 
-    /// The position of [`catalog`](Self::catalog), more cheaply: to check what was cached from it.
+    /// The position of [`catalog`](Self::catalog). It is cheaper to get, and tells whether a cached
+    /// catalog is still current.
     pub fn catalog_position(&self) -> Position {
         Position(self.shared().catalog_position.load(SeqCst))
     }
@@ -182,32 +187,34 @@ impl Store {
         self.shared().first_fault.failed().await
     }
 
-    /// Makes everything applied so far durable, and returns the flushed position. Blocks.
+    /// Makes everything applied so far durable, and returns the flushed position. It blocks the calling
+    /// thread.
     pub fn flush(&self) -> Result<Position> {
         self.shared().write_through(self.position())?;
         self.shared().flush_written()
     }
 
-    /// Makes a new folder `dir` that opens as a store at the returned position or later. On the
-    /// same file system it takes no space until this store's files change. Blocks.
+    /// Makes a new folder `dir` that opens as a store at the returned position or later. On the same file
+    /// system it takes no space until this store's files change. It blocks the calling thread.
     pub fn checkpoint(&self, dir: &Path) -> Result<Position> {
         self.check()?;
         let position = self.flush()?;
         self.shared().engine.checkpoint(dir).map(|()| position)
     }
 
-    /// Reads every row from disk to find damage before a client does. Blocks. `pace` is told of
-    /// each MiB or so; it may sleep, and returns whether to go on.
+    /// Reads every row from disk, to find damage before a client does. It blocks the calling thread.
+    /// `pace` is called after each MiB or so. It may sleep, and returns whether to go on.
     pub fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> Result<()> {
         self.shared().engine.scrub(&mut |bytes| pace(bytes) && !self.shared().is_closed())
     }
 
-    /// Flushes, and lets go of the folder even if snapshots are still held. Blocks.
+    /// Flushes, and lets go of the folder even if snapshots are still held. It blocks the calling thread.
     pub fn close(&self) -> Result<()> {
         self.0.close()
     }
 
-    /// Like [`apply`](Self::apply), for a primary, which made room before it sequenced.
+    /// Makes a primary's own chosen layer visible. Unlike [`apply`](Self::apply) it never waits, because
+    /// the primary waited for room before it sequenced the transactions.
     pub(crate) fn publish(&self, layer: Arc<Layer>) -> Result<()> {
         let shared = self.shared();
         let mut prefix = shared.prefix.lock();
@@ -222,7 +229,8 @@ impl Store {
             *shared.catalog.write() = prefix.catalog.clone();
             shared.catalog_position.store(prefix.catalog.position().0, SeqCst);
         }
-        // Under the lock, so that `position` is never behind a snapshot that someone has seen.
+        // This is done under the lock, so that `position` is never behind a snapshot that someone has
+        // seen.
         shared.applied.raise(prefix.tip.position);
         if before == 0 || shared.has_enough(prefix.unwritten.len()) {
             shared.published.notify_one();
@@ -243,7 +251,8 @@ impl Store {
         self.shared().written()
     }
 
-    /// The engine's rows, which are at least as new as [`written`](Self::written) was before.
+    /// The engine's newest rows. A read of them sees at least the position that
+    /// [`written`](Self::written) gave before the read.
     pub(crate) fn engine_rows(&self) -> &Arc<dyn ReadView> {
         &self.shared().newest
     }
@@ -285,7 +294,8 @@ impl Running {
             return Ok(());
         }
         {
-            // With both locks, neither thread is between its check and its wait.
+            // While both locks are held, neither thread can be between its check and its wait, so neither
+            // misses the wake-up.
             let (mut prefix, _unflushed) = (shared.prefix.lock(), shared.unflushed.lock());
             shared.applied.close();
             prefix.cancel_appointments();

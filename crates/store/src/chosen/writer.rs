@@ -18,7 +18,7 @@ use crate::{Catalog, Result, TableId};
 /// is written, and the closer together the keys of one write lie.
 const LINGER: Duration = Duration::from_millis(40);
 
-/// A read looks into every unwritten layer, so this many end the lingering.
+/// Every read searches all unwritten layers, so the writer stops waiting once there are this many.
 const ENOUGH_LAYERS: usize = 48;
 
 /// The size of one write, and so of the memory that it takes to prepare.
@@ -63,7 +63,8 @@ impl Shared {
             |prefix| !self.has_enough(prefix.unwritten.len()) && !self.is_closed(),
             LINGER,
         );
-        // A flush by hand may have written them meanwhile, which is no reason to stop.
+        // An explicit flush may have written the layers meanwhile. That is no reason for this thread to
+        // stop.
         (!self.is_closed() || !prefix.unwritten.is_empty()).then_some(prefix.tip.position)
     }
 
@@ -104,7 +105,7 @@ impl Shared {
         group
     }
 
-    /// Lets the engine stand in for the oldest `count` layers, which it now holds.
+    /// Drops the oldest `count` layers, because the engine now holds their rows.
     fn retire(&self, count: usize) -> Result<()> {
         let base = self.engine.freeze()?;
         let mut prefix = self.prefix.lock();
@@ -150,7 +151,7 @@ impl Shared {
     }
 
     pub(super) fn flush_written(&self) -> Result<Position> {
-        // Reset first: a write that misses this flush then asks for the next.
+        // The count is reset first, so that a write which misses this flush asks for the next one.
         *self.unflushed.lock() = Unflushed::default();
         let position = self.written();
         self.engine.flush()?;

@@ -15,10 +15,11 @@ use super::table::validate_name;
 use super::{Schema, Table, TableId};
 use crate::{Error, Result};
 
-/// Databases and tables together. The engine stores the catalog whole, as one value.
+/// The most databases and tables, counted together. The engine stores the whole catalog as one value.
 const MAX_ENTRIES: usize = 10_000;
 
-/// The same bound in bytes, since a table may have thousands of columns, and large defaults.
+/// The most memory that the catalog may take. A count is not enough, since a table may have thousands of
+/// columns, and large defaults.
 const MAX_BYTES: usize = 64 << 20;
 
 /// A transaction that changes the catalog.

@@ -18,7 +18,7 @@ const ZERO: u8 = 0x80;
 pub struct Key(SmallVec<[u8; 24]>);
 
 impl Clone for Key {
-    // The derived one copies byte by byte.
+    // This is written by hand because the derived `clone` copies byte by byte.
     fn clone(&self) -> Self {
         Self::from_bytes(&self.0)
     }
@@ -81,7 +81,7 @@ impl Key {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRange {
     pub(crate) start: Key,
-    /// Not itself in the range.
+    /// The first key beyond the range.
     pub(crate) end: Key,
 }
 

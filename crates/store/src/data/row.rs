@@ -100,8 +100,8 @@ impl<'a> Field<'a> {
     }
 }
 
-/// What a key holds, and since when. The default is a key that the engine knows nothing of: it was
-/// never written, or its row was deleted at some position that is now forgotten.
+/// A key's row, and the position at which it was written. The default stands for a key that the engine
+/// knows nothing of: it was never written, or its row was deleted at some position that is now forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Version {
     pub position: Position,

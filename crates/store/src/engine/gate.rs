@@ -25,7 +25,7 @@ impl ReadGate {
         Self { room: Arc::new(Semaphore::new(ROOM_BYTES)), largest_row: largest_row.into() }
     }
 
-    /// Takes note of a row that is about to be written. True if it is the largest so far.
+    /// Takes note of a row that is about to be written, and returns whether it is the largest so far.
     pub fn widen_for(&self, row_bytes: usize) -> bool {
         self.largest_row.fetch_max(row_bytes, Relaxed) < row_bytes
     }
@@ -37,7 +37,8 @@ impl ReadGate {
     ) -> Result<T> {
         let bytes = self.largest_row.load(Relaxed).min(ROOM_BYTES) as u32;
         let room = self.room.clone().acquire_many_owned(bytes).await.expect("it is never closed");
-        // The room goes with the work and its result, since the caller may be cancelled meanwhile.
+        // The reserved room moves to the other thread and comes back with the result, since the caller
+        // may be cancelled while the read still uses the memory.
         match tokio::task::spawn_blocking(move || (read(), room)).await {
             Ok((result, _room)) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

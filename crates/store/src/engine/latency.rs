@@ -11,7 +11,7 @@ use std::time::Instant;
 /// About what it costs to go to another thread and back on a busy machine.
 const QUICK_NANOS: u64 = 60_000;
 
-/// One read counts for at most this, so that a thread that was preempted does not pass for a disk.
+/// A sample is capped at this, so that a thread that was preempted is not mistaken for a slow disk.
 const LONGEST_NANOS: u64 = 1_000_000;
 
 /// The average follows about this many reads.

@@ -1,7 +1,8 @@
-//! Rows on disk. Only chosen transactions ever get here.
+//! The storage engine, which keeps rows on disk. Only chosen transactions ever get here. (This is not the
+//! "engine" of the runtime, which is the whole store.)
 //!
-//! An engine keeps no log of its own. Each [`Update`] is atomic and carries the tip that it leads
-//! to, so after a crash the engine holds some whole prefix of the log and knows which.
+//! A storage engine keeps no log of its own. Each [`Update`] is atomic and records the last transaction
+//! in it, so after a crash the engine holds some whole prefix of the log and knows which.
 
 mod gate;
 mod latency;
@@ -22,7 +23,7 @@ pub use rocks::scrub_checkpoint;
 use crate::data::Version;
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};
 
-/// A state of the rows that can be read.
+/// A readable view of the engine's rows, which is either frozen or always the newest.
 pub(crate) trait ReadView: Send + Sync + 'static {
     /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
     fn is_quick(&self) -> bool;
@@ -36,7 +37,8 @@ pub(crate) trait ReadView: Send + Sync + 'static {
     /// Reads a row.
     fn get(&self, key: &Key) -> Result<Version>;
 
-    /// Shows `visit` each key and row until it breaks. Memory is pinned for as long as that takes.
+    /// Calls `visit` with each key and row until it returns `Break`. The engine's buffers stay pinned in
+    /// memory for as long as that takes.
     fn scan(
         &self,
         range: &KeyRange,
@@ -69,15 +71,16 @@ pub(crate) async fn fetch(rows: &Arc<dyn ReadView>, key: &Key) -> Result<Version
     rows.gate().off_thread(move || reader.get(&key)).await
 }
 
-/// Holds the rows. Every fault that it returns, it also reports to the [`FirstFault`] it was given.
+/// Keeps the rows on disk. Every fault that it returns, it also reports to the [`FirstFault`] that it was
+/// given.
 pub(crate) trait StorageEngine: Send + Sync {
     /// The tip and the catalog of the last update.
     fn head(&self) -> Result<(Tip, Catalog)>;
 
-    /// The rows as they are whenever they are read.
+    /// A view that shows the newest rows at each read.
     fn newest(&self) -> Arc<dyn ReadView>;
 
-    /// The rows as they are now. Keeping this costs disk space, and no memory.
+    /// A view that keeps showing the rows as they are now. Keeping it costs disk space, and no memory.
     fn freeze(&self) -> Result<Arc<dyn ReadView>>;
 
     /// Makes an update readable, but not yet durable.

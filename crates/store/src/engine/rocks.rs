@@ -19,7 +19,7 @@ use super::{FirstFault, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngin
 use crate::data::{Version, varint};
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
-/// Covers what is stored under each key. It is the first byte of the stored tip.
+/// The version of what is stored under each key. It is the first byte of the stored tip.
 const FORMAT: u8 = 1;
 const TIP_KEY: &[u8] = b"\0tip";
 const CATALOG_KEY: &[u8] = b"\0catalog";
@@ -40,7 +40,8 @@ pub(crate) struct Rocks {
 }
 
 struct Shared {
-    /// Written only to close. Owning the snapshots lets it close while readers still name them.
+    /// Only closing takes this lock for writing. The snapshots are owned here, so that the database can
+    /// close while readers still refer to them.
     open: RwLock<Option<Open>>,
     first_fault: FirstFault,
     latency: ReadLatency,
@@ -199,7 +200,8 @@ impl Open {
         }
     }
 
-    /// A file that is live both before and after it was found missing was not compacted away.
+    /// Looks for missing files. One that RocksDB lists as live both before and after it was found missing
+    /// is lost, and was not just compacted away.
     fn check_files(&self, dir: &Path) -> Result<(), Fault> {
         let live = || self.db.live_files().map_err(classify);
         let mut missing = live()?;
@@ -310,7 +312,7 @@ fn scrub_step(
     cursor.status().map(|()| None)
 }
 
-/// Reads every row of a checkpoint that no store has open, as a scrub does. Blocks.
+/// Reads every row of a checkpoint that no store has open, as a scrub does. It blocks the calling thread.
 pub fn scrub_checkpoint(dir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> Result<(), Fault> {
     let mut resume = Some(Vec::new());
     while let Some(from) = resume {
@@ -335,7 +337,7 @@ fn unreadable(what: &str) -> Fault {
     Fault::Corrupt(format!("{what} cannot be read"))
 }
 
-/// Tells what a peer's copy would mend from what only an operator can.
+/// Tells damage, which a peer's checkpoint repairs, from a disk fault, which needs an operator.
 fn classify(error: rocksdb::Error) -> Fault {
     let kind = error.kind();
     let text = error.into_string();

@@ -4,13 +4,13 @@ use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, 
 
 use crate::Options;
 
-/// One being filled, one being flushed, and two to ride out a slow disk.
+/// One write buffer is being filled, one is being flushed, and two more ride out a slow disk.
 const WRITE_BUFFERS: usize = 4;
 
 /// Larger buffers only make each insert slower.
 const MAX_WRITE_BUFFER_BYTES: usize = 128 << 20;
 
-/// One flush, and compactions for the rest.
+/// One of these jobs flushes, and the rest compact.
 const BACKGROUND_JOBS: i32 = 4;
 
 /// Compaction gets about a thirtieth of a core that commits want too. `SCHED_IDLE` would give it

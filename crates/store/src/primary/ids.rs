@@ -1,4 +1,5 @@
-//! Transaction numbers: each is sequenced at most once, and never after it was fenced.
+//! Hands out the numbers in transaction IDs. Each is sequenced at most once, and never after it was
+//! *fenced*, that is, after somebody who asked for its outcome was promised that it will not commit.
 //!
 //! A transaction that asks for no ID gets the next number as it is sequenced, so the numbers in
 //! the log are dense but for reservations that were never used.
@@ -13,8 +14,8 @@ use tokio::sync::watch;
 use super::Primary;
 use crate::{Error, Result};
 
-/// Numbers fenced before they were handed out. Only made-up IDs get here; beyond this many, those
-/// who ask about them are told nothing.
+/// The most numbers that are remembered as fenced before they were handed out. Only made-up IDs get here.
+/// Beyond this many, those who ask about them get no promise.
 const MAX_BARRED: usize = 1 << 16;
 
 #[derive(Default)]

@@ -1,4 +1,5 @@
-//! One epoch as primary: everything that is not chosen yet.
+//! The state of a store's term as primary: its locks, and everything that is sequenced but not chosen
+//! yet.
 //!
 //! A commit is *sequenced* under one short lock, and then lets go of its rows at once. The next
 //! writer of a hot row builds on the unchosen version, which is safe because the log cannot choose
@@ -49,19 +50,21 @@ struct Shared {
     start: Position,
     rows: RowTable,
     owners: AtomicU64,
-    /// What large open transactions hold.
+    /// The bytes that large open transactions hold.
     open_bytes: AtomicUsize,
 
     sequencer: Mutex<Sequencer>,
-    /// Wakes the term's holder when there is a batch to take.
+    /// Wakes the holder of the [`PrimaryTerm`] when there is a batch to take.
     sequenced: Notify,
-    /// Copies of the sequencer's catalog and its position, so that locking a row need not lock that.
+    /// Copies of the sequencer's catalog and its position, so that locking a row does not need the
+    /// sequencer's lock.
     catalog: RwLock<Arc<Catalog>>,
     catalog_position: AtomicU64,
 
-    /// How far this epoch is chosen and visible. Closed on being deposed.
+    /// How far this epoch is chosen and visible. It is closed when the primary is deposed.
     chosen: Watermark,
-    /// The same, but closed only once nothing more will be learned.
+    /// The same level as `chosen`, but it stays open after the primary is deposed, until the log has said
+    /// where the epoch ends or the term is dropped. Commits that were in flight wait on it.
     verdicts: Watermark,
     /// Whether what lies beyond `verdicts` is known to be refused.
     settled: AtomicBool,
@@ -93,9 +96,9 @@ impl Primary {
         Ok(self.open_sequencer()?.ids.reserve(self, user))
     }
 
-    /// Makes sure that `id` is never sequenced from now on. If it has been, then at or before the
-    /// position returned. Gives `None` if this primary cannot promise that, or if a `user` asks
-    /// about an ID that another user holds.
+    /// Makes sure that `id` is never sequenced from now on. If it was sequenced already, it lies at or
+    /// before the position returned. Gives `None` if this primary cannot promise that, or if a `user`
+    /// asks about an ID that another user holds.
     pub fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
         let mut sequencer = self.0.sequencer.lock();
         (id.epoch == self.epoch() && sequencer.ids.fence(id.number, user)).then(|| sequencer.position())
@@ -110,7 +113,7 @@ impl Primary {
         if self.0.chosen.reach(position).await {
             return Ok(());
         }
-        // Boxed, to keep a timer that is rarely needed out of every session's future.
+        // The future is boxed, to keep a timer that is rarely needed out of every session's future.
         match Box::pin(timeout(patience, self.0.verdicts.reach(position))).await {
             Ok(true) => Ok(()),
             Ok(false) if self.0.settled.load(SeqCst) => Err(Error::NotPrimary),
@@ -192,7 +195,7 @@ impl Primary {
     }
 }
 
-/// The right to sequence the next transaction.
+/// The locked sequencer, with room in the backlog for one more transaction.
 pub(crate) struct SequencerGuard<'a> {
     primary: &'a Primary,
     sequencer: MutexGuard<'a, Sequencer>,

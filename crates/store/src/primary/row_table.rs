@@ -2,8 +2,8 @@
 //!
 //! The engine is up to date for any row that is not here.
 //!
-//! A transaction that arrives whole holds its locks for some microseconds, which is less than it
-//! costs to sleep and be woken. So a waiter first spins, on rows where that has lately paid.
+//! A transaction that arrives whole holds its locks for some microseconds, which is less than it costs to
+//! sleep and be woken. So a waiter first spins, on rows where spinning has lately got someone the lock.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -20,25 +20,27 @@ use super::waits::{Owner, Waiter, Waits, Wakeup};
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
-/// Enough that threads rarely meet, and that growing one shard is a short pause.
+/// There are enough stripes that threads rarely contend for one, and that growing one's shard is a short
+/// pause.
 const STRIPES: usize = 256;
 
 /// A shard this far over its budget is swept again without waiting for its next release, which may
 /// be long in coming. Small rows that are not written yet stay below it, so payments never pay for that.
 const OVERFULL_BYTES: usize = 32 << 10;
 
-/// Time for a holder that is running to finish a few statements.
+/// How long a waiter spins, which is enough for a running holder to finish a few statements.
 const SPIN: Duration = Duration::from_micros(30);
 
-/// After this many waits in a row that spinning did not end, only one in this many tries it. Such
-/// a row is held across round trips to a client.
+/// Once spinning has failed this many times running, only one wait in this many tries it. The lock of
+/// such a row is being held across round trips to a client.
 const VAIN_WAITS: u8 = 16;
 
 pub(crate) struct RowTable {
     stripes: Box<[Stripe]>,
-    /// Locked after a shard, never before.
+    /// To avoid deadlock, this is locked after a shard and never before.
     waits: Mutex<Waits>,
-    /// The stripes that their last sweep left overfull. Likewise locked after a shard.
+    /// The stripes that their last sweep left overfull. This too is locked after a shard and never
+    /// before.
     overfull: Mutex<BTreeSet<usize>>,
     hasher: DefaultHashBuilder,
     shard_budget: usize,
@@ -102,7 +104,8 @@ impl RowTable {
                 version
             }
             Attempt::Asleep(woken) => {
-                // Boxed, to keep a timer that is rarely needed out of every session's future.
+                // The future is boxed, to keep a timer that is rarely needed out of every session's
+                // future.
                 let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, waiter, woken)));
                 granted.await.map_err(|_| Error::LockTimeout)??
             }
@@ -161,7 +164,8 @@ impl RowTable {
         let (hash, stripe) = self.stripe(key);
         let mut shard = stripe.shard.lock();
         let held = leaving.is_some();
-        // A deposed primary's table is emptied under its transactions' feet.
+        // The slot may be gone, because a deposed primary's table is emptied while its transactions still
+        // run.
         let Some(slot) = shard.vacate(hash, key, owner, leaving) else { return };
         let mut next = None;
         if slot.contended {
@@ -169,7 +173,8 @@ impl RowTable {
             if !held {
                 waits.leave(key, owner);
             }
-            // Also when `owner` was woken and gave up: the next sleeper must not be forgotten.
+            // This also runs when `owner` was woken and then gave up, so that the next sleeper is not
+            // forgotten.
             if slot.holder.is_none() {
                 next = waits.next(key);
                 slot.holder = next.as_ref().and_then(|sleeper| sleeper.next_holder());
@@ -180,7 +185,8 @@ impl RowTable {
         drop(shard);
         stripe.releases.fetch_add(1, Relaxed);
         if let Some(sleeper) = next {
-            // If it has just given up, its claim is about to come here in its turn.
+            // If the sleeper has just given up, dropping its claim will call this function and wake the
+            // next.
             _ = sleeper.wakeup.send(Ok(()));
         }
     }

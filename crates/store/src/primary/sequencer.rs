@@ -1,4 +1,7 @@
-//! Gives each transaction its position, and keeps the batches until they are chosen.
+//! The sequencer gives each transaction its position, and keeps the batches until they are chosen.
+//!
+//! Positions have no gaps, and each transaction is chained to the one before it by a running checksum,
+//! which the log checks. Batches are handed out in order, each once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -16,14 +16,15 @@ use crate::data::Version;
 /// A slot's cost beyond its key and row: spare room in the table, and the row's allocation.
 const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 3 / 2 + 32;
 
-/// How many slots each sweep passes in each queue. More than one, so that the queues shrink.
+/// How many slots each sweep looks at in each queue. It is more than one, so that the queues shrink.
 const SWEEP_STEPS: usize = 4;
 
 /// Every slot that has ever been released is in one of the two queues, by its hash.
 #[derive(Default)]
 pub(super) struct Shard {
     slots: HashTable<RowSlot>,
-    /// Each with the position that it waits for, so that looking at the first touches no slot.
+    /// Slots that no sweep has judged yet. Each is listed with the position that must be written before
+    /// it may leave, so that checking the first needs no lookup.
     newcomers: VecDeque<(u64, Position)>,
     regulars: VecDeque<u64>,
     pub bytes: usize,
@@ -127,7 +128,8 @@ impl Shard {
         }
     }
 
-    /// Returns whether the slot was kept, at the back of the regulars.
+    /// Evicts a slot or keeps it, and returns whether it was kept. A kept slot goes to the back of
+    /// `regulars`.
     fn evict_or_keep(&mut self, hash: u64, written: Position) -> bool {
         let Ok(mut entry) = self.slots.find_entry(hash, |slot| slot.hash == hash && slot.queued) else {
             unreachable!("queued hashes have slots");

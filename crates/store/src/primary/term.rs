@@ -1,4 +1,9 @@
-//! The log's side of a primary: take its batches, and tell it what became of them.
+//! The side of a primary that faces the log. The runtime takes batches from a [`PrimaryTerm`], and tells
+//! it which were chosen.
+//!
+//! A transaction becomes visible before its client is answered, and both happen only after it is chosen.
+//! In a failover the term is first deposed, which stops new commits, and then settled, which gives each
+//! commit in flight its outcome.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,8 +19,9 @@ use crate::chosen::Layer;
 use crate::watermark::Watermark;
 use crate::{Fault, Result, Store};
 
-/// Controls one epoch as primary. Dropping it before [`settle`](Self::settle) deposes the primary
-/// and leaves every unchosen transaction unknown to its client.
+/// Controls a store's term as primary, which lies within one epoch. Dropping it before
+/// [`settle`](Self::settle) deposes the primary, and the client of every unchosen transaction is told
+/// that the outcome is unknown.
 pub struct PrimaryTerm(Primary);
 
 impl Store {
@@ -86,8 +92,8 @@ impl PrimaryTerm {
         was_holding_back
     }
 
-    /// Shows this epoch's transactions up to `position`, which the log has chosen, and then wakes
-    /// their clients. Never waits.
+    /// Makes this epoch's transactions visible up to `position`, which the log has chosen, and then wakes
+    /// their clients. It never waits.
     pub fn chosen(&self, position: Position) -> Result<()> {
         let shared = self.shared();
         let (taken, layers) = {
@@ -110,18 +116,20 @@ impl PrimaryTerm {
         shared.verdicts.raise(position);
         shared.chosen.raise(position);
         shared.sequencer.lock().forget(position);
-        // The store may have applied and written these already, and then nobody else would say so.
+        // The store may have applied and written these batches already. Then the writer thread will not
+        // announce the room that forgetting them has made, so it is announced here.
         shared.store.room().notify_waiters();
         shared.rows.sweep_overfull(shared.store.written());
         Ok(())
     }
 
-    /// Stops sequencing for good, and fails every open transaction and lock wait. Sequenced
-    /// transactions go on waiting for their verdict.
+    /// Stops sequencing for good, and fails every open transaction and lock wait. Sequenced transactions
+    /// go on waiting to hear whether they were chosen.
     pub fn depose(&self) {
         let shared = self.shared();
         {
-            // With the sequencer locked, no commit is between its check and its push.
+            // While the sequencer is locked, no commit can be between checking that the primary is live
+            // and being sequenced.
             let _sequencer = shared.sequencer.lock();
             if self.0.is_deposed() {
                 return;
@@ -131,14 +139,14 @@ impl PrimaryTerm {
         shared.sequenced.notify_one();
         shared.store.room().notify_waiters();
         shared.rows.end_waits();
-        // Freeing millions of rows takes longer than a handover may. If no thread can be had, they
-        // go with the last session instead.
+        // Freeing millions of rows would delay a switchover, so another thread does it. If none can be
+        // started, the rows are freed when the last session ends.
         let primary = self.primary();
         _ = std::thread::Builder::new().name("store-free".into()).spawn(move || primary.rows().clear());
     }
 
-    /// Ends the epoch, which the log has closed with `last_chosen` as its last position. Everything
-    /// after that is refused; returns how many transactions that is.
+    /// Ends the epoch, which the log has closed with `last_chosen` as its last position. Every
+    /// transaction after that is refused, and their number is returned.
     pub fn settle(&self, last_chosen: Position) -> Result<u64> {
         let shared = self.shared();
         self.depose();

@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use crate::{Error, Result};
 
-/// Longer than a store takes to flush what it has applied, which is when its disk feels it.
+/// This is longer than a store takes to flush what it has applied, which is when the disk space is really
+/// used.
 const HORIZON: Duration = Duration::from_secs(30);
 
-/// Bytes a second, about a thousand payments. Without a floor writes would only ever crawl, and
-/// clients would be left with timeouts instead of a clear refusal.
+/// The lowest rate before commits are refused, in bytes a second. It is about a thousand payments.
+/// Without a floor, writes would only ever crawl, and clients would get timeouts instead of a clear
+/// refusal.
 const LEAST_RATE: u64 = 256 << 10;
 
 /// How much unused time may be saved up for a burst.

@@ -1,4 +1,5 @@
-//! Who sleeps waiting for which row. Rows that nobody waits for are not in here.
+//! The queues of transactions that sleep waiting for a row lock, and deadlock detection. Rows that nobody
+//! waits for have no entry here.
 //!
 //! A freed lock is not handed to the first sleeper, which is only woken to try again. Otherwise a
 //! hot row would stand idle each time until the scheduler got round to that task. A sleeper that
@@ -50,7 +51,7 @@ struct Wait {
 struct Queue {
     /// `None` while the lock is free, and a sleeper that has been woken is on its way.
     holder: Option<Owner>,
-    /// Never empty; bounded by the number of sessions.
+    /// This is never empty, and the number of sessions bounds its length.
     sleepers: VecDeque<Sleeper>,
 }
 
@@ -61,7 +62,8 @@ pub(super) struct Sleeper {
 }
 
 impl Sleeper {
-    /// Whom the lock belongs to when this sleeper is woken.
+    /// Who is handed the lock when this sleeper is woken. `None` means that the sleeper has to compete
+    /// for it.
     pub fn next_holder(&self) -> Option<Owner> {
         self.overtaken.then_some(self.owner)
     }

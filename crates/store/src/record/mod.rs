@@ -18,7 +18,7 @@ pub use json::to_json;
 use crate::data::varint;
 use crate::{Fault, Row, SchemaChange, Table};
 
-/// Covers this layout and those of keys, rows, legends and schema changes.
+/// The version of this layout, and of those of keys, rows, legends and schema changes.
 const VERSION: u8 = 1;
 const ROWS: u8 = 0;
 const SCHEMA: u8 = 1;
@@ -29,7 +29,7 @@ pub(crate) enum Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    /// Reads the head of a record. [`Changes::is_whole`] vouches for the rest.
+    /// Reads the head of a record. [`Changes::is_whole`] checks the rest.
     pub fn decode(payload: &'a [u8]) -> Result<Self, Fault> {
         match payload {
             [VERSION, ROWS, rest @ ..] => {

@@ -1,7 +1,7 @@
-//! Committing: sequence, let go of the rows, and only then wait for the log.
+//! A commit sequences the transaction, releases its row locks, and only then waits for the log.
 //!
-//! Nothing is awaited between sequencing and letting go. So a commit that is cancelled has either
-//! done nothing or done both, and then only the log decides its fate.
+//! Nothing is awaited between sequencing and releasing. So a commit that is cancelled has either done
+//! nothing or done both, and then only the log decides its outcome.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Commit {
     /// The ID under which it was sequenced; `None` if it had nothing to put in the log.
     pub id: Option<TxnId>,
-    /// Its position, or else one that covers all it saw.
+    /// Its position or, if it wrote nothing, a position that covers everything that it saw.
     pub position: Position,
     /// `None` if there is nothing to wait for.
     primary: Option<Primary>,
@@ -108,7 +108,8 @@ impl Transaction {
                 | Error::TooLarge),
             ) => Err(error),
             Err(error) => {
-                // The complaint is about the catalog, whose last change may not be chosen yet.
+                // The error is about the catalog, whose last change may not be chosen yet. The client may
+                // hear of it only once that change is.
                 self.rests_on = self.rests_on.max(held.primary().catalog_position());
                 self.settle().await.and(Err(error))
             }
@@ -132,7 +133,7 @@ async fn with_sequencer<T>(
         if let Some(sequencer) = primary.try_lock_sequencer()? {
             return sequence(sequencer);
         }
-        // Boxed, to keep a timer that is rarely needed out of every session's future.
+        // The future is boxed, to keep a timer that is rarely needed out of every session's future.
         Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_PATIENCE)))
             .await?;
     }

@@ -1,6 +1,6 @@
 //! The rows that one transaction has locked, and what it has written to them.
 //!
-//! Nobody else sees a write until it is sequenced, so rolling back is only letting go.
+//! Nobody else sees a write until it is sequenced, so a rollback only has to release the locks.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +20,8 @@ pub const MAX_CHANGED_ROWS: usize = 100_000;
 
 /// The most bytes that one transaction may write, counting each row at the larger of its two images.
 pub const MAX_CHANGED_BYTES: usize = 64 << 20;
-/// Allowed on top for each row, so that 64 MiB of values fit along with their IDs and lengths.
+/// Each row is allowed this much on top of that limit, so that 64 MiB of values fit along with their IDs
+/// and lengths.
 const SPARE_ROW_BYTES: usize = 32;
 
 /// Locks cost memory too. This leaves room to lock rows that are only read.
@@ -81,8 +82,9 @@ struct Locked {
 struct ReadAhead {
     key: Key,
     version: Version,
-    /// How far the engine was written before the read. A newer version leaves the row table only
-    /// once it is written, so until this moves, a row that is not there is still as it was read.
+    /// How far the engine had been written before the read. A newer version leaves the row table only
+    /// once it is written. So while that position is unchanged, a row that is not in the row table is
+    /// still as it was read.
     written: Position,
 }
 
@@ -215,8 +217,8 @@ impl Held {
         replaced
     }
 
-    /// Draws on the budget for what is held now. A transaction that has the budget to itself may
-    /// pass it, so that the largest size works whatever the memory setting.
+    /// Draws on the budget for what is held now. A transaction that has the budget to itself may exceed
+    /// it, so that the largest size works whatever the memory setting.
     fn charge(&mut self) -> Result<()> {
         let size = &mut self.size;
         let held = size.locked_bytes + size.changed_bytes + self.rows.len() * LOCK_OVERHEAD_BYTES;

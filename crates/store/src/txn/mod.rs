@@ -87,7 +87,7 @@ impl Transaction {
     pub async fn settle(&self) -> Result<()> {
         match &self.role {
             Role::Reader(_) => Ok(()),
-            // Whatever became of the others, this transaction is not committed.
+            // Whether or not the transactions that it saw were chosen, this one is not committed.
             Role::Writer(held) => {
                 held.primary().wait_chosen(self.rests_on, self.patience).await.map_err(|_| Error::NotPrimary)
             }
@@ -155,8 +155,8 @@ impl Transaction {
     pub async fn lock(&mut self, table: &Arc<Table>, key: Key) -> Result<Lock> {
         let timeout = self.lock_timeout;
         let lock = self.writer()?.lock(table, key, timeout).await?;
-        // Both checks follow the read. The engine may have been emptied of a table dropped
-        // meanwhile, and a deposed primary's row table of everything.
+        // Both checks must follow the read. Meanwhile the table may have been dropped and its rows
+        // deleted from the engine, or the primary deposed and its row table emptied.
         let position = self.writer()?.version(lock).position;
         if let Err(error) = self.require_table(table) {
             self.unlock(lock);

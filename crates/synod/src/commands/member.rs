@@ -114,7 +114,7 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-/// A poll that knows the membership.
+/// Polls the members, and fails unless one of them knows the membership.
 async fn poll(remote: &Remote) -> Result<ClusterPoll> {
     let poll = remote.poll(ANSWER_WITHIN).await;
     poll.best_log_node()?;
@@ -253,8 +253,8 @@ async fn leave(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> 
     Ok(())
 }
 
-/// False if there are too few copies. The lease can come to the member at any moment, so any other
-/// refusal is met with another look.
+/// Makes one attempt at the removal, and returns false if there are too few copies. The member may become
+/// primary at any moment, so after any other refusal it polls the cluster and tries again.
 async fn try_to_leave(remote: &Remote, id: MemberId) -> Result<bool> {
     let deadline = Instant::now() + PATIENCE;
     loop {

@@ -105,7 +105,8 @@ pub fn main() -> ! {
     system::raise_open_file_limit();
     system::report_file_size_limit();
     let Err(error) = run(Cli::parse().command) else { system::exit(0) };
-    // A server's last words take the queue: a pipe that is blocked must not keep it half alive.
+    // A server's final error goes through the log queue, so that a blocked pipe cannot keep the process
+    // from exiting.
     if tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!("{error:#}");
     } else {

@@ -13,7 +13,8 @@ use synod_telemetry::{Metrics, logging};
 use crate::layout::PidFile;
 use crate::system;
 
-/// They serve history and metrics; consensus and the disk have threads of their own.
+/// A log node's worker threads serve history and metrics. Consensus and the disk have threads of their
+/// own.
 const LOG_WORKERS: usize = 2;
 /// For accepting and for following the primary. The router starts its own threads to relay.
 const ROUTER_WORKERS: usize = 1;

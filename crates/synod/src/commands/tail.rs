@@ -11,7 +11,8 @@ use tokio::time::{sleep, timeout};
 use super::Target;
 use crate::remote::{ANSWER_WITHIN, Remote};
 
-/// A quiet log and a frozen log node sound the same, so after this long we look for the best one again.
+/// A quiet log cannot be told from a frozen log node, so after this much silence the best log node is
+/// looked for again.
 const SILENCE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 

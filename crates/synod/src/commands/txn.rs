@@ -23,7 +23,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
     let began = Instant::now();
-    // In short turns, so that a log node which is cut off does not use up the whole wait.
+    // Each request waits only a short time, so that a log node which is cut off does not use up the whole
+    // wait.
     let turn = args.wait.min(Duration::from_secs(1));
     let outcome = loop {
         let outcome = remote.insist(args.wait, async |log| log.outcome(args.id, turn).await).await?;

@@ -165,7 +165,7 @@ impl Folder {
         listen_on(&plan.hosts[0], [Some(&mut router.listen), router.metrics.as_mut()]);
         router.save(self.router_file())?;
 
-        // Last, because its presence says that the layout is complete.
+        // This file is written last, because its presence says that the layout is complete.
         let (cluster, peers, tls) =
             (template.cluster, template.peers, certificate(Identity::Admin, "tls/admin")?);
         Ok(AdminConfig { version: VERSION, cluster, tls, login: Some(login), peers }

@@ -11,9 +11,10 @@ use super::{ClusterPoll, MemberReport, Obstacle};
 /// How many more members can be lost, whichever they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Margin {
-    /// ...while a majority of the voters is left. `None` if there is no majority now.
+    /// How many can be lost with a majority of the voters left. `None` if there is no majority now.
     pub votes: Option<usize>,
-    /// ...while every commit can still be rebuilt. `None` if the members that answer lack some already.
+    /// How many can be lost with every commit still possible to rebuild. `None` if the members that
+    /// answer lack some already.
     pub data: Option<usize>,
 }
 

@@ -1,4 +1,4 @@
-//! What keeps a running member from mending itself.
+//! What keeps a running member from recovering by itself.
 //!
 //! A member that is behind usually catches up with no help, and status says so. It must not say so
 //! of one that waits for something which may never come.

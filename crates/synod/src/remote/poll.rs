@@ -1,4 +1,4 @@
-//! Asking every process at once how it is.
+//! Polls a cluster: it asks every process for its status at once, within one time limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -81,7 +81,7 @@ impl Remote {
     }
 }
 
-/// The advice that quotes it has said already which process gave no answer.
+/// Shortens an error for the advice, which says itself which process gave no answer.
 fn reason(error: Error) -> String {
     match error {
         Error::Disconnected(reason) => reason,

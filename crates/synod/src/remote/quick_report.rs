@@ -1,4 +1,4 @@
-//! A cheap look at a cluster that is probably well.
+//! A cheap report on a cluster that is probably healthy.
 //!
 //! A poll makes two TLS handshakes for each member, and 200 polls at once are more than a small
 //! machine can do in time. A leader already knows whether all is well, so it is asked first.
@@ -14,7 +14,8 @@ use super::report::BEHIND;
 use super::{ClusterReport, Disks, Health, MemberReport, Remote, Role};
 
 impl Remote {
-    /// The leader's word that the cluster is healthy, or else a poll. Takes at most `patience`.
+    /// Reports from the leader's status alone if that shows a healthy cluster, and otherwise polls every
+    /// member. It takes at most `patience`.
     ///
     /// A leader may need half a lease period to notice that a member has fallen silent.
     pub async fn quick_report(&self, patience: Duration) -> ClusterReport {

@@ -10,9 +10,11 @@ use super::{
     ANSWER_WITHIN, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks, expiry, margin,
 };
 
-/// The time between two polls, and the second one's limit. With the first that makes 1.7 s at most.
+/// The time between two polls, and the second one's limit. Together with the first poll that makes 1.7 s
+/// at most.
 const SECOND_POLL: Duration = Duration::from_millis(600);
-/// At peak a healthy replica trails by up to 3,000 transactions, and the answers are not simultaneous.
+/// A replica that lags by more transactions than this is reported as behind. At peak a healthy one trails
+/// by up to 3,000, and the members do not answer at the same moment.
 pub(super) const BEHIND: u64 = 10_000;
 
 /// The state of a cluster.
@@ -108,7 +110,7 @@ pub struct Progress {
     pub total: u64,
     /// At the present pace; unknown while the gap is not closing.
     pub seconds_left: Option<u64>,
-    /// Whether the gap shrank between two looks. One look cannot tell.
+    /// Whether the gap shrank between two polls. It is unknown after only one.
     pub is_closing: Option<bool>,
 }
 
@@ -121,7 +123,8 @@ impl Remote {
         if first_took < ANSWER_WITHIN && first.members.iter().all(|member| member.progress.is_none()) {
             return first;
         }
-        // Look again: pace takes two samples, and while we waited for a frozen primary it was replaced.
+        // Poll again, because a rate needs two samples, and a frozen primary may have been replaced while
+        // the first poll waited for it.
         tokio::time::sleep(SECOND_POLL.saturating_sub(first_took)).await;
         let between = began.elapsed();
         let poll = self.poll(SECOND_POLL).await;

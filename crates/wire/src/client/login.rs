@@ -14,7 +14,7 @@ use crate::{
     AuthSwitch, Done, Greeting, Inbox, Login, Malformed, NATIVE_PASSWORD, Outbox, Stream, capability, status,
 };
 
-/// A row may hold several values that are each as large as a request. MySQL's own limit.
+/// A row may hold several values that are each as large as a request. This is MySQL's own limit.
 const MAX_ROW_BYTES: usize = 1 << 30;
 
 /// Where to connect, and as whom.
@@ -33,7 +33,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// In the clear, with no database chosen.
+    /// Options for a connection without TLS, and with no database chosen.
     pub fn new(address: impl ToString, user: &str, password: &str) -> Self {
         let (address, user, password) = (address.to_string(), user.into(), password.into());
         Self { address, user, password, database: None, tls: None }

@@ -136,7 +136,8 @@ impl File for SimFile {
     fn sync(&self) -> io::Result<()> {
         let state = &mut *self.disk.0.lock();
         let outcome = state.operate();
-        // A sync that the process did not live to make is as likely as one that the disk refused.
+        // The operation may have failed because the process died before the sync, or because the disk
+        // refused it. Both are made equally likely.
         let refused = outcome.is_err() && state.random.random();
         let inode = self.inode(state)?;
         match outcome {
