@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::drive::Run;
-use crate::servers::Errand;
+use crate::servers::RetryingClient;
 use crate::workload::OPENING_BALANCE;
 use crate::{Args, LoadReport};
 
@@ -22,8 +22,8 @@ impl Alongside {
     pub async fn run(run: &Run, args: &Args) -> Self {
         let mut this = Self::default();
         let (tables, rows) = (&run.workload.tables, run.workload.large_transaction_rows);
-        let change_all = async |errand: &mut Errand<'_>| {
-            let changed = errand.query(&format!("UPDATE {} SET balance = balance + 1", tables.bulk)).await?;
+        let change_all = async |client: &mut RetryingClient<'_>| {
+            let changed = client.query(&format!("UPDATE {} SET balance = balance + 1", tables.bulk)).await?;
             anyhow::ensure!(
                 changed.affected_rows == rows,
                 "it changed {} rows of {rows}",
@@ -32,9 +32,9 @@ impl Alongside {
             Ok(())
         };
         // Payments only move money, so any one snapshot holds the opening total.
-        let add_up = async |errand: &mut Errand<'_>| {
+        let add_up = async |client: &mut RetryingClient<'_>| {
             let sum =
-                errand.query(&format!("SELECT SUM(balance) FROM {}", tables.accounts)).await?.text().concat();
+                client.query(&format!("SELECT SUM(balance) FROM {}", tables.accounts)).await?.text().concat();
             let total = args.accounts as i64 * OPENING_BALANCE;
             anyhow::ensure!(sum == [total.to_string()], "the balances added up to {sum:?}, not {total}");
             Ok(())
@@ -58,14 +58,14 @@ impl Alongside {
 async fn repeat(
     run: &Run,
     wanted: bool,
-    work: impl AsyncFn(&mut Errand<'_>) -> anyhow::Result<()>,
+    work: impl AsyncFn(&mut RetryingClient<'_>) -> anyhow::Result<()>,
     (done, fault): &mut (u64, Option<String>),
 ) {
-    let (mut errand, mut ticks) = (Errand::new(&run.servers), interval(EVERY));
+    let (mut client, mut ticks) = (RetryingClient::new(&run.servers), interval(EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while wanted && fault.is_none() {
         ticks.tick().await;
-        match work(&mut errand).await {
+        match work(&mut client).await {
             Ok(()) => *done += 1,
             Err(error) => *fault = Some(error.to_string()),
         }

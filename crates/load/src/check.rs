@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use synod_wire::Value;
 
-use crate::servers::{Errand, Servers};
+use crate::servers::{RetryingClient, Servers};
 use crate::tally::{Ledger, Outcome};
 use crate::workload::{Tables, Workload};
 use crate::{PaymentKind, block_on};
@@ -22,11 +22,11 @@ const PIECE_BYTES: usize = 2 << 20;
 /// The first few faults say what is wrong; millions would only hide it.
 const MAX_FAULTS: usize = 10;
 
-type Rows = [Vec<Value>];
+type ResultRows = [Vec<Value>];
 
 /// What the check found.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Verdict {
+pub struct CheckResult {
     /// Whether it was made and found nothing wrong.
     pub ok: bool,
     /// Payments in the table, the warm-up's included.
@@ -39,7 +39,7 @@ pub struct Verdict {
     pub faults: Vec<String>,
 }
 
-impl Verdict {
+impl CheckResult {
     pub(crate) fn fault(&mut self, fault: String) {
         if self.faults.len() < MAX_FAULTS {
             self.faults.push(fault);
@@ -52,7 +52,7 @@ struct Audit<'a> {
     ledger: &'a Ledger,
     /// For each account that is checked, what the payments seen so far leave it with.
     balances: Vec<AtomicI64>,
-    verdict: Mutex<&'a mut Verdict>,
+    verdict: Mutex<&'a mut CheckResult>,
 }
 
 pub fn check(
@@ -60,33 +60,35 @@ pub fn check(
     servers: &Servers,
     ledger: &Ledger,
     opening: &[i64],
-    verdict: &mut Verdict,
+    verdict: &mut CheckResult,
 ) -> anyhow::Result<()> {
     let Tables { accounts, payments, entries, bulk, .. } = &workload.tables;
     let audit = Audit::new(workload, ledger, opening, verdict);
-    let select = async |errand: &mut Errand<'_>, table: &str, key: &str, order: &str, ids: &Range<u64>| {
-        let Range { start, end } = ids;
-        let sql = format!("SELECT * FROM {table} WHERE {key} >= {start} AND {key} < {end} ORDER BY {order}");
-        anyhow::Ok(errand.query(&sql).await?.rows)
-    };
+    let select =
+        async |client: &mut RetryingClient<'_>, table: &str, key: &str, order: &str, ids: &Range<u64>| {
+            let Range { start, end } = ids;
+            let sql =
+                format!("SELECT * FROM {table} WHERE {key} >= {start} AND {key} < {end} ORDER BY {order}");
+            anyhow::Ok(client.query(&sql).await?.rows)
+        };
 
     let step = PIECE_BYTES.div_ceil(workload.memo_bytes + 100) as u64;
-    servers.in_parallel(0..ledger.end(), step, async |errand, ids| {
-        let rows = select(errand, payments, "id", "id", &ids).await?;
+    servers.in_parallel(0..ledger.end(), step, async |client, ids| {
+        let rows = select(client, payments, "id", "id", &ids).await?;
         let lines = match workload.kind {
             PaymentKind::Transfer => Vec::new(),
-            PaymentKind::DoubleEntry => select(errand, entries, "payment", "payment, line", &ids).await?,
+            PaymentKind::DoubleEntry => select(client, entries, "payment", "payment, line", &ids).await?,
         };
         audit.payments(ids, &rows, &lines);
         Ok(())
     })?;
-    servers.in_parallel(1..opening.len() as u64 + 1, PIECE_BYTES as u64 / 100, async |errand, ids| {
-        audit.accounts(ids.clone(), &select(errand, accounts, "id", "id", &ids).await?);
+    servers.in_parallel(1..opening.len() as u64 + 1, PIECE_BYTES as u64 / 100, async |client, ids| {
+        audit.accounts(ids.clone(), &select(client, accounts, "id", "id", &ids).await?);
         Ok(())
     })?;
     if workload.large_transaction_rows > 0 {
         let sql = format!("SELECT MIN(balance), MAX(balance) FROM {bulk}");
-        let extremes = block_on(Errand::new(servers).query(&sql))?.rows.concat();
+        let extremes = block_on(RetryingClient::new(servers).query(&sql))?.rows.concat();
         if extremes.first() != extremes.last() {
             audit.fault("a large transaction changed only some of its rows".into());
         }
@@ -96,7 +98,12 @@ pub fn check(
 }
 
 impl<'a> Audit<'a> {
-    fn new(workload: &'a Workload, ledger: &'a Ledger, opening: &[i64], verdict: &'a mut Verdict) -> Self {
+    fn new(
+        workload: &'a Workload,
+        ledger: &'a Ledger,
+        opening: &[i64],
+        verdict: &'a mut CheckResult,
+    ) -> Self {
         let balances = opening.iter().copied().map(AtomicI64::new).collect();
         Self { workload, ledger, balances, verdict: Mutex::new(verdict) }
     }
@@ -106,7 +113,7 @@ impl<'a> Audit<'a> {
     }
 
     /// Compares the payments `ids` with their rows and entries, which are in order.
-    fn payments(&self, ids: Range<u64>, rows: &Rows, entries: &Rows) {
+    fn payments(&self, ids: Range<u64>, rows: &ResultRows, entries: &ResultRows) {
         let (mut rest, mut due_entries) = (rows.iter().peekable(), Vec::new());
         let (mut missing, mut unknown) = (0, 0);
         for id in ids.clone() {
@@ -149,7 +156,7 @@ impl<'a> Audit<'a> {
         }
     }
 
-    fn accounts(&self, ids: Range<u64>, rows: &Rows) {
+    fn accounts(&self, ids: Range<u64>, rows: &ResultRows) {
         if rows.len() as u64 != ids.end - ids.start {
             return self.fault(format!("there are {} of the accounts {ids:?}", rows.len()));
         }
@@ -214,7 +221,7 @@ mod tests {
         let mut tables = [payments, entries.concat(), accounts];
         spoil(&mut tables);
 
-        let (ledger, mut verdict) = (Ledger(vec![outcomes]), Verdict::default());
+        let (ledger, mut verdict) = (Ledger(vec![outcomes]), CheckResult::default());
         let audit = Audit::new(&workload, &ledger, &[OPENING_BALANCE; 5], &mut verdict);
         audit.payments(0..ledger.end(), &tables[0], &tables[1]);
         audit.accounts(1..6, &tables[2]);

@@ -27,7 +27,7 @@ use anyhow::{Context, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::args::{Args, PaymentKind, Rate, Skew, Style, Target};
-pub use crate::check::Verdict;
+pub use crate::check::CheckResult;
 pub use crate::report::{Gap, Latency, LoadReport, Second};
 use crate::servers::Servers;
 use crate::workload::Workload;

@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::args::spelled;
 use crate::tally::{Tally, milliseconds};
 use crate::workload::Workload;
-use crate::{Args, PaymentKind, Skew, Style, Verdict};
+use crate::{Args, CheckResult, PaymentKind, Skew, Style};
 
 /// Raised when a field of the JSON changes its meaning or goes.
 const VERSION: u32 = 1;
@@ -60,7 +60,7 @@ pub struct LoadReport {
     /// Scans finished alongside.
     pub scans: u64,
     /// What reading everything back showed.
-    pub check: Verdict,
+    pub check: CheckResult,
     /// Second by second.
     pub series: Vec<Second>,
 }
@@ -135,7 +135,7 @@ impl LoadReport {
             errors: BTreeMap::new(),
             large_transactions: 0,
             scans: 0,
-            check: Verdict::default(),
+            check: CheckResult::default(),
             series: Vec::new(),
         }
     }

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Connections that make and check the tables.
-const ERRANDS: usize = 8;
+const CLIENTS: usize = 8;
 
 /// The error numbers that a run tells apart.
 pub mod code {
@@ -66,7 +66,7 @@ impl Servers {
 
         let database = target.database.as_deref().unwrap_or(OWN_DATABASE);
         let create = format!("CREATE DATABASE IF NOT EXISTS `{}`", database.replace('`', "``"));
-        Errand { servers: &servers, connection: Some(connection) }.query(&create).await?;
+        RetryingClient { servers: &servers, connection: Some(connection) }.query(&create).await?;
         servers.login.database = Some(database.into());
         Ok(servers)
     }
@@ -122,35 +122,35 @@ impl Servers {
         }
     }
 
-    /// Cuts `all` into pieces of `step`, and has several errands do `work` on them.
+    /// Cuts `all` into pieces of `step`, and has several clients do `work` on them.
     pub fn in_parallel(
         &self,
         all: Range<u64>,
         step: u64,
-        work: impl AsyncFn(&mut Errand<'_>, Range<u64>) -> anyhow::Result<()> + Sync,
+        work: impl AsyncFn(&mut RetryingClient<'_>, Range<u64>) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<()> {
         let next = AtomicU64::new(all.start);
         let take_pieces = async || {
-            let mut errand = Errand::new(self);
+            let mut client = RetryingClient::new(self);
             while let Some(start) = Some(next.fetch_add(step, Ordering::Relaxed)).filter(|&at| at < all.end) {
-                work(&mut errand, start..all.end.min(start + step)).await?;
+                work(&mut client, start..all.end.min(start + step)).await?;
             }
             Ok(())
         };
         std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..ERRANDS).map(|_| scope.spawn(|| block_on(take_pieces()))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("an errand panicked"))
+            let threads: Vec<_> = (0..CLIENTS).map(|_| scope.spawn(|| block_on(take_pieces()))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a client panicked"))
         })
     }
 }
 
 /// Runs statements that are harmless to repeat, on whichever server takes writes.
-pub struct Errand<'a> {
+pub struct RetryingClient<'a> {
     servers: &'a Servers,
     connection: Option<Connection>,
 }
 
-impl<'a> Errand<'a> {
+impl<'a> RetryingClient<'a> {
     pub fn new(servers: &'a Servers) -> Self {
         Self { servers, connection: None }
     }

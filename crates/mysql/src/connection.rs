@@ -18,7 +18,7 @@ use crate::errors;
 use crate::link::{End, Link};
 use crate::login::{Client, new_link};
 use crate::server::Shared;
-use crate::sink::Answer;
+use crate::sink::AnswerWriter;
 use crate::statements::Statements;
 
 struct Connection {
@@ -158,12 +158,12 @@ impl Connection {
         let Self { link, session, statements, capabilities, .. } = self;
         let handled = match request.split_first() {
             Some((&command::QUERY, sql)) => {
-                let mut answer = Answer::new(link, *capabilities, RowFormat::Text);
+                let mut answer = AnswerWriter::new(link, *capabilities, RowFormat::Text);
                 session.query(sql, multi_statements, &mut answer).await;
                 return answer.finish();
             }
             Some((&command::STMT_EXECUTE, body)) => {
-                let mut answer = Answer::new(link, *capabilities, RowFormat::Binary);
+                let mut answer = AnswerWriter::new(link, *capabilities, RowFormat::Binary);
                 let started = statements.execute(body, session, &mut answer).await;
                 answer.finish()?;
                 started
@@ -180,7 +180,7 @@ impl Connection {
 
     async fn answer_other(&mut self, command: u8, body: &[u8]) -> Result<(), ServerError> {
         let Self { link, session, statements, capabilities, .. } = self;
-        let mut answer = Answer::new(link, *capabilities, RowFormat::Text);
+        let mut answer = AnswerWriter::new(link, *capabilities, RowFormat::Text);
         let refused = |error| errors::from_sql(&error);
         match command {
             command::STMT_PREPARE => statements.prepare(body, session, &mut answer).await?,
@@ -233,7 +233,8 @@ impl Connection {
     }
 
     fn acknowledge(&mut self) {
-        Answer::new(&mut self.link, self.capabilities, RowFormat::Text).acknowledge(self.session.status());
+        AnswerWriter::new(&mut self.link, self.capabilities, RowFormat::Text)
+            .acknowledge(self.session.status());
     }
 }
 

@@ -17,7 +17,7 @@ const FLUSH_BYTES: usize = 64 << 10;
 const FLOATING_DECIMALS: u8 = 31;
 
 /// The answer to one request.
-pub struct Answer<'a> {
+pub struct AnswerWriter<'a> {
     link: &'a mut Link,
     capabilities: u32,
     format: RowFormat,
@@ -28,7 +28,7 @@ pub struct Answer<'a> {
     broken: bool,
 }
 
-impl<'a> Answer<'a> {
+impl<'a> AnswerWriter<'a> {
     pub fn new(link: &'a mut Link, capabilities: u32, format: RowFormat) -> Self {
         Self { link, capabilities, format, kinds: Vec::new(), digits: Vec::new(), broken: false }
     }
@@ -92,7 +92,7 @@ impl<'a> Answer<'a> {
     }
 }
 
-impl Sink for Answer<'_> {
+impl Sink for AnswerWriter<'_> {
     fn ok(&mut self, done: &Done<'_>) {
         let done = self.translate(done);
         self.link.outbox.packet(|out| done.encode(self.capabilities, out));

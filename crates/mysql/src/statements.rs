@@ -7,7 +7,7 @@ use synod_sql::{Charge, Prepared, Session, Value};
 use synod_wire::{self as wire, Execute, MAX_PACKET_BYTES, ParameterType, Reader, ServerError, ValueRef};
 
 use crate::errors;
-use crate::sink::Answer;
+use crate::sink::AnswerWriter;
 
 /// Well above any driver's cache. A client that gets here is leaking statements, and is told so.
 const MAX_STATEMENTS: usize = 4096;
@@ -57,7 +57,7 @@ impl Statements {
         &mut self,
         sql: &[u8],
         session: &mut Session,
-        answer: &mut Answer<'_>,
+        answer: &mut AnswerWriter<'_>,
     ) -> Result<(), ServerError> {
         if self.by_id.len() >= MAX_STATEMENTS {
             return Err(errors::too_many_statements(MAX_STATEMENTS));
@@ -85,7 +85,7 @@ impl Statements {
         &mut self,
         body: &[u8],
         session: &mut Session,
-        answer: &mut Answer<'_>,
+        answer: &mut AnswerWriter<'_>,
     ) -> Result<(), ServerError> {
         let request = Execute::decode(body).map_err(errors::malformed)?;
         let statement = self

@@ -106,7 +106,7 @@ impl Router {
                 answers.write().await.ok()?;
                 tokio::select! {
                     biased;
-                    _ = &mut deposed => return timeout(MAX_DRAIN, self.last_words(&mut answers)).await.ok()?,
+                    _ = &mut deposed => return timeout(MAX_DRAIN, self.drain_answers(&mut answers)).await.ok()?,
                     read = answers.read() => more = read,
                 }
             }
@@ -120,7 +120,7 @@ impl Router {
         }
     }
 
-    async fn last_words(&self, answers: &mut Pipe<'_>) -> Option<()> {
+    async fn drain_answers(&self, answers: &mut Pipe<'_>) -> Option<()> {
         let grace = self.lease / GRACE_DIVISOR;
         while timeout(grace, answers.read()).await.inspect_err(|_| self.closed.inc()).unwrap_or(false) {
             answers.write().await.ok()?;

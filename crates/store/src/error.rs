@@ -13,7 +13,7 @@ pub enum Error {
     /// This store is not the primary, or no longer is. The transaction is not committed.
     #[error("not the primary; nothing was committed")]
     NotPrimary,
-    /// The transaction was sequenced, and the log's verdict did not arrive in time.
+    /// The transaction was sequenced, and the log did not say in time whether it was chosen.
     #[error("the outcome of the transaction is unknown")]
     Unknown(Option<TxnId>),
     /// The transaction was picked to break a deadlock, because it has done the least work of those in the

@@ -56,8 +56,8 @@ impl Watermark {
 
     /// Resolves to true when the level reaches `goal`, or to false if the watermark is closed before
     /// that.
-    pub fn reach(&self, goal: Position) -> Reach<'_> {
-        Reach { mark: self, goal, queued: None }
+    pub fn reach(&self, goal: Position) -> LevelWait<'_> {
+        LevelWait { mark: self, goal, queued: None }
     }
 
     fn answer(&self, goal: Position) -> Option<bool> {
@@ -68,13 +68,13 @@ impl Watermark {
     }
 }
 
-pub(crate) struct Reach<'a> {
+pub(crate) struct LevelWait<'a> {
     mark: &'a Watermark,
     goal: Position,
     queued: Option<(u64, Waker)>,
 }
 
-impl Future for Reach<'_> {
+impl Future for LevelWait<'_> {
     type Output = bool;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<bool> {
@@ -99,7 +99,7 @@ impl Future for Reach<'_> {
     }
 }
 
-impl Drop for Reach<'_> {
+impl Drop for LevelWait<'_> {
     fn drop(&mut self) {
         if let Some((ticket, _)) = self.queued {
             self.mark.waiters.lock().by_goal.remove(&(self.goal, ticket));
@@ -111,7 +111,7 @@ impl Drop for Reach<'_> {
 mod tests {
     use super::*;
 
-    fn poll(reach: &mut Reach<'_>) -> Poll<bool> {
+    fn poll(reach: &mut LevelWait<'_>) -> Poll<bool> {
         Pin::new(reach).poll(&mut Context::from_waker(Waker::noop()))
     }
 

@@ -39,9 +39,9 @@ impl Share {
     }
 }
 
-pub struct Alarm(AsyncFd<OwnedFd>);
+pub struct Timer(AsyncFd<OwnedFd>);
 
-impl Alarm {
+impl Timer {
     pub fn new() -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;

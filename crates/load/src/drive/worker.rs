@@ -13,7 +13,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
-use super::pace::{Alarm, Share};
+use super::pace::{Share, Timer};
 use super::payer::Payer;
 use super::{POLL_EVERY, Run};
 use crate::tally::{Outcome, Outcomes, Tally};
@@ -61,7 +61,7 @@ pub struct Due {
 
 /// Returns the outcomes of this thread's payments, and how many were due but never sent.
 pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Outcomes, u64)> {
-    let alarm = Alarm::new()?;
+    let timer = Timer::new()?;
     let worker = Rc::new(Worker {
         server: watch::Sender::new(run.servers.first),
         run,
@@ -82,7 +82,7 @@ pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Outcomes, u64)> {
     }
 
     let unsent = match worker.run.args.rate.per_second() {
-        Some(rate) => worker.release_on_schedule(rate, &alarm).await?,
+        Some(rate) => worker.release_on_schedule(rate, &timer).await?,
         None => worker.release_freely().await,
     };
     // Whatever is still in flight after this stays unknown in the ledger.
@@ -140,9 +140,9 @@ impl Worker {
         tally.record_latency(self.run.now().saturating_sub(due.at), 1);
     }
 
-    async fn release_on_schedule(&self, rate: u64, alarm: &Alarm) -> io::Result<u64> {
+    async fn release_on_schedule(&self, rate: u64, timer: &Timer) -> io::Result<u64> {
         let start = *self.run.start.wait();
-        alarm.sleep(start.saturating_duration_since(std::time::Instant::now()).max(SHORTEST_SLEEP)).await?;
+        timer.sleep(start.saturating_duration_since(std::time::Instant::now()).max(SHORTEST_SLEEP)).await?;
         let mut released = 0;
         loop {
             let (now, end) = (self.run.now(), self.run.end());
@@ -153,7 +153,7 @@ impl Worker {
             if now >= end {
                 break;
             }
-            alarm
+            timer
                 .sleep(self.share.due(released, rate).saturating_sub(now).clamp(SHORTEST_SLEEP, POLL_EVERY))
                 .await?;
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use synod_wire::Value;
 
 use super::{Random, Workload};
-use crate::servers::{Errand, Servers};
+use crate::servers::{RetryingClient, Servers};
 use crate::{PaymentKind, block_on};
 
 pub const OPENING_BALANCE: i64 = 1_000_000;
@@ -63,16 +63,16 @@ impl Workload {
     /// Returns the opening balances of the accounts that are to be checked, from the first on.
     pub fn create_tables(&self, servers: &Servers) -> anyhow::Result<Vec<i64>> {
         block_on(async {
-            let mut errand = Errand::new(servers);
+            let mut client = RetryingClient::new(servers);
             for (table, columns) in self.schema() {
-                errand.query(&format!("CREATE TABLE IF NOT EXISTS {table} ({columns})")).await?;
+                client.query(&format!("CREATE TABLE IF NOT EXISTS {table} ({columns})")).await?;
             }
             anyhow::Ok(())
         })?;
         fill(servers, &self.tables.bulk, 1..self.large_transaction_rows + 1, 0)?;
         let accounts = &self.tables.accounts;
         let numbers = |sql: String| {
-            let rows = block_on(Errand::new(servers).query(&sql))?.rows;
+            let rows = block_on(RetryingClient::new(servers).query(&sql))?.rows;
             anyhow::Ok(rows.concat().iter().filter_map(Value::as_i64).collect::<Vec<_>>())
         };
         let last = numbers(format!("SELECT id FROM {accounts} ORDER BY id DESC LIMIT 1"))?.pop().unwrap_or(0);
@@ -84,9 +84,9 @@ impl Workload {
     }
 
     pub async fn drop_tables(&self, servers: &Servers) -> anyhow::Result<()> {
-        let mut errand = Errand::new(servers);
+        let mut client = RetryingClient::new(servers);
         for (table, _) in self.schema() {
-            errand.query(&format!("DROP TABLE IF EXISTS {table}")).await?;
+            client.query(&format!("DROP TABLE IF EXISTS {table}")).await?;
         }
         Ok(())
     }
@@ -101,8 +101,8 @@ fn fill(servers: &Servers, table: &str, ids: Range<u64>, profile_bytes: usize) -
             _ => format!("({id}, {OPENING_BALANCE}, '{}')", String::from_utf8_lossy(&profile)),
         }
     };
-    servers.in_parallel(ids, ROWS_PER_INSERT, async |errand, ids| {
+    servers.in_parallel(ids, ROWS_PER_INSERT, async |client, ids| {
         let values: Vec<_> = ids.map(row).collect();
-        errand.insert(&format!("INSERT INTO {table} VALUES {}", values.join(", "))).await
+        client.insert(&format!("INSERT INTO {table} VALUES {}", values.join(", "))).await
     })
 }

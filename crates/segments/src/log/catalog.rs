@@ -37,7 +37,7 @@ impl Segment {
 }
 
 #[derive(Default)]
-pub struct Catalog {
+pub struct SegmentCatalog {
     /// In order of `id`.
     pub segments: Vec<Segment>,
     /// How far records have been written.
@@ -50,7 +50,7 @@ pub struct Catalog {
 /// Reports of damage that nobody collects are dropped beyond this many; the holes remain.
 const MAX_REPORTS: usize = 64;
 
-impl Catalog {
+impl SegmentCatalog {
     pub fn add(&mut self, kind: Kind, span: Span, bytes: u64) -> &mut Segment {
         self.last_id += 1;
         self.segments.push(Segment { id: self.last_id, kind, span, bytes, damage: Vec::new(), open: None });
@@ -99,15 +99,15 @@ pub struct SegmentInfo {
 pub struct Segments {
     pub(super) folder: Arc<dyn Folder>,
     pub(super) options: Options,
-    catalog: Arc<Mutex<Catalog>>,
+    catalog: Arc<Mutex<SegmentCatalog>>,
 }
 
 impl Segments {
-    pub(super) fn new(folder: Arc<dyn Folder>, options: Options, catalog: Catalog) -> Self {
+    pub(super) fn new(folder: Arc<dyn Folder>, options: Options, catalog: SegmentCatalog) -> Self {
         Self { folder, options, catalog: Arc::new(Mutex::new(catalog)) }
     }
 
-    pub(super) fn catalog(&self) -> MutexGuard<'_, Catalog> {
+    pub(super) fn catalog(&self) -> MutexGuard<'_, SegmentCatalog> {
         self.catalog.lock()
     }
 

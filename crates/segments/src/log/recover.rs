@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::appender::Appender;
-use super::catalog::{Catalog, Segment};
+use super::catalog::{Segment, SegmentCatalog};
 use super::watermark::{self, Watermark};
 use super::{Log, Options, Segments, tidy};
 use crate::format::{self, Kind, Location, Salt, SparseIndex};
@@ -18,7 +18,7 @@ use crate::{File, Folder, Point, Span};
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
-    let mut catalog = Catalog::default();
+    let mut catalog = SegmentCatalog::default();
     for (name, bytes) in folder.list()? {
         if let Some((kind, span)) = Kind::parse(&name) {
             catalog.add(kind, span, bytes);

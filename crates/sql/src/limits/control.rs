@@ -81,7 +81,7 @@ enum Phase {
     Idle,
     IdleInTransaction,
     Executing,
-    /// A commit may have been sequenced, and its verdict is not known yet.
+    /// A commit may have been sequenced, and its outcome is not known yet.
     Committing,
 }
 
@@ -214,7 +214,7 @@ impl Control {
         activity.check().map(|()| activity.phase = Phase::Committing)
     }
 
-    /// The commit's verdict is known, so the statement can be interrupted again.
+    /// The commit's outcome is known, so the statement can be interrupted again.
     pub fn end_commit(&self) {
         self.activity.lock().phase = Phase::Executing;
     }

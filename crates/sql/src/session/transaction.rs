@@ -142,9 +142,9 @@ impl Session {
 
     /// Waits until `commit` is chosen and visible.
     pub(super) async fn acknowledge(&mut self, commit: &Commit) -> Result<()> {
-        let verdict = commit.chosen().await;
+        let outcome = commit.chosen().await;
         self.control().end_commit();
-        match (verdict, commit.id) {
+        match (outcome, commit.id) {
             (Ok(()), None) => {}
             (Ok(()), Some(id)) => (self.last_commit, self.progress.committed) = (commit.position, Some(id)),
             (Err(error @ StoreError::NotPrimary), _) | (Err(error), None) => return Err(error.into()),

@@ -65,8 +65,8 @@ struct Shared {
     chosen: Watermark,
     /// The same level as `chosen`, but it stays open after the primary is deposed, until the log has said
     /// where the epoch ends or the term is dropped. Commits that were in flight wait on it.
-    verdicts: Watermark,
-    /// Whether what lies beyond `verdicts` is known to be refused.
+    outcomes: Watermark,
+    /// Whether what lies beyond `outcomes` is known to be refused.
     settled: AtomicBool,
 }
 
@@ -114,7 +114,7 @@ impl Primary {
             return Ok(());
         }
         // The future is boxed, to keep a timer that is rarely needed out of every session's future.
-        match Box::pin(timeout(patience, self.0.verdicts.reach(position))).await {
+        match Box::pin(timeout(patience, self.0.outcomes.reach(position))).await {
             Ok(true) => Ok(()),
             Ok(false) if self.0.settled.load(SeqCst) => Err(Error::NotPrimary),
             Ok(false) | Err(_) => Err(Error::Unknown(None)),

@@ -41,7 +41,7 @@ impl Store {
             catalog_position: AtomicU64::new(catalog.position().0),
             catalog: RwLock::new(catalog),
             chosen: Watermark::new(tip.position),
-            verdicts: Watermark::new(tip.position),
+            outcomes: Watermark::new(tip.position),
             settled: AtomicBool::new(false),
         })))
     }
@@ -113,7 +113,7 @@ impl PrimaryTerm {
                 shared.store.publish(Arc::new(Layer::new(head)))?;
             }
         }
-        shared.verdicts.raise(position);
+        shared.outcomes.raise(position);
         shared.chosen.raise(position);
         shared.sequencer.lock().forget(position);
         // The store may have applied and written these batches already. Then the writer thread will not
@@ -160,7 +160,7 @@ impl PrimaryTerm {
     }
 
     fn end(&self) {
-        self.shared().verdicts.close();
+        self.shared().outcomes.close();
         self.shared().sequencer.lock().discard();
     }
 

@@ -35,7 +35,7 @@ impl Commit {
         match (primary.wait_chosen(self.position, self.patience).await, self.id) {
             (Err(Error::Unknown(_)), None) => Err(Error::NotPrimary),
             (Err(Error::Unknown(_)), id) => Err(Error::Unknown(id)),
-            (verdict, _) => verdict,
+            (outcome, _) => outcome,
         }
     }
 }

@@ -73,7 +73,7 @@ impl Transaction {
         self.lock_timeout = timeout;
     }
 
-    /// Sets how long to wait for the log's verdict once the primary is deposed. The default is 5 s.
+    /// Sets how long to wait for a commit's outcome once the primary is deposed. The default is 5 s.
     pub fn set_patience(&mut self, patience: Duration) {
         self.patience = patience;
     }

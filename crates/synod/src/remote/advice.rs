@@ -2,7 +2,7 @@
 
 use synod_types::MemberId;
 
-use super::{MemberReport, Obstacle, Progress, Role};
+use super::{CatchUpProgress, MemberReport, Obstacle, Role};
 
 /// `votes` is how many the membership has, those of disks that are gone included.
 pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberReport]) -> Vec<String> {
@@ -109,7 +109,7 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
 }
 
 /// Only a gap that has been seen to shrink, with nothing in its way, is said to need no help.
-fn on_progress(id: MemberId, progress: &Progress, is_unhindered: bool) -> String {
+fn on_progress(id: MemberId, progress: &CatchUpProgress, is_unhindered: bool) -> String {
     let outlook = match progress.is_closing {
         Some(true) if is_unhindered => " It needs no help.",
         Some(false) => {
@@ -149,8 +149,13 @@ mod tests {
     #[test]
     fn only_a_gap_that_is_seen_to_close_needs_no_help() {
         let needs_no_help = |is_closing| {
-            let progress =
-                Progress { task: "catching up".into(), done: 1, total: 9, seconds_left: None, is_closing };
+            let progress = CatchUpProgress {
+                task: "catching up".into(),
+                done: 1,
+                total: 9,
+                seconds_left: None,
+                is_closing,
+            };
             let members = [
                 member(1, true),
                 member(2, true),

@@ -25,7 +25,7 @@ pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
 pub use self::obstacle::Obstacle;
 pub use self::poll::{ClusterPoll, PolledMember};
-pub use self::report::{ClusterReport, Health, MemberReport, Progress, Role};
+pub use self::report::{CatchUpProgress, ClusterReport, Health, MemberReport, Role};
 
 /// How long a healthy member may take to say how it is. It includes a TLS handshake under load.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(1);

@@ -29,7 +29,7 @@ pub struct PolledMember {
 }
 
 #[allow(clippy::large_enum_variant, reason = "there are two of these for each member")]
-enum Answer {
+enum PollAnswer {
     Log(Result<Status, String>),
     Store(Result<StoreStatus, String>),
 }
@@ -43,7 +43,7 @@ impl Remote {
             poll.0.insert(id, self.ask(id, addresses, &mut asking));
         }
         while let Ok(Some(Ok((id, answer)))) = timeout_at(deadline, asking.join_next()).await {
-            if let Answer::Log(Ok(status)) = &answer {
+            if let PollAnswer::Log(Ok(status)) = &answer {
                 for member in status.view.membership.members() {
                     poll.0
                         .entry(member.id)
@@ -51,8 +51,8 @@ impl Remote {
                 }
             }
             poll.0.entry(id).and_modify(|polled| match answer {
-                Answer::Log(answer) => polled.log = answer,
-                Answer::Store(answer) => polled.store = answer,
+                PollAnswer::Log(answer) => polled.log = answer,
+                PollAnswer::Store(answer) => polled.store = answer,
             });
         }
         poll
@@ -62,15 +62,15 @@ impl Remote {
         &self,
         id: MemberId,
         addresses: &Addresses,
-        asking: &mut JoinSet<(MemberId, Answer)>,
+        asking: &mut JoinSet<(MemberId, PollAnswer)>,
     ) -> PolledMember {
         let client = self.client(id, addresses);
         let (log, credentials, store) = (client.clone(), self.credentials.clone(), addresses.store.clone());
-        asking.spawn(async move { (id, Answer::Log(log.status().await.map_err(reason))) });
+        asking.spawn(async move { (id, PollAnswer::Log(log.status().await.map_err(reason))) });
         asking.spawn(async move {
             (
                 id,
-                Answer::Store(
+                PollAnswer::Store(
                     admin::status(&credentials, &store, id).await.map_err(|error| error.to_string()),
                 ),
             )

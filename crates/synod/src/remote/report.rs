@@ -80,7 +80,7 @@ pub struct MemberReport {
     /// Why its store gave no answer.
     pub store_error: Option<String>,
     /// How it is catching up, if it is.
-    pub progress: Option<Progress>,
+    pub progress: Option<CatchUpProgress>,
     /// What it waits for, if that may not come.
     pub obstacle: Option<Obstacle>,
 }
@@ -101,7 +101,7 @@ pub enum Role {
 
 /// How far a member has got with catching up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Progress {
+pub struct CatchUpProgress {
     /// What it is doing.
     pub task: String,
     /// How much is done: bytes where they are known, or else transactions.
@@ -209,7 +209,7 @@ impl MemberReport {
             disks: Disks::of(seen),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
-            progress: Progress::of(seen, poll, head),
+            progress: CatchUpProgress::of(seen, poll, head),
             obstacle,
         };
         Self { copy: margin::holds_a_copy(poll, &report), ..report }
@@ -239,7 +239,7 @@ fn role(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Role {
     }
 }
 
-impl Progress {
+impl CatchUpProgress {
     fn of(seen: &PolledMember, poll: &ClusterPoll, head: Position) -> Option<Self> {
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
         let task = |task: &str, done, total| Self {
@@ -292,7 +292,7 @@ impl Progress {
     }
 }
 
-impl std::fmt::Display for Progress {
+impl std::fmt::Display for CatchUpProgress {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{}, {}% done", self.task, u128::from(self.done) * 100 / u128::from(self.total.max(1)))?;
         let Some(seconds) = self.seconds_left else { return Ok(()) };
@@ -307,7 +307,7 @@ mod tests {
     #[test]
     fn time_left_goes_by_how_fast_the_gap_closes() {
         let after_a_second = |done, total| {
-            let at = |done, total| Progress {
+            let at = |done, total| CatchUpProgress {
                 task: "catching up".into(),
                 done,
                 total,
