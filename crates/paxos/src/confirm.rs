@@ -93,6 +93,11 @@ impl Core {
         let ready: Vec<_> =
             leader.read_requests.extract_if(.., |request| Some(request.round) <= heard).collect();
         let needs_round = heard == Some(leader.round) && !leader.read_requests.is_empty();
+        assert_eq!(
+            self.log.base().epoch(),
+            self.promised,
+            "a read is confirmed only once earlier epochs are closed"
+        );
         let position = self.log.base().tip.position;
         for ReadRequest { asker, nonce, ticket, .. } in ready {
             if asker == self.member() {

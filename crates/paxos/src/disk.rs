@@ -94,6 +94,8 @@ impl Disk {
 
     /// `mark` holds once everything written so far is durable.
     pub fn mark_when_synced(&mut self, mark: Mark) {
+        let newest = self.unsynced.back().map_or(self.durable, |last| last.mark);
+        assert!(mark >= newest || planted::is_on(Bug::NoEpochCheck), "a disk's mark never goes back");
         match self.unsynced.back_mut() {
             Some(last) => last.mark = mark,
             None => self.durable = mark,
@@ -104,6 +106,7 @@ impl Disk {
     }
 
     pub fn handle_synced(&mut self, now: Time, id: WriteId) {
+        assert!(id <= self.issued, "only a write that was issued can be synced");
         while let Some(write) = self.unsynced.pop_front_if(|write| write.id <= id) {
             (self.synced, self.durable, self.moved_at) = (write.id, write.mark, now);
             self.unsynced_bytes -= write.bytes;

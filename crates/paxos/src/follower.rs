@@ -177,6 +177,11 @@ impl Core {
         let Some(leader) = self.follower.leader else { return };
         let accepted = if promise_is_durable { durable.slot } else { Slot(0) };
         if std::mem::take(&mut self.follower.owes_ack) || accepted > self.follower.acked {
+            assert!(self.verified, "a disk that may be old acknowledges nothing");
+            assert!(
+                accepted <= self.follower.matched,
+                "only entries that match the leader's are acknowledged"
+            );
             self.follower.acked = accepted;
             let ack = Ack {
                 epoch: self.promised,

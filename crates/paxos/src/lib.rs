@@ -118,7 +118,8 @@
 //! the simulator and the model checker all drive this same code.
 //!
 //! Messages may be lost, duplicated, delayed and reordered, but not forged. The disk must keep the
-//! contract of [`synod_types::Write`].
+//! contract of [`synod_types::Write`]. A message that makes no sense is dropped. The core's own
+//! invariants are asserted, in release builds too, because a node that stops costs only a failover.
 //!
 //! | to read about | open |
 //! |---|---|

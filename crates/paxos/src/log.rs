@@ -192,6 +192,7 @@ impl Log {
             let entry = self.entries.pop_front().expect("a window with bytes has entries");
             self.window_bytes -= entry.bytes();
             self.floor = entry.slot;
+            assert!(self.floor <= self.chosen(), "an unchosen entry stays in memory");
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(1024);

@@ -229,6 +229,8 @@ impl Core {
 
     /// From now on, accepts nothing below `epoch`. Nobody is told until that is durable.
     pub(crate) fn promise(&mut self, now: Time, epoch: Epoch) {
+        assert!(epoch > self.promised || planted::is_on(Bug::NoEpochCheck), "a promise only rises");
+        assert!(!matches!(self.state, State::Leader(_)), "a leader resigns before it promises again");
         self.promised = epoch;
         self.owed_promise = None;
         self.follower = FollowerState::default();

@@ -115,6 +115,11 @@ impl Core {
         let State::Leader(leader) = &mut self.state else { return };
         match leader.lease {
             Lease::Promised if self.log.chosen() >= leader.opened_at => {
+                assert_eq!(
+                    self.log.tip(),
+                    self.log.base().tip,
+                    "a new primary inherits only chosen transactions"
+                );
                 leader.lease = Lease::Held { until: now + self.config.lease_validity() };
                 self.out.push(Output::Granted { epoch: self.promised, tip: self.log.tip() });
             }

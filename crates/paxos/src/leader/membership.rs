@@ -117,7 +117,7 @@ impl Core {
                     Copies::Trailing(_) | Copies::Enough => self.poll_voters(now),
                 }
             }
-            _ => self.propose_membership(now, next),
+            _ => self.propose_change(now, next),
         }
         Ok(())
     }
@@ -149,7 +149,7 @@ impl Core {
         let was_choosing_held = std::mem::replace(&mut leader.holdback, holdback).choosing;
         if let Some(Due { next, event, .. }) = ready {
             event.into_iter().for_each(|event| self.emit(event));
-            self.propose_membership(now, next);
+            self.propose_change(now, next);
         }
         if was_choosing_held {
             self.advance_chosen(now);
@@ -184,6 +184,16 @@ impl Core {
         quorum::holds(membership, |voter| {
             voter == self.me.node || leader.progress_of(voter).is_some_and(|peer| peer.is_live(now))
         })
+    }
+
+    /// Proposes any membership but a forced one. The module's opening says why these rules keep it safe.
+    fn propose_change(&mut self, now: Time, next: Membership) {
+        let current = self.log.membership();
+        let only_in = |a: &Membership, b: &Membership| a.voters().filter(|&voter| !b.is_voter(voter)).count();
+        assert!(only_in(current, &next) + only_in(&next, current) <= 1, "a change moves at most one vote");
+        assert!(!self.log.is_changing_membership(), "a change waits for the one before it");
+        assert_eq!(self.log.base().epoch(), self.promised, "a change waits for the epoch record");
+        self.propose_membership(now, next);
     }
 
     pub(super) fn propose_membership(&mut self, now: Time, membership: Membership) {

@@ -53,6 +53,8 @@ impl Leader {
 
 impl Core {
     pub(crate) fn open_epoch(&mut self, now: Time, has_primary: bool, forced: Option<Membership>) {
+        assert_eq!(self.disk.durable().promised, self.promised, "a leader's own promise is durable");
+        assert!(self.verified || forced.is_some(), "a disk that may be old leads only by force");
         let (epoch, after) = (self.promised, self.log.tip().position);
         self.state = State::Leader(Box::new(Leader {
             opened_at: self.log.end().next(),
@@ -82,6 +84,7 @@ impl Core {
 
     /// Adds a record to the leader's own log. The next poll writes it and sends it, both at once.
     fn propose(&mut self, record: Record) {
+        assert!(matches!(self.state, State::Leader(_)), "only a leader proposes");
         let (slot, epoch) = (self.log.end().next(), self.promised);
         let position = match &record {
             Record::Batch(batch) => batch.through().position,

@@ -96,6 +96,7 @@ impl Progress {
     }
 
     pub fn record_sent(&mut self, end: Slot, bytes: usize) {
+        assert!(end > self.sent, "each slice takes the follower further");
         self.sent = end;
         self.in_flight.push_back((end, bytes));
         self.in_flight_bytes += bytes;

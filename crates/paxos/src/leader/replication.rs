@@ -51,6 +51,8 @@ impl Core {
             return;
         }
         let own = self.disk.durable();
+        assert_eq!(own.promised, self.promised, "a leader counts only what it wrote in its own epoch");
+        assert!(own.slot <= self.log.end(), "a leader's log is never cut");
         let accepted = quorum::reached(self.log.membership(), |voter| {
             if voter == self.me.node { Some(own.slot) } else { Some(leader.progress_of(voter)?.accepted) }
         });
