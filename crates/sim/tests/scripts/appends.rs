@@ -190,3 +190,24 @@ fn only_a_follower_with_no_room_that_the_majority_can_do_without_is_spared_entri
         assert_eq!(entries_sent_to_b(&mut cluster), entries);
     }
 }
+
+#[test]
+fn a_primary_hands_over_for_want_of_room_only_if_that_would_help() {
+    // Whose logs are full, whose stores are, and the successor.
+    let cases: [(&[_], &[_], _); 7] = [
+        (&[], &[], None),
+        (&[A], &[B], Some(C)),
+        (&[A], &[C], Some(B)),
+        (&[B], &[A], Some(C)),
+        (&[C], &[A], Some(B)),
+        (&[A, B], &[], None),
+        (&[], &[A, B, C], None),
+    ];
+    for (logs, stores, successor) in cases {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        logs.iter().for_each(|&member| cluster.step(member, |core, _| core.set_headroom(Headroom(0))));
+        stores.iter().for_each(|&member| cluster.machine(member).store.as_mut().unwrap().is_full = true);
+        cluster.run_for(LEASE / 2, &[A, B, C]);
+        assert_eq!(cluster.core(A).successor_with_room(cluster.now), successor, "{logs:?} and {stores:?}");
+    }
+}

@@ -195,3 +195,19 @@ fn a_survey_is_answered_only_once_the_new_boot_is_durably_witnessed() {
         assert!(cluster.machine(C).disk.durable.witnesses.iter().any(|seen| seen.nonce == survey.from.nonce));
     }
 }
+
+/// With the same identity the second copy would inherit the vote that the first has earned since.
+#[test]
+fn a_backup_that_is_restored_twice_takes_a_different_identity_each_time() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let (backup, original) = (cluster.machine(B).disk.clone(), cluster.core(B).node());
+    cluster.append(A);
+    cluster.settle(&[A, B, C]);
+    let [first, second] = [(); 2].map(|()| {
+        cluster.start_on(B, backup.clone());
+        cluster.step(B, Core::campaign);
+        cluster.round_trip(B, A);
+        cluster.core(B).node()
+    });
+    assert!(first != original && second != original && first != second);
+}

@@ -103,3 +103,29 @@ fn what_a_member_remembers_from_before_the_recovery_does_not_expose_a_disk_that_
     assert_eq!(cluster.core(B).node(), identity);
     assert!(cluster.core(C).has_joined_leader());
 }
+
+#[test]
+fn word_from_the_forced_leader_ends_a_kept_member_s_survey_once() {
+    let mut cluster = Cluster::led_by_a(5, Cluster::config());
+    cluster.machine(C).disk.verified = false;
+    cluster.restart(C);
+    cluster.in_flight.clear();
+    let survivors = [C, B].map(|member| cluster.core(member).survivor(Vec::new()));
+    assert_eq!(survivors.each_ref().map(|survivor| survivor.is_waiting), [true, false]);
+    let recovery = Recovery::plan(&survivors).unwrap();
+    cluster.oracle.force(&survivors[1].log, &recovery);
+    cluster.step(B, |core, now| core.force(now, recovery.keep, SINCE_1970));
+    let prepare = cluster.intercept(B, C);
+    cluster.receive(C, prepare.clone());
+    cluster.deliver(C, B);
+    assert!(cluster.core(C).awaited().is_some());
+    let word = cluster.intercept(B, C);
+    cluster.receive(C, word.clone());
+    assert_eq!(cluster.core(C).awaited(), None);
+
+    // The operator has not vouched for whatever disk it finds at its next reboot.
+    cluster.machine(C).disk.verified = false;
+    cluster.restart(C);
+    cluster.receive(C, [prepare, word].concat());
+    assert!(cluster.core(C).awaited().is_some());
+}
