@@ -107,3 +107,12 @@ fn the_last_few_blocks_beyond_the_reserve_are_no_room() {
 fn catching_up_may_use_half_of_the_reserve() {
     assert_eq!([49, 50].map(|free| DiskSpace { free, reserve: 100 }.allows_catching_up()), [false, true]);
 }
+
+#[test]
+fn a_union_takes_the_highest_revocation_and_a_seconded_one_the_second_highest() {
+    let list = |renewal| Revocations::from_iter([(Identity::Router, Serial { generation: 0, renewal })]);
+    assert_eq!([list(1).union(&list(2)), list(2).union(&list(1))], [list(2), list(2)]);
+    assert_eq!(list(2).oldest_valid(Identity::Router).renewal, 2);
+    assert_eq!(Revocations::seconded(&[&list(1), &list(3), &list(2)]), list(2));
+    assert_eq!(Revocations::seconded(&[&list(3), &Revocations::default()]), Revocations::default());
+}
