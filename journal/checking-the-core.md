@@ -72,7 +72,7 @@ multiplies that by about 230, since every fsync becomes a step. We tried to shri
 | never remove a delivered message | 6,029 | not in 8 s | We expected fewer states, as it merges the subsets of stale messages. The rejections pile up instead |
 | **connections lose messages but keep their order** | | 75,446 | A narrower bound, not a reduction. It is what TCP does, short of a reconnection |
 
-So the model is back in two forms, which cover each other's gap. Both passed at 7d5f8ee.
+So the model is back in two narrower forms. Both passed at 7d5f8ee.
 
 | led, 1 append, 1 member added or removed, 1 power cut | states | deepest | where |
 |---|--:|--:|---|
@@ -81,6 +81,10 @@ So the model is back in two forms, which cover each other's gap. Both passed at 
 
 Three founders with messages in any order are still not covered. Without the power cut, keeping the order takes them from
 4,738,130 states to 44,395.
+
+Neither form has an election, so no second leader ever shows that a commit is missing. They check the core's assertions,
+the moving of votes and every node's base. A member change that races an election *and* a commit is left to the simulator
+and the scripts.
 
 Our first model had no end. A reordered `Accept` is rejected, the resend can be reordered too, and the counter that
 tells the attempts apart makes each round a new state.
