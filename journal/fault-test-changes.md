@@ -14,7 +14,7 @@ file lists those changes.
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who does |
 | `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
 | `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
-| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the two-member one passes (924,945 states at e89dd79); the other was not run to its end again. Both are narrower than what was dropped, as the row says. 761b054 dropped a second model too, an election with an append and a power cut, which `make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election caught at once |
+| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the two-member one passes (924,945 states at e89dd79); the other was not run to its end again. Both are narrower than what was dropped, as the row says. 761b054 dropped a second model too, an election with an append and a power cut, which `make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member form catches that bug |
 | the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed forgot an epoch, until some drew a smaller table (below) |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)) |
 | `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass. A second reviewer checked that mend (92b9974). Votes, appends, filling and checkpoints are all cut; a survey may still fetch the minority's log, as it must. But the surveys had 30 periods of their own, which doubled the limit for the first commit. The two now share the old 30, and 10,000 seeds pass. In 2,000 seeds, 313 of 601 such acts need the minority's answers |

@@ -1,7 +1,7 @@
 //! The states of the model, and the steps between them.
 
 use synod_paxos::{Change, Coverage, Envelope, Message, Output};
-use synod_types::{Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, Position};
+use synod_types::{Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, NodeId, Position};
 
 use super::Bounds;
 use super::node::{NOW, Node, Shared};
@@ -201,8 +201,15 @@ impl State {
             let mut outputs = Vec::new();
             // Holes and trimming are left to the simulator: here every log counts as complete.
             node.core.handle_coverage(Coverage { after: Some(Position(0)), as_of: node.core.base().slot });
+            let (voters, chosen) = (node.core.membership().clone(), oracle.base().slot);
             node.core.poll(NOW, &mut outputs);
             self.violation = self.violation.take().or(oracle.observe(&node.core, &outputs).err());
+            // The poll may have changed the voters before it chose, or afterwards.
+            let is_held = |voters| self.is_on_a_majority(oracle.base(), voters, &node);
+            if oracle.base().slot > chosen && !is_held(&voters) && !is_held(node.core.membership()) {
+                self.violation =
+                    Some(format!("slot {} is chosen, and is on no majority's disks", oracle.base().slot));
+            }
             for output in outputs {
                 match output {
                     Output::Send { to, envelope } => self.messages.push(Shared::new((to, envelope))),
@@ -225,6 +232,19 @@ impl State {
         }
         self.messages.dedup();
         Some(())
+    }
+
+    /// Whether the last entry of `chosen` is durable on a majority. `changed` is newer than its place
+    /// in `nodes`. A disk that has been wiped may have acknowledged the entry first.
+    fn is_on_a_majority(&self, chosen: &Base, voters: &Membership, changed: &Node) -> bool {
+        let holds = |voter: &NodeId| {
+            let is_changed = voter.member == changed.core.node().member;
+            let disk = if is_changed { &changed.disk } else { &self.nodes[index(voter.member)].disk };
+            disk.durable.node != *voter
+                || disk.durable.base.slot >= chosen.slot
+                || disk.entries.iter().any(|entry| (entry.slot, entry.epoch) == (chosen.slot, chosen.epoch()))
+        };
+        voters.voters().filter(holds).count() > voters.voters().count() / 2
     }
 
     /// False for messages that are left out, and for those that their receiver will only ignore.
