@@ -13,7 +13,8 @@ use crate::{Client, Error, Lease, Report};
 /// later ones say more than these would.
 const MAX_CONTROL_BACKLOG: usize = 64 << 10;
 
-/// The log node always reads the control connection, and is near. Leaves room for lost packets.
+/// The timeout of the control connection. The log node is near and always reads it, so this need only
+/// leave room for lost packets.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What the log node tells its database.
@@ -209,7 +210,8 @@ impl Attachment {
 }
 
 impl Reporter {
-    /// How often a lease period to [`report`](Self::report), at least, even when nothing changes.
+    /// The least number of times in each lease period to call [`report`](Self::report), even when
+    /// nothing changes.
     pub const REPORTS_PER_PERIOD: u32 = 5;
 
     /// Tells the log node how far this database has got. One that falls silent is not elected.
@@ -217,8 +219,9 @@ impl Reporter {
         self.tell_if_heard(FromStore::Report(report));
     }
 
-    /// Offers this database as the next primary, or withdraws the offer. A grant uses the offer
-    /// up: stand again after rejoining. One may cross a withdrawal; release it then.
+    /// Offers this database as the next primary, or withdraws the offer. A grant uses the offer up, so
+    /// stand again after rejoining. A grant may already be on its way when the offer is withdrawn;
+    /// release the lease in that case.
     pub fn stand(&self, stands: bool) {
         self.tell(FromStore::Stand(stands));
     }

@@ -101,7 +101,8 @@ impl Client {
         self.outcome_for(id, None, wait).await
     }
 
-    /// The same, on behalf of one of the database's users, who may abort no other's transaction.
+    /// Like [`outcome`](Self::outcome), but asks on behalf of one of the database's users, who may not
+    /// abort another user's transaction.
     pub async fn outcome_for(&self, id: TxnId, user: Option<&str>, wait: Duration) -> Result<Outcome, Error> {
         let (began, mut longest) = (Instant::now(), FIRST_LOOKUP_WAIT);
         loop {

@@ -1,4 +1,5 @@
-//! The right to append.
+//! The primary's lease, which is its right to append. Batches reach the log in order of position,
+//! whichever threads append them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

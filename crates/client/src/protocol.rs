@@ -27,7 +27,7 @@ pub enum Call {
     History,
     /// The node's own store attaches: [`FromStore`] in, [`ToStore`] out.
     Attach,
-    /// That store sends each [`Batch`].
+    /// The attached store sends each [`Batch`] on this connection.
     Append {
         /// From [`ToStore::Attached`].
         attachment: u64,

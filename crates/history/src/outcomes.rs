@@ -52,7 +52,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     }
 }
 
-/// Blocks.
+/// Saves the outcomes to disk, and expires old ones. It blocks, so call it off the async threads.
 pub fn save(shared: &Shared<impl Host>) -> io::Result<()> {
     shared.outcomes.save(shared.host.now(), shared.settings.outcome_retention)
 }

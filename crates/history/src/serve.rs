@@ -18,7 +18,8 @@ pub enum Request {
     Inventory,
     /// Send about a megabyte of entries, and none beyond `last`.
     Entries { from: Seek, last: Slot },
-    /// Send the next part of your outcomes beyond `after`. It is repeated until the completeness comes.
+    /// Asks for the next part of the peer's outcomes beyond `after`. It is repeated until the answer is
+    /// [`Response::Completeness`].
     Outcomes { after: Point },
 }
 

@@ -13,7 +13,8 @@ use synod_telemetry::Histogram;
 use synod_types::{Slot, Write};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-/// The last write of each sync, or the error that ended the thread. At most one for each write.
+/// Yields the last write of each sync, or the error that ended the thread. It holds at most one item
+/// for each write.
 pub type Synced = UnboundedReceiver<Result<WriteId, Error>>;
 
 /// What one poll of the core asks of the disk.
@@ -35,7 +36,8 @@ impl Disk {
         let (tell, synced) = unbounded_channel();
         thread::Builder::new().name("log-disk".into()).spawn(move || {
             while let Ok(first) = queue.recv() {
-                // Collected first, so that a steady stream of jobs cannot put the sync off.
+                // The jobs are collected first, so that a steady stream of them cannot put the sync
+                // off.
                 let jobs = std::iter::once(first).chain(queue.try_iter()).collect();
                 let Some(outcome) = carry_out(&mut storage, jobs, &fsync).transpose() else { continue };
                 let failed = outcome.is_err();

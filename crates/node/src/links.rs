@@ -28,7 +28,7 @@ const MAX_BACKLOG: [usize; 2] = [256 << 10, 16 << 20];
 /// The first pause between dials. It doubles, up to a tenth of the lease period.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
-/// Two retransmissions of TCP's must fit in a link's patience, however short the lease.
+/// The shortest timeout of a link. However short the lease, it leaves TCP time to retransmit twice.
 const LEAST_PATIENCE: Duration = Duration::from_millis(700);
 
 /// What comes back from the links.
@@ -159,7 +159,8 @@ impl Dialer {
             if error.is_nobody_listening() {
                 inbox.peer_down(*member);
             }
-            // The control link speaks for both. An outage gets one line, and a refusal one more.
+            // Only the control link logs its failures: one line for an outage, and one more if it is
+            // refused.
             let is_refusal = matches!(error, synod_net::Error::Refused(_) | synod_net::Error::Setup(_));
             if !self.bulk && complaint < Some(is_refusal) {
                 warn!("no connection to member {member} at {address}: {error}");

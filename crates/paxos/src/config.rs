@@ -1,10 +1,11 @@
-//! Limits, and every duration as a share of the lease period.
+//! The core's limits and timeouts. Every timeout is a share of the lease period, so that one setting
+//! scales them all. They affect how soon things happen, and never which entries are chosen.
 
 use std::time::Duration;
 
 use synod_types::Base;
 
-/// A reading of the node's monotonic clock, from any origin. Never compared between nodes.
+/// A reading of the node's monotonic clock, from any origin. Readings of two nodes are never compared.
 pub type Time = Duration;
 
 /// How one core behaves. Members may differ in all of this and still agree.
@@ -12,15 +13,18 @@ pub type Time = Duration;
 pub struct Config {
     /// The longest that writes may stop when the primary fails, election included.
     pub lease: Duration,
-    /// Chosen entries kept in memory. A follower that needs older ones skips to a base.
+    /// How many bytes of chosen entries stay in memory. A follower that needs older ones skips to a
+    /// base.
     pub window_bytes: usize,
-    /// Entries waiting to be chosen, or for the local disk. Beyond this, appends are turned away.
+    /// How many bytes may wait to be chosen, or for the local disk, before appends are turned away.
     pub backlog_bytes: usize,
-    /// Sent to one follower and not yet accepted by it. Beyond this, the leader waits.
+    /// How many bytes a follower may have been sent and not yet accepted before the leader waits for
+    /// it.
     pub in_flight_bytes: usize,
-    /// Entries in one message; a larger entry travels alone.
+    /// How many bytes of entries go in one `Accept`. A larger entry travels alone.
     pub slice_bytes: usize,
-    /// A store more transactions behind than this does not stand, and slows nobody.
+    /// A store that is more transactions behind than this is not ready: it cannot become the primary,
+    /// and the primary does not slow down for it.
     pub ready_lag: u64,
     /// The rows of the epoch table that are kept. Only the simulator sets fewer than the default.
     pub epochs_kept: usize,
@@ -31,7 +35,8 @@ impl Config {
     pub fn new(lease: Duration) -> Self {
         Self {
             lease,
-            // About three seconds of a cluster at its peak: a hiccup leaves no hole.
+            // This is about three seconds of peak load, so a short stall leaves no hole in a follower's
+            // log.
             window_bytes: 32 << 20,
             backlog_bytes: 32 << 20,
             // Keeps a link of 10 Gbit/s busy over a round trip of 6 ms.
@@ -43,12 +48,13 @@ impl Config {
         }
     }
 
-    /// Between two heartbeats, and between a primary's renewals. An idle cluster takes twice as long.
+    /// The time between two heartbeats. An idle leader waits twice as long.
     pub fn heartbeat(&self) -> Duration {
         self.lease / 20
     }
 
-    /// How long a renewal lasts. The rest of the period, about a third, is for the handover.
+    /// How long the lease stays valid after a renewal. The rest of the period, about a third, is left
+    /// for electing a successor and sending clients to it.
     pub(crate) fn lease_validity(&self) -> Duration {
         self.lease * 13 / 20
     }
@@ -58,27 +64,30 @@ impl Config {
         self.lease / 2
     }
 
-    /// Between candidates of neighbouring ranks: enough for one election.
+    /// The delay between one candidate and the next in rank. It is long enough for one election.
     pub(crate) fn stagger(&self) -> Duration {
         self.lease / 25
     }
 
-    /// Before a probe, a survey or a request for a confirmed position is sent again.
+    /// How long to wait for an answer before a probe or a request for a confirmed position is sent
+    /// again.
     pub(crate) fn resend_interval(&self) -> Duration {
         self.lease / 50
     }
 
-    /// How long ready stores have to themselves before anyone opens a vacant epoch.
+    /// How long a node without a ready store waits before it stands, so that ready ones go first.
     pub(crate) fn vacancy_delay(&self) -> Duration {
         self.lease / 2
     }
 
-    /// How long a candidate is given. It doubles as elections fail, so slow disks get through.
+    /// How long an election may take. It doubles with each failure, so that one succeeds even on slow
+    /// disks.
     pub(crate) fn election_timeout(&self, failures: u32) -> Duration {
         self.lease / 8 * (1 << failures.min(5))
     }
 
-    /// How long news of a choice waits for an `Accept` to ride on.
+    /// How long the leader waits for an `Accept` to carry a new chosen point before it sends an empty
+    /// one.
     pub(crate) fn notice_delay(&self) -> Duration {
         (self.lease / 500).min(Duration::from_millis(2))
     }

@@ -15,7 +15,7 @@ use crate::{Core, Message, Output, Time, quorum};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
-/// This node's own questions.
+/// This node's own requests for a confirmed position: the last ticket drawn, sent and answered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct PendingReads {
     drawn: Ticket,
@@ -30,7 +30,7 @@ impl PendingReads {
     }
 }
 
-/// A question that the leader holds until a majority has heard `round`.
+/// A request that the leader holds until a majority has acknowledged the heartbeat of `round`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ReadRequest {
     asker: MemberId,
@@ -80,7 +80,8 @@ impl Core {
         }
     }
 
-    /// Answers what can be answered. True if the rest need a new round, and none is under way.
+    /// Answers the requests whose round a majority has acknowledged. Returns true if the rest need a
+    /// new round, and none is under way.
     pub(crate) fn answer_reads(&mut self) -> bool {
         let State::Leader(leader) = &mut self.state else { return false };
         // Until its epoch record is chosen, a leader does not know what earlier epochs committed.

@@ -1,8 +1,8 @@
-//! What the disk has been asked to do, and what may be said once it has.
+//! Tracks the writes that are outstanding, so that the node reports only what is durable.
 //!
-//! Every promise and acknowledgement rests on one value, the durable [`Mark`]. A mark is attached
-//! to the newest write and takes effect when that write is synced. Marks carry their epoch, so a
-//! completion that arrives after a newer leader replaced the entries vouches for nothing.
+//! Every promise and acknowledgement rests on one value, the durable [`Mark`]. A mark is attached to
+//! the newest write and takes effect when that write is synced. Marks carry their epoch, so a sync that
+//! completes after a newer leader replaced the entries acknowledges none of the new ones.
 
 use std::collections::VecDeque;
 
@@ -24,7 +24,7 @@ struct Unsynced {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Disk {
-    /// Not yet handed to the driver.
+    /// The writes that the next poll will output.
     queued: Vec<(WriteId, Write)>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
@@ -92,7 +92,7 @@ impl Disk {
         self.unsynced_bytes += bytes;
     }
 
-    /// `mark` holds once everything written so far is durable.
+    /// Makes `mark` the durable mark as soon as everything written so far is synced.
     pub fn mark_when_synced(&mut self, mark: Mark) {
         let newest = self.unsynced.back().map_or(self.durable, |last| last.mark);
         assert!(mark >= newest || planted::is_on(Bug::NoEpochCheck), "a disk's mark never goes back");

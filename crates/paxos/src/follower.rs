@@ -1,4 +1,8 @@
-//! The acceptor: making this log the same as the leader's, and saying how far it is.
+//! The acceptor: making this log the same as the leader's, and reporting how much of it is durable.
+//!
+//! A follower accepts nothing from an epoch below its promise, never cuts a chosen entry, and
+//! acknowledges only what it has fsynced. So [`Core::handle_accept`] only queues writes, and the `Ack`
+//! leaves from [`Core::poll_follower`] after they are synced.
 
 use synod_types::planted::{self, Bug};
 use synod_types::{Base, Epoch, Mark, MemberId, Slot, Write};
@@ -7,10 +11,10 @@ use crate::log::Log;
 use crate::state::State;
 use crate::{Accept, Ack, Core, Event, Heartbeat, LogSlice, Message, Output, Reason, Time};
 
-/// This node's standing with the leader of the promised epoch. A new promise starts it afresh.
+/// How far this node has followed the leader of the promised epoch. A new promise resets it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct FollowerState {
-    /// Known once it has sent something.
+    /// The leader, once it has sent something.
     pub leader: Option<MemberId>,
     /// This log is the leader's up to here.
     matched: Slot,
@@ -68,7 +72,8 @@ impl Core {
         }
     }
 
-    /// The epoch check. False if the sender has been deposed, which it is then told.
+    /// Follows `leader`, promising its epoch if that is new. Returns false, and tells the sender, if
+    /// this node has promised a higher one.
     fn follow(&mut self, now: Time, leader: MemberId, epoch: Epoch) -> bool {
         if epoch.proposer() != Some(leader) {
             return false;
@@ -88,7 +93,8 @@ impl Core {
         true
     }
 
-    /// Only matched entries are chosen: beyond them, the same slot may hold something else here.
+    /// Takes in the leader's chosen point, but only up to `matched`. A later slot may hold a different
+    /// entry here.
     fn learn(&mut self, chosen: Slot) {
         self.follower.chosen = self.follower.chosen.max(chosen);
         self.choose_through(self.follower.chosen.min(self.follower.matched));
@@ -141,7 +147,8 @@ impl Core {
         Ok(())
     }
 
-    /// Moves the chosen point to a peer's base, keeping every entry that the base bears out.
+    /// Moves the chosen point to a peer's base. Entries that agree with the base are kept, and the rest
+    /// of the way becomes a hole.
     fn take_base(&mut self, now: Time, base: Base) -> Result<(), Mismatch> {
         let own = self.log.base();
         let (shorter, longer) = if own.slot <= base.slot { (own, &base) } else { (&base, own) };
@@ -165,7 +172,7 @@ impl Core {
         Ok(())
     }
 
-    /// Says what has become durable since the last poll, and answers a heartbeat.
+    /// Sends the promise or the acknowledgement that has become durable, and answers a heartbeat.
     pub(crate) fn poll_follower(&mut self, now: Time) {
         let durable = self.disk.durable();
         let promise_is_durable = durable.promised == self.promised;
@@ -192,7 +199,8 @@ impl Core {
                 headroom: self.headroom,
                 store: self.store.progress(now),
             };
-            // With witnesses, so that this vote cancels any that an old disk has forgotten.
+            // The witnesses go along, so that the leader discards any vote that an old disk has
+            // forgotten.
             self.send_with_witnesses(leader, Message::Ack(ack));
         }
     }

@@ -1,7 +1,8 @@
-//! The lease as a follower sees it: whom it will not help to depose, and until when.
+//! The leader lease as each voter sees it: while it lasts, the voter ignores other candidates. The
+//! leader's side of it is in `leader::lease`.
 //!
-//! LeaderLease only makes a node keep silent, which the network may do to it anyway. So a wrong clock
-//! can hasten or delay a failover, and do nothing else.
+//! The lease only makes a node keep silent, which is no more than a lost message does. So a wrong clock
+//! can hasten or delay a failover, but cannot change an answer.
 
 use synod_types::MemberId;
 
@@ -11,11 +12,11 @@ use crate::{Config, LeaseState, Time};
 pub(crate) struct LeaderLease {
     /// The leader heard from last.
     pub leader: Option<MemberId>,
-    /// Whom it named to stand first.
+    /// The member that it named to stand first.
     pub successor: Option<MemberId>,
-    /// Until then there is a primary.
+    /// When the primary's lease expires.
     pub primary_until: Time,
-    /// Until then there is a leader of a vacant epoch, so nobody need open another.
+    /// Until this time a vacant epoch has a leader, so nobody need open another.
     pub vacant_until: Time,
 }
 
@@ -24,6 +25,7 @@ impl LeaderLease {
         Self { leader: None, successor: None, primary_until: now, vacant_until: now }
     }
 
+    /// Replaces what is known of the lease with what a heartbeat says.
     pub fn observe(&mut self, now: Time, config: &Config, leader: MemberId, lease: LeaseState) {
         self.end(now);
         self.leader = Some(leader);
@@ -39,11 +41,13 @@ impl LeaderLease {
         self.vacant_until = self.vacant_until.min(now);
     }
 
-    /// From when a candidate of that kind is welcome.
+    /// When the lease stops blocking candidates. The leader of a vacant epoch blocks only those that
+    /// would open another vacant one.
     pub fn expires_at(&self, vacant: bool) -> Time {
         if vacant { self.primary_until.max(self.vacant_until) } else { self.primary_until }
     }
 
+    /// Whether this node must ignore `candidate`.
     pub fn blocks(&self, now: Time, candidate: MemberId, vacant: bool) -> bool {
         // A leader that stands again has given up what it had.
         self.leader != Some(candidate) && now < self.expires_at(vacant)

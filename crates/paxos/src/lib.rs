@@ -21,6 +21,7 @@
 //! | [`Probe`](Message::Probe) | PreVote | |
 //! | [`Prepare`](Message::Prepare), [`Promise`](Message::Promise) | RequestVote, and a granted vote | Paxos's phase 1 |
 //! | [`Accept`], [`Ack`] | AppendEntries, and its reply | Paxos's phase 2 |
+//! | [`Heartbeat`] | an empty AppendEntries | It also carries the lease, and names the successor |
 //! | epoch record | a new leader's no-op | |
 //! | base | a snapshot's metadata | It holds no rows |
 //!

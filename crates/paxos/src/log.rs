@@ -115,7 +115,7 @@ impl Log {
         (starts_after <= position).then(|| self.entries.range(first..chosen))
     }
 
-    /// The last slot that a node which holds `held` surely has in common with this log.
+    /// The last slot that this log surely has in common with the one that `hint` describes.
     pub fn common(&self, hint: MatchHint) -> Slot {
         if self.epoch_at(hint.end) == Some(hint.last_epoch) { hint.end } else { hint.agreed.min(self.end()) }
     }
@@ -186,7 +186,8 @@ impl Log {
         self.base.forget_epochs(kept, flushed);
     }
 
-    /// Shrinks the window to `bytes`, but keeps what the disk could not give back yet.
+    /// Shrinks the window to `bytes`, but keeps entries beyond `durable`, which cannot be read from
+    /// disk yet.
     pub fn evict(&mut self, bytes: usize, durable: Slot) {
         while self.window_bytes > bytes && self.floor < durable {
             let entry = self.entries.pop_front().expect("a window with bytes has entries");

@@ -1,4 +1,4 @@
-//! What log nodes say to each other.
+//! The messages between log nodes. Any of them may be lost, duplicated, delayed or reordered.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::{Retention, StoreProgress, Ticket};
 pub struct Envelope {
     /// Who sends it, in which boot, and how far its disk has got.
     pub from: Witness,
-    /// What the sender has seen of others. Rides on elections and periodic heartbeats.
+    /// What the sender has seen of other nodes' disks. Votes, surveys and periodic heartbeats carry it.
     pub witnesses: Vec<Witness>,
     /// The message.
     pub message: Message,
@@ -22,38 +22,39 @@ pub struct Envelope {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's line covers its fields")]
 pub enum Message {
-    /// Would you promise, if asked? `vacant` if the sender has no ready store.
+    /// Asks whether the receiver would promise, and changes nothing (Raft's PreVote). `vacant` is set
+    /// if the sender has no ready store.
     Probe { vacant: bool },
-    /// I would. Those who would not keep silent.
+    /// Answers a probe with yes. A node that would not promise does not answer.
     ProbeGranted { summary: LogSummary },
-    /// Promise to accept nothing below `epoch`. If `forced`, an operator has named you as one of the
-    /// only voters, so promise even if your survey is not over.
+    /// Paxos's phase 1a: asks for a promise to accept nothing below `epoch`. If `forced`, an operator
+    /// has named the receiver as one of the only voters, so it promises even if its survey is not over.
     Prepare { epoch: Epoch, vacant: bool, forced: bool },
-    /// Promised, durably.
+    /// Paxos's phase 1b: the promise is on disk, and `summary` describes the sender's log.
     Promise { epoch: Epoch, nonce: u64, summary: LogSummary },
-    /// Send the next slice of your log, unless you have promised above `epoch`.
+    /// Asks for the next slice of the receiver's log, unless it has promised above `epoch`.
     Fetch { epoch: Epoch, hint: MatchHint },
-    /// That slice.
+    /// Answers a `Fetch`.
     Fetched { epoch: Epoch, nonce: u64, slice: LogSlice },
-    /// I have restarted and trust my disk no further than a majority of you bear it out.
+    /// Asks for the receiver's promise and log, because the sender's own disk may be old.
     Survey,
-    /// My promise and my log, in answer to a survey. `unverified` if my own survey is not over.
+    /// Answers a survey. `unverified` is set if the sender's own survey is not over.
     Surveyed { nonce: u64, promised: Epoch, summary: LogSummary, unverified: bool },
-    /// Leader to follower: entries.
+    /// Paxos's phase 2a: the leader asks a follower to accept entries.
     Accept(Accept),
-    /// Leader to follower: the lease, and a round of confirmation.
+    /// The leader extends its lease at a follower, and starts a round that confirms strong reads.
     Heartbeat(Heartbeat),
-    /// Follower to leader: how far it has got.
+    /// Paxos's phase 2b: a follower says how much it has accepted. It also answers heartbeats.
     Ack(Ack),
-    /// Follower to leader: that `Accept` does not join my log.
+    /// A follower lacks the entry that an `Accept` follows, so the leader must go back.
     Reject { epoch: Epoch, attempt: u32, hint: MatchHint },
-    /// You lead an epoch below my promise.
+    /// Tells a leader that the sender has promised a higher epoch.
     Preempted { promised: Epoch },
-    /// Follower to leader: which position covers every commit acknowledged so far?
+    /// Asks the leader for a position that covers every commit acknowledged so far (Raft's ReadIndex).
     Confirm { ticket: Ticket },
-    /// This one.
+    /// Answers a `Confirm`, once a majority has shown that the sender still leads.
     Confirmed { nonce: u64, ticket: Ticket, position: Position },
-    /// Nothing but the envelope's witnesses, for a node whose disk seems to have gone back.
+    /// Carries only the envelope's witnesses, to show a node that its disk seems to have gone back.
     Testimony,
 }
 
@@ -79,13 +80,14 @@ pub struct LogSummary {
 }
 
 impl LogSummary {
-    /// Of the logs of any majority, the one that is highest by this holds every chosen entry.
+    /// Orders logs as Raft's "more up to date" does. Among the logs of any majority, the highest holds
+    /// every chosen entry.
     pub(crate) fn height(&self) -> (Epoch, Slot) {
         (self.last_epoch, self.end)
     }
 }
 
-/// What a node holds, so that another can tell where to go on from.
+/// Describes the end of a node's log, so that a sender can find where the two logs match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MatchHint {
     /// The two logs are known to be the same up to here.
@@ -99,7 +101,8 @@ pub struct MatchHint {
 /// A bounded run of a log, with the entry it follows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogSlice {
-    /// Sent when the receiver needs entries that have left memory. The slice then follows it.
+    /// The sender's base, if the receiver needs entries that have left memory. The entries then follow
+    /// it.
     pub base: Option<Box<Base>>,
     /// The slot before the first entry.
     pub after: Slot,
@@ -142,11 +145,11 @@ pub struct Accept {
 /// The lease as its leader sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LeaseState {
-    /// The primary renewed it, and is owed loyalty for this much longer.
+    /// The primary holds it. Followers ignore candidates for this much longer.
     Held(Duration),
     /// The epoch has no primary. Any ready store may stand.
     Vacant,
-    /// The primary has gone. Somebody has to close its epoch.
+    /// The primary has gone, and a new epoch must be opened to close this one.
     Released,
 }
 
@@ -161,24 +164,26 @@ pub struct Heartbeat {
     pub chosen: Slot,
     /// Whether there is a primary.
     pub lease: LeaseState,
-    /// Who should stand first when there is none.
+    /// The member that should stand first when the lease ends.
     pub successor: Option<MemberId>,
     /// How far the log may be trimmed.
     pub retention: Retention,
 }
 
-/// A follower's standing in one epoch. It has promised no higher.
+/// A follower's progress in one epoch. Sending it also says that the follower has promised no higher
+/// one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ack {
     /// The epoch.
     pub epoch: Epoch,
     /// The newest heartbeat it has heard.
     pub round: u64,
-    /// Its log is the leader's up to here...
+    /// Its log is the same as the leader's up to this slot.
     pub matched: Slot,
-    /// ...and fsynced up to here.
+    /// It has fsynced the leader's log up to this slot. Only this counts toward a majority.
     pub accepted: Slot,
-    /// It has every chosen entry after this position, and no leave to trim any. `None` if it cannot say.
+    /// It has every chosen entry after this position, and is not allowed to trim any. `None` if it
+    /// cannot say.
     pub kept_after: Option<Position>,
     /// How much more its disk can take.
     pub headroom: Headroom,

@@ -50,7 +50,7 @@ pub enum Reason {
     OldDisk,
 }
 
-/// A turn in the cluster's story. `Display` tells it.
+/// A change of role or membership that is worth logging. `Display` gives the line.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Event {

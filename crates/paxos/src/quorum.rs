@@ -1,4 +1,4 @@
-//! Majorities.
+//! Quorums. A quorum is a majority of the voters, so any two of one membership share a voter.
 
 use synod_types::planted::{self, Bug};
 use synod_types::{MemberId, Membership, NodeId};

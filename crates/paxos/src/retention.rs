@@ -48,7 +48,7 @@ impl Retained {
         self.horizon
     }
 
-    /// This node has every chosen entry after that position, and has no leave to trim any of them.
+    /// The position after which this node has every chosen entry, and is not allowed to trim any.
     pub fn kept_after(&self) -> Option<Position> {
         Some(self.covered_after?.max(self.horizon))
     }

@@ -1,4 +1,8 @@
 //! The core's state, and the calls that drive it.
+//!
+//! Start at [`Core::handle_message`], which hands each message to its step of the protocol, and at
+//! [`Core::poll`], which runs the timers and collects the outputs. The other modules each add the
+//! methods of one step to [`Core`].
 
 use synod_types::planted::{self, Bug};
 use synod_types::{Durable, Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness, Write};
@@ -15,6 +19,7 @@ use crate::store::LocalStore;
 use crate::witness::Witnesses;
 use crate::{Config, Envelope, Event, Message, Output, Reason, Time, WriteId};
 
+/// The node's role, with the state that lasts only as long as that role.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum State {
     Surveying(Survey),
@@ -28,7 +33,7 @@ pub(crate) enum State {
 pub(crate) struct Saved {
     chosen: Slot,
     witnesses: Vec<Witness>,
-    /// Chosen since: what a restart would have to read back.
+    /// The bytes chosen since the last save, which a restart would have to read back.
     bytes_since: usize,
     due: Time,
 }
@@ -41,19 +46,21 @@ pub(crate) struct Saved {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Core {
     pub(crate) config: Config,
-    /// This node's identity and boot. For an up-to-date `reached`, see [`Self::account`].
+    /// This node's identity and boot. Its `reached` is not kept up to date: see [`Self::own_witness`].
     pub(crate) me: Witness,
-    /// Until this write is synced the node is deaf and mute: nobody may see an unsaved boot.
+    /// The write that saves this boot and identity. Until it is synced the node ignores all messages
+    /// and sends none, or peers could witness a boot number that a crash would let it use again.
     pub(crate) identity_saved: WriteId,
     /// False from a start with a disk that may be old, until the survey is over. Meanwhile this node
     /// votes in no election but a forced one.
     pub(crate) verified: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
+    /// The highest epoch promised. It is durable only once [`Disk::durable`] says so.
     pub(crate) promised: Epoch,
     /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
     pub(crate) owed_promise: Option<(MemberId, u64)>,
-    /// Likewise those who get an answer to their survey once a write is synced.
+    /// The members, with their nonces, whose surveys are answered once the given write is synced.
     pub(crate) owed_surveys: Vec<((MemberId, u64), WriteId)>,
     pub(crate) log: Log,
     pub(crate) disk: Disk,
@@ -96,7 +103,7 @@ impl Core {
             state: if verified { State::Follower } else { State::Surveying(Survey::new(now)) },
             follower: FollowerState::default(),
             leader_lease: LeaderLease::none(now),
-            // Two heartbeats, to hear of a leader before looking for one.
+            // Wait two heartbeats before standing, to hear from any leader that there is.
             election_timer: ElectionTimer::new(now + 2 * config.heartbeat()),
             witnesses: Witnesses(durable.witnesses),
             store: LocalStore::default(),
@@ -137,7 +144,8 @@ impl Core {
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
                 self.handle_promise(from, epoch, summary);
             }
-            // Everything below is a vote of some kind, or leads to one.
+            // Every message below is a vote of some kind or leads to one, so a disk that may be old
+            // ignores it.
             _ if !self.verified => self.survey_stranger(peer),
             Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
             Message::ProbeGranted { summary } => self.handle_probe_granted(from, summary),
@@ -151,7 +159,7 @@ impl Core {
             Message::Confirmed { nonce, ticket, position } if nonce == my_nonce => {
                 self.handle_confirmed(ticket, position);
             }
-            // An answer to an earlier boot, or nothing but witnesses.
+            // These answer an earlier boot, or carry only witnesses, which were recorded above.
             Message::Surveyed { .. }
             | Message::Fetched { .. }
             | Message::Promise { .. }
@@ -160,12 +168,13 @@ impl Core {
         }
     }
 
-    /// That write, and all before it, are durable.
+    /// Reports that the write `id` and all before it are durable.
     pub fn handle_synced(&mut self, now: Time, id: WriteId) {
         self.disk.handle_synced(now, id);
     }
 
-    /// That member's log node is known not to be running, so its lease need not be waited out.
+    /// Reports that `member`'s log node is known not to be running. If it was the leader, an election
+    /// need not wait for its lease to expire.
     pub fn handle_peer_down(&mut self, now: Time, member: MemberId) {
         if self.leader_lease.leader == Some(member) {
             self.leader_lease.end(now);
@@ -179,12 +188,13 @@ impl Core {
             self.poll_election(now);
             self.poll_reads(now);
             self.poll_leader(now);
-            // A leader that has just resigned, or a candidate that stood back, may be due to stand.
+            // A leader that has just resigned, or a candidate that deferred to others, may be due to
+            // stand.
             self.poll_election_timer(now);
             self.poll_follower(now);
             self.poll_saved(now);
         }
-        // Writes first, so that the disk works while the network does.
+        // Writes go first, so that the disk works while the network does.
         self.disk.poll(now, out);
         out.append(&mut self.out);
     }
@@ -207,7 +217,8 @@ impl Core {
         self.me.node.member
     }
 
-    /// What this node says of itself.
+    /// What this node tells its peers about itself: its identity, its boot and how far its disk has
+    /// got.
     pub(crate) fn own_witness(&self) -> Witness {
         Witness { reached: self.disk.durable(), ..self.me }
     }
@@ -238,7 +249,7 @@ impl Core {
         self.disk.mark_when_synced(Mark { promised: epoch, slot: Slot(0) });
     }
 
-    /// Stops leading or standing, if it was.
+    /// Stops being a leader or a candidate. In any other role it does nothing.
     pub(crate) fn step_down(&mut self, now: Time, reason: Reason) {
         match self.state {
             State::Leader(_) => self.resign(now, reason),
@@ -248,6 +259,7 @@ impl Core {
         }
     }
 
+    /// Marks every entry up to `slot` as chosen, and outputs each in order.
     pub(crate) fn choose_through(&mut self, slot: Slot) {
         while self.log.chosen() < slot {
             let entry = self.log.choose_next();
@@ -261,7 +273,7 @@ impl Core {
         self.disk.write(Write::Save(durable))
     }
 
-    /// The state, for a write that is about to save it.
+    /// Returns the state to be saved, and notes it as saved. The caller must issue the write.
     pub(crate) fn state_to_save(&mut self, now: Time) -> Box<Durable> {
         let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
         self.saved = Saved {
@@ -279,12 +291,13 @@ impl Core {
         })
     }
 
-    /// A write after which the present boot of `peer` is durably witnessed.
+    /// Returns a write after which the present boot of `peer` is on record, issuing one if need be.
     pub(crate) fn save_witness_of(&mut self, now: Time, peer: &Witness) -> WriteId {
         let is_saved = |saved: &Witness| (saved.node, saved.nonce) == (peer.node, peer.nonce);
         if self.saved.witnesses.iter().any(is_saved) { self.disk.last_write() } else { self.save(now) }
     }
 
+    /// Saves the chosen point and the witnesses now and then, and drops old entries from memory.
     fn poll_saved(&mut self, now: Time) {
         self.log.forget_epochs(self.config.epochs_kept, self.retained.horizon());
         let mut window = self.config.window_bytes;
@@ -292,7 +305,7 @@ impl Core {
             if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {
                 self.save(now);
             } else {
-                // A whole period with nothing new: an idle node gives its memory back.
+                // Nothing has changed for a whole period, so the node is idle and frees its window.
                 self.saved.due = now + self.config.lease;
                 window = 0;
             }

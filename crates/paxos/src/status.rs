@@ -1,4 +1,4 @@
-//! What may be read off a core.
+//! Read-only views of a core, for the node that drives it and for operators.
 
 use serde::{Deserialize, Serialize};
 use synod_types::{Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Slot, Tip};
@@ -117,7 +117,7 @@ impl Core {
         ))
     }
 
-    /// All of the above and more, for people.
+    /// Everything about this node that an operator or a test may want to see.
     pub fn status(&self, now: Time) -> Status {
         let (role, peers) = match &self.state {
             State::Surveying(_) => (Role::Surveying, Vec::new()),

@@ -1,4 +1,5 @@
-//! What the core knows of the store beside it.
+//! What the core knows of the store beside it. Its reports decide whether this node may become the
+//! primary and how far the log may be trimmed, and are believed only while they are recent.
 
 use serde::{Deserialize, Serialize};
 use synod_types::Position;
@@ -52,7 +53,7 @@ impl StoreProgress {
         if self.live { self.report.applied } else { Position(0) }
     }
 
-    /// Likewise how far it has flushed.
+    /// How far the store has flushed. A silent one counts for nothing here too.
     pub(crate) fn flushed(&self) -> Position {
         if self.live { self.report.flushed } else { Position(0) }
     }

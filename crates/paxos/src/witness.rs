@@ -48,13 +48,13 @@ impl Witnesses {
         self.0.push(seen);
     }
 
-    /// Whether a node that gave this account of itself is to be believed. An account from an
-    /// earlier boot is not: it is either a late message or an old disk.
+    /// Whether to believe a node that says this of itself. A claim from an earlier boot is not
+    /// believed, because it is either a late message or from an old disk.
     pub fn trusts(&self, claim: &Witness) -> bool {
         !self.0.iter().any(|known| known.node == claim.node && (known.old || known.boot > claim.boot))
     }
 
-    /// Those worth telling `to` about.
+    /// The witnesses to send to `to`: those about itself and about the voters.
     pub fn for_peer(&self, to: MemberId, membership: &Membership) -> Vec<Witness> {
         let matters = |known: &&Witness| known.node.member == to || membership.is_voter(known.node);
         self.0.iter().filter(matters).copied().collect()
@@ -62,13 +62,15 @@ impl Witnesses {
 }
 
 impl Core {
-    /// Takes in what an envelope shows of its sender and others. False if it must go no further.
+    /// Records what an envelope shows of its sender and others. Returns false if the message must be
+    /// dropped, because the sender's disk or this node's own is old.
     pub(crate) fn hear_witnesses(&mut self, now: Time, envelope: &Envelope) -> bool {
         let me = self.own_witness();
         let mut exposed = false;
         for &seen in envelope.witnesses.iter().chain([&envelope.from]) {
             if seen.node == me.node {
-                // Further on in this very boot means that the machine's memory went back too.
+                // If peers saw this same boot further on, the machine's memory was rolled back with its
+                // disk.
                 let is_further_on = (seen.boot, seen.reached) > (me.boot, me.reached) || supersedes(seen, me);
                 exposed |= !supersedes(me, seen) && (is_further_on || merge(me, seen).old);
             } else {
@@ -83,7 +85,8 @@ impl Core {
             leader.peers.iter_mut().for_each(|peer| peer.forget_unless(|claim| self.witnesses.trusts(claim)));
         }
         let believed = self.witnesses.trusts(&envelope.from);
-        // Never in answer to a testimony, or two old disks would accuse each other for ever.
+        // A testimony is never answered with another, or two old disks would accuse each other for
+        // ever.
         if !believed && envelope.message != Message::Testimony {
             self.send_with_witnesses(envelope.from.node.member, Message::Testimony);
         }

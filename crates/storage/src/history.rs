@@ -202,7 +202,7 @@ impl HistoryReader {
         self.read_through(from, Slot(u64::MAX), max_bytes)
     }
 
-    /// The same, but nothing beyond the slot `last`.
+    /// Like [`read`](Self::read), but returns nothing beyond the slot `last`.
     pub fn read_through(&mut self, from: Seek, last: Slot, max_bytes: usize) -> io::Result<Read> {
         let (last, epochs) = (last.min(self.history.chosen()), self.history.epochs());
         loop {

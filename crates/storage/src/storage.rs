@@ -20,7 +20,7 @@ pub(crate) const REVOKED: &str = "revoked";
 pub struct Options {
     /// A folder of any other cluster is refused.
     pub cluster: ClusterId,
-    /// So is one of any other member.
+    /// A folder of any other member is refused.
     pub member: MemberId,
     /// The size of one file of entries, which is the unit of trimming.
     pub segment_bytes: u64,
@@ -155,7 +155,7 @@ impl Storage {
         self.put_receipt()
     }
 
-    /// Everything written so far must be durable.
+    /// Records that the disk is up to date. Call it only when everything written so far is durable.
     fn put_receipt(&mut self) -> io::Result<()> {
         let receipt = Receipt { state: self.saved, end: self.end_at(self.points.len() - 1) };
         self.receipts.put(self.verified.then_some(receipt))
@@ -222,7 +222,7 @@ impl Storage {
         Ok(())
     }
 
-    /// Where in `points` the nearest to `slot` is.
+    /// The index in `points` of the slot nearest to `slot`.
     fn offset_of(&self, slot: Slot) -> usize {
         (slot.since(Slot(self.points[0].0.index)) as usize).min(self.points.len() - 1)
     }

@@ -1,4 +1,4 @@
-//! What must outlive trimming.
+//! The base: what a log must remember of its chosen entries after they are trimmed.
 
 use serde::{Deserialize, Serialize};
 

@@ -12,7 +12,7 @@ use crate::{Checksum, Epoch, Position, TxnId};
 /// The largest transaction: room for 64 MiB of rows, each with a before and an after image.
 pub const MAX_TXN_BYTES: usize = 144 << 20;
 
-/// The largest batch body: one transaction of the largest size, and a little company.
+/// The largest batch body: one transaction of the largest size, and 4 MiB of others.
 pub const MAX_BATCH_BYTES: usize = MAX_TXN_BYTES + (4 << 20);
 
 /// Before each payload: the transaction's number (8 bytes) and the payload's length (4).
@@ -71,7 +71,7 @@ impl Batch {
         self.after
     }
 
-    /// What the log ends with once it has.
+    /// What the log ends with once this batch is appended.
     pub fn through(&self) -> Tip {
         self.through
     }

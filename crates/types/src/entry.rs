@@ -10,7 +10,8 @@ use crate::{Batch, Epoch, MemberId, Membership, Position, Slot, Tip};
 pub enum Record {
     /// The first record of every epoch. Once chosen, it closes all earlier epochs for good.
     Epoch {
-        /// The epoch of the slot before. With it, pieces of two logs can never pass for one.
+        /// The epoch of the slot before. It links the two epochs, so that parts of different logs are
+        /// never mistaken for one log.
         previous: Epoch,
         /// Whose store holds the lease. Without one the epoch is *vacant*.
         primary: Option<MemberId>,

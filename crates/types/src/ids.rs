@@ -55,7 +55,7 @@ index! {
 }
 
 number! {
-    /// A Paxos ballot, and the tenure of at most one primary.
+    /// A Paxos ballot, and the term of at most one primary.
     ///
     /// The last decimal digit is the member that proposed it, so no two members share one:
     /// epoch 32 is member 2's, in round 3.

@@ -1,4 +1,7 @@
-//! The attached store: what it has said, what it was granted, and what it has been told.
+//! The store that is attached to this log node: its reports, its lease, and what it has been told.
+//!
+//! This is where a commit's answer starts back: `bring_up_to_date` tells the primary how far its
+//! transactions are chosen, and, after a failover, where its epoch was closed.
 //!
 //! A lease belongs to one attachment. A store that attaches later is another run, so it can neither
 //! renew nor append in an earlier one's epoch, even if it knows the number.
@@ -12,8 +15,9 @@ use synod_paxos::{Core, StoreReport, Time};
 use synod_types::{Batch, Closing, Epoch, Headroom, Position, Tip, TurnedAway, TxnId};
 use tokio::sync::oneshot;
 
-/// Beyond this much unread, the store is frozen. It then misses notices that a later one replaces,
-/// refusals and fences; never a grant, a lease's end or an epoch's closing, which it must ask for.
+/// A store that leaves this many bytes unread is taken to be frozen. It is then sent no fences,
+/// refusals or notices that a later one replaces. A grant, the end of a lease and the closing of an
+/// epoch are always sent, since there is at most one of each for every time that the store stands.
 const MAX_BACKLOG: usize = 4 << 20;
 
 pub struct AttachedStore {
@@ -28,7 +32,7 @@ pub struct AttachedStore {
     fences_sent: u64,
 }
 
-/// From a grant until its epoch is closed.
+/// The store's term as primary, from the grant of a lease until its epoch is closed.
 struct PrimaryTerm {
     epoch: Epoch,
     has_ended: bool,
@@ -72,7 +76,8 @@ impl AttachedStore {
                 self.stands = stands && self.lease().is_none();
                 self.tell_core(core, now);
             }
-            // A renewal that comes too late needs no answer: `LeaseEnded` is one.
+            // A renewal that comes too late needs no answer, because the store is sent `LeaseEnded`
+            // anyway.
             FromStore::Renew(epoch) if self.lease() == Some(epoch) => drop(core.renew(now, epoch)),
             FromStore::Release(epoch) if self.lease() == Some(epoch) => core.release(now, epoch),
             FromStore::Renew(_) | FromStore::Release(_) => {}
@@ -94,14 +99,16 @@ impl AttachedStore {
         self.send_unless_backlogged(&ToStore::TurnedAway { epoch: batch.epoch(), after, through, reason });
     }
 
-    /// Asks the store about an ID of its own epoch. The answer is dropped if there will be none.
+    /// Asks the primary to promise that it will not sequence `id` from now on. The channel closes
+    /// unanswered if the store does not hold the lease of that ID's epoch, or is not reading.
     pub fn fence(&mut self, id: TxnId, user: Option<String>) -> oneshot::Receiver<Position> {
         let (answer, answered) = oneshot::channel();
         self.fences_sent += 1;
         if self.lease() == Some(id.epoch)
             && self.send_unless_backlogged(&ToStore::Fence { question: self.fences_sent, id, user })
         {
-            // Askers give up, and a store need not answer. Sweeping now and then is bound enough.
+            // A store need not answer, so the fences whose askers have given up are swept out now and
+            // then.
             if self.fences_sent.is_multiple_of(1024) {
                 self.fences.retain(|_, asker| !asker.is_closed());
             }
@@ -117,7 +124,7 @@ impl AttachedStore {
     }
 
     pub(super) fn grant(&mut self, core: &mut Core, now: Time, epoch: Epoch, tip: Tip) {
-        // An earlier term is closed by this very epoch's record, and must be told so first.
+        // This epoch's record has closed any earlier term, and the store must hear of that first.
         self.bring_up_to_date(core, now);
         self.term = Some(PrimaryTerm { epoch, has_ended: false, told: (tip.position, None), headroom: None });
         self.stands = false;
@@ -148,7 +155,8 @@ impl AttachedStore {
             let closed = match core.base().closing(epoch) {
                 Closing::Open => None,
                 Closing::At(position) => Some(position),
-                // This node has skipped over the closing, so it can give no verdict at all.
+                // This node skipped to a base that no longer says where the epoch ended, so it can give
+                // no verdict.
                 Closing::Forgotten => {
                     self.end_lease(epoch);
                     self.term = None;

@@ -21,7 +21,7 @@ use crate::history::History;
 use crate::links::Links;
 use crate::meters::Meters;
 
-/// What every task may need, and nothing changes.
+/// The parts of the node that every task may use, and that are never replaced.
 pub struct Context {
     pub config: Config,
     pub credentials: Credentials,
@@ -42,7 +42,7 @@ pub struct Node {
     pub confirmed: watch::Sender<(Ticket, Position)>,
     pub view: watch::Sender<View>,
     disk: Disk,
-    /// Kept between polls for its allocation.
+    /// The core's outputs. The vector is kept between polls to save allocating it.
     outputs: Vec<Output>,
     /// When links, facts and metrics are next brought up to date.
     refresh_at: Time,
@@ -92,7 +92,8 @@ impl Node {
     /// The log node of every other member, as far as this node has heard of any.
     pub fn peers(&self, config: &Config) -> Vec<(MemberId, String)> {
         let memberships = [self.core.membership(), &self.core.base().membership];
-        // One that has no place in its own log goes by its file: it is new, or has been removed.
+        // A node that its own log does not list is new or has been removed, so it uses its
+        // configuration file.
         let is_outsider = self.core.membership().get(config.member).is_none();
         let address = |id| {
             let from_log = memberships.iter().find_map(|membership| Some(&membership.get(id)?.addresses.log));

@@ -1,4 +1,5 @@
-//! Carrying out what the core asks for, and telling those who wait.
+//! Carrying out the core's outputs: writes go to the disk thread, messages to the peers, and news of
+//! chosen entries to the store and to subscribers. Nothing here waits for a disk or a socket.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ impl Node {
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
 
-        // The disk first, so that it works while the network does.
+        // Writes go first, so that the disk works while the network does.
         let writes: Vec<_> = outputs
             .extract_if(.., |output| matches!(output, Output::Write { .. }))
             .filter_map(
@@ -88,7 +89,8 @@ impl Node {
         Ok(())
     }
 
-    /// True if it has changed.
+    /// Publishes the epoch, the primary and the membership to watchers. Returns whether any has
+    /// changed.
     fn publish_view(&self, now: Time) -> bool {
         let (base, primary) = (self.core.base(), self.core.primary(now).map(|(_, member)| member));
         self.view.send_if_modified(|view| {
@@ -101,12 +103,14 @@ impl Node {
         })
     }
 
+    /// Does the work that is too slow for every poll: links, metrics, history and disk space.
     fn refresh(&mut self, now: Time, shared: &Shared) {
         let (config, meters, base) = (&shared.config, &shared.meters, self.core.base());
         (self.refresh_at, self.refreshed_through) = (now + REFRESH_EVERY, base.slot);
         self.disk.submit(Vec::new(), base.slot);
 
-        // Only what is chosen: a member whose removal may yet be undone is still needed in elections.
+        // Only chosen revocations count, because a member whose removal may yet be undone is needed in
+        // elections.
         shared.credentials.revoke(base.membership.revoked());
         let peers = self.peers(config);
         self.links.connect(&peers, &shared.credentials, config.lease, shared);

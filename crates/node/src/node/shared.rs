@@ -16,8 +16,8 @@ use super::{Context, Node};
 use crate::disk::{Disk, Synced};
 use crate::links::Inbox;
 
-/// How often a rare wait (for an outcome, or an operator's order) looks again. Waking those at
-/// every poll instead would let a crowd of them slow the commit path.
+/// How often a task that waits for something rare (an outcome, or an operator's order) checks again.
+/// Waking such tasks at every poll would let a crowd of them slow the commit path.
 pub const GLANCE_EVERY: Duration = Duration::from_millis(5);
 
 /// A handle on the node, and on its [`Context`].

@@ -12,10 +12,12 @@ use tracing::info;
 
 use crate::node::{AttachedStore, Node, Shared};
 
-/// How long a newcomer waits for the seat: the end of its predecessor may still be on the way.
+/// How long a store that attaches waits for the previous one to detach, since the end of that
+/// connection may still be on its way.
 const WAIT_FOR_DETACH: Duration = Duration::from_millis(200);
 
-/// An overloaded log has room again once something is chosen, or else synced, which is not watched.
+/// How often to retry a batch while the log is overloaded. A choice wakes the retry at once, but a sync
+/// can make room too, and nothing signals that.
 const RETRY_OVERLOADED: Duration = Duration::from_millis(1);
 
 pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Connection) -> Result<(), Error> {
@@ -76,7 +78,7 @@ fn offer(node: &mut Node, now: Time, number: u64, batch: &Batch) -> Result<Resul
     }))
 }
 
-/// Frees the seat, however its connection ends.
+/// Detaches the store, however its connection ends.
 struct Leaving<'a> {
     node: &'a Shared,
     number: u64,

@@ -1,4 +1,8 @@
-//! Fetching a higher log than one's own, a bounded slice at a time.
+//! Adopting a higher log than this node's own, which a candidate and a survey both do.
+//!
+//! The log is fetched in bounded slices from the member that described it. The adoption is done when
+//! this node's log is at least as high as that description. A lost message is not sent again: the
+//! attempt times out, and starts afresh.
 
 use synod_types::{Epoch, MemberId, Slot, Witness};
 
@@ -70,7 +74,7 @@ impl Core {
         }
     }
 
-    /// The adoption under way, and when it is given up.
+    /// The adoption under way, if any, and its deadline.
     fn adoption(&mut self) -> Option<(&mut Adoption, &mut Time)> {
         match &mut self.state {
             State::Candidate(Candidate { phase: Phase::Adopting(adoption), gives_up_at, .. })

@@ -35,14 +35,17 @@ struct Forced {
     since_1970: Duration,
 }
 
+/// The state of one attempt to become the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
+    /// The local store is not ready, so the epoch will have no primary.
     vacant: bool,
     forced: Option<Forced>,
     gives_up_at: Time,
     phase: Phase,
 }
 
+/// The steps of an election, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Probing { granted: Tally, resend_at: Time },
@@ -65,7 +68,8 @@ impl Candidate {
 }
 
 impl Core {
-    /// Stands at once, without waiting for its turn or probing. Loyal nodes still keep silent.
+    /// Stands at once, without waiting for the election timer or probing. Voters still honour a live
+    /// lease.
     pub fn campaign(&mut self, now: Time) {
         let vacant = !self.store_is_ready(now, self.log.base().tip.position);
         self.prepare(now, vacant, None);
@@ -81,19 +85,22 @@ impl Core {
         self.poll_adopting(now);
     }
 
+    /// Starts probing if this node's time to stand has come.
     pub(crate) fn poll_election_timer(&mut self, now: Time) {
         if let Some((at, vacant)) = self.stands_at(now)
             && now >= at
         {
             self.step_down(now, Reason::Released);
             let phase = Phase::Probing { granted: Tally::default(), resend_at: now };
-            // Being willing is not binding, so old answers are thrown away now and then.
+            // A granted probe binds nobody, so the answers are thrown away after a while and asked for
+            // again.
             let gives_up_at = now + self.config.liveness_timeout();
             self.state = State::Candidate(Candidate { vacant, forced: None, gives_up_at, phase });
         }
         self.poll_probing(now);
     }
 
+    /// Goes on to prepare once a majority has granted the probe, and otherwise sends it again when due.
     fn poll_probing(&mut self, now: Time) {
         let State::Candidate(Candidate { vacant, phase: Phase::Probing { granted, resend_at }, .. }) =
             &mut self.state
@@ -119,6 +126,7 @@ impl Core {
         }
     }
 
+    /// Picks an epoch above all that this node has seen, and asks for promises.
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
         let own = self.log.membership();
         let mut recipients = match &self.state {
@@ -146,6 +154,7 @@ impl Core {
         self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
     }
 
+    /// Once a majority has promised, makes this node's own promise and starts to adopt the highest log.
     fn poll_preparing(&mut self, now: Time) {
         let State::Candidate(Candidate { forced, phase: Phase::Preparing { epoch, promises }, .. }) =
             &self.state
@@ -167,6 +176,7 @@ impl Core {
         }
     }
 
+    /// Opens the epoch once this node has the highest log.
     fn poll_adopting(&mut self, now: Time) {
         let State::Candidate(Candidate { vacant, forced, phase: Phase::Adopting(adoption), .. }) =
             &self.state

@@ -1,4 +1,4 @@
-//! The survey: trusting a disk that may be old no further than the other members bear it out.
+//! The survey: checking a disk that may be old against the other members, before it votes again.
 //!
 //! A node surveys whenever it starts with a disk that is not [verified], which is so after every
 //! reboot of its machine, and not after a mere restart of its process.
@@ -52,7 +52,7 @@ impl Survey {
 }
 
 impl Core {
-    /// Answered in every state, or members that restart together would wait for each other.
+    /// A survey is answered in every state, or members that restart together would wait for each other.
     pub(crate) fn handle_survey(&mut self, now: Time, from: Witness) {
         let asker = (from.node.member, from.nonce);
         if !self.owed_surveys.iter().any(|(owed, _)| *owed == asker) {
@@ -118,7 +118,8 @@ impl Core {
                 self.broadcast(recipients, &Message::Survey);
             }
         }
-        // No need to wait for the disk: every vote waits for all writes before it.
+        // The adopted entries need not be synced yet, because every vote waits for all writes before
+        // it.
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.log))
         {
             self.end_survey();
@@ -136,8 +137,8 @@ impl Core {
         }
     }
 
-    /// `None` unless this node is surveying, and so casts no vote. Then: the members whose answers
-    /// it lacks, which are none while it fetches the highest log.
+    /// The members whose answers this node's survey still lacks, or `None` if it is not surveying. The
+    /// list is empty while it fetches the highest log.
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
         let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };

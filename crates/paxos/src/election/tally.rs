@@ -1,4 +1,7 @@
 //! Counting the answers to a probe, a prepare or a survey.
+//!
+//! A quorum is counted among the voters of the highest log that was described, and an answer from a
+//! disk that is known to be old is left out.
 
 use std::collections::BTreeSet;
 
@@ -35,7 +38,8 @@ impl Tally {
         named.chain(self.0.iter().map(|(from, _)| from.node.member)).collect()
     }
 
-    /// Witnesses are consulted now, not as answers come: a later answer may expose an earlier one.
+    /// Counts the answers. Witnesses are consulted only now, because a later answer may show that an
+    /// earlier one came from an old disk.
     pub fn count(&self, me: NodeId, mine: LogSummary, witnesses: &Witnesses) -> Count {
         let mut count = Count { me, others: Vec::new(), holder: me, best: mine };
         for (from, summary) in self.0.iter().filter(|(from, _)| witnesses.trusts(from)) {

@@ -1,4 +1,5 @@
-//! When to stand. Candidates take turns, so that an election is rarely a duel.
+//! The election timer. Where Raft draws random timeouts, candidates here wait in order of rank, so that
+//! two rarely compete and the one with the best store goes first.
 
 use synod_types::{Epoch, MemberId, Position};
 
@@ -21,18 +22,19 @@ impl ElectionTimer {
         Self { highest_seen: Epoch(0), not_before, failures: 0, chosen_elsewhere: Position(0) }
     }
 
-    /// An election has begun. Returns when it will have had its chance.
+    /// Notes that an election has begun, and waits for it. Returns when it will have timed out.
     pub fn back_off(&mut self, now: Time, config: &Config) -> Time {
         self.not_before = now + config.election_timeout(self.failures);
         self.failures = self.failures.saturating_add(1);
         self.not_before
     }
 
-    /// An election has given a leader.
+    /// Notes that an election has produced a leader, which ends the backing off.
     pub fn reset(&mut self, not_before: Time) {
         *self = Self { highest_seen: self.highest_seen, ..Self::new(not_before) };
     }
 
+    /// Lets others stand first, because a probe has shown that the local store is far behind.
     pub fn defer(&mut self, chosen_elsewhere: Position, not_before: Time) {
         self.not_before = not_before;
         self.chosen_elsewhere = self.chosen_elsewhere.max(chosen_elsewhere);
@@ -42,7 +44,8 @@ impl ElectionTimer {
 impl Core {
     /// When this node will stand unless something changes, and whether for a vacant epoch.
     pub(crate) fn stands_at(&self, now: Time) -> Option<(Time, bool)> {
-        // A node whose disk is busy may be a node whose disk is stuck; it could only get in the way.
+        // A disk with writes outstanding may be stuck, and its node would then only hold up the
+        // election.
         let is_free = matches!(self.state, State::Follower | State::Leader(_)) && self.disk.is_idle();
         if !is_free || self.log.membership().get(self.member()).is_none() {
             return None;

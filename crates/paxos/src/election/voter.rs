@@ -20,7 +20,7 @@ impl Core {
 
     pub(crate) fn handle_prepare(&mut self, now: Time, from: Witness, epoch: Epoch, vacant: bool) {
         let candidate = from.node.member;
-        // Of two that prepare at once the higher goes on, and does not give way to the lower.
+        // If two candidates prepare at once, the one with the higher epoch ignores the other.
         let own = match self.state {
             State::Candidate(Candidate { phase: Phase::Preparing { epoch, .. }, .. }) => epoch,
             _ => self.promised,

@@ -1,4 +1,7 @@
 //! The append check: the gate between a primary and the log.
+//!
+//! A batch gets in only from the primary of this leader's epoch, while its lease lasts, and only if it
+//! follows the log's last transaction. This fences off a deposed primary, and makes resending harmless.
 
 use synod_types::planted::{self, Bug};
 use synod_types::{Batch, Record, TurnedAway};
@@ -6,7 +9,7 @@ use synod_types::{Batch, Record, TurnedAway};
 use crate::{Core, Time};
 
 impl Core {
-    /// Offers the log a batch of the local store's.
+    /// Offers the log a batch from the local store.
     ///
     /// `Ok` means that all of it is now in the leader's log, once, whether this send or an earlier
     /// one put it there. It is committed when [`Output::Chosen`](crate::Output::Chosen) says so.

@@ -24,7 +24,7 @@ pub(super) enum Lease {
 }
 
 impl Lease {
-    /// What to tell the followers, who owe no loyalty beyond `limit`.
+    /// What to tell the followers of the lease. They are never asked to honour it beyond `limit`.
     pub fn state(self, now: Time, limit: Time, config: &Config) -> LeaseState {
         let until = match self {
             Self::Vacant => return LeaseState::Vacant,
@@ -37,12 +37,12 @@ impl Lease {
 }
 
 impl Core {
-    /// The primary of `epoch` is alive and making progress.
+    /// Extends the lease of the primary of `epoch`, unless it has already ended.
     pub fn renew(&mut self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
         self.check_lease(now, epoch)?;
         if let State::Leader(leader) = &mut self.state {
             let until = now + self.config.lease_validity();
-            // After a stall the followers' loyalty is well used up, and cannot wait for the next heartbeat.
+            // After a stall the lease is close to expiring at the followers, so tell them at once.
             if self.leader_lease.primary_until + 3 * self.config.heartbeat() < until {
                 leader.heartbeat_at = now;
             }
@@ -77,8 +77,8 @@ impl Core {
         self.ready_peers(now).max_by_key(merit).map(|peer| peer.member)
     }
 
-    /// How far the best successor's store has applied. A primary slows down rather than leave it
-    /// far behind. `None` if every other store is silent or far behind already.
+    /// The furthest that any ready store has applied. A primary slows down rather than leave it far
+    /// behind. `None` if every other store is silent or far behind already.
     pub fn successor_applied(&self, now: Time) -> Option<Position> {
         self.ready_peers(now).map(|peer| peer.store.report.applied).max()
     }
@@ -90,6 +90,7 @@ impl Core {
         self.ready_peers(now).filter(lacks_nothing).map(|peer| (peer.member, peer.store.report.applied))
     }
 
+    /// The live voters whose stores could take over without a long wait.
     pub(super) fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
         let peers = if let State::Leader(leader) = &self.state { &leader.peers[..] } else { &[] };
         peers.iter().filter(move |peer| {
@@ -111,6 +112,7 @@ impl Core {
         }
     }
 
+    /// Grants the lease once the epoch record is chosen, and ends it if it has not been renewed.
     pub(super) fn poll_lease(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
         match leader.lease {
@@ -128,7 +130,8 @@ impl Core {
         }
     }
 
-    /// Tells the followers at once, so that they need not wait the lease out.
+    /// Ends the lease for good, and tells the followers at once so that they need not wait for it to
+    /// expire.
     pub(crate) fn end_lease(&mut self, now: Time, reason: Reason) {
         let State::Leader(leader) = &mut self.state else { return };
         match leader.lease {

@@ -1,4 +1,8 @@
 //! Leading an epoch, from its epoch record to resignation.
+//!
+//! A commit passes through `append`, which admits it to the log, and `replication`, which sends it and
+//! counts who has accepted it. This file opens the epoch, sends heartbeats, and resigns when the leader
+//! can no longer commit.
 
 mod append;
 mod copies;
@@ -26,6 +30,7 @@ pub(crate) struct Leader {
     pub peers: Vec<Progress>,
     /// The number of heartbeats sent.
     pub round: u64,
+    /// The strong reads that wait for a round of heartbeats.
     pub read_requests: Vec<ReadRequest>,
     lease: Lease,
     /// The successor that an operator asked for.
@@ -33,7 +38,8 @@ pub(crate) struct Leader {
     heartbeat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
-    /// The chosen point at each of the last few heartbeats, oldest first.
+    /// The chosen point at each of the last few periodic heartbeats, oldest first. None is below the
+    /// epoch record.
     recently_chosen: [Slot; 6],
     /// The voter that an operator wants removed, and until when that request stands.
     removal: Option<(MemberId, Time)>,
@@ -45,13 +51,15 @@ impl Leader {
         self.notice_at.map_or(self.heartbeat_at, |at| at.min(self.heartbeat_at))
     }
 
-    /// What is known of that very identity; nothing, if another disk answers for its member.
+    /// The progress of that incarnation, or `None` if another disk answers for its member.
     pub fn progress_of(&self, node: NodeId) -> Option<&Progress> {
         self.peers.iter().find(|peer| peer.node() == Some(node))
     }
 }
 
 impl Core {
+    /// Becomes the leader of the promised epoch, and proposes its epoch record. The lease is granted
+    /// later, when that record is chosen.
     pub(crate) fn open_epoch(&mut self, now: Time, has_primary: bool, forced: Option<Membership>) {
         assert_eq!(self.disk.durable().promised, self.promised, "a leader's own promise is durable");
         assert!(self.verified || forced.is_some(), "a disk that may be old leads only by force");
@@ -107,15 +115,17 @@ impl Core {
                 None => self.tick(now),
             }
         }
-        // A sole voter's round is over as soon as it begins.
+        // Strong reads start a round at once. This loops because a sole voter's round ends as it
+        // begins.
         while self.answer_reads() {
             self.send_heartbeats(now, Core::send);
         }
         self.replicate(now);
     }
 
-    /// Why this node should let another lead. It must notice by itself: if it can send but not
-    /// hear, its heartbeats would keep everyone loyal to a primary that commits nothing.
+    /// Why this node should let another lead, if it should (etcd's CheckQuorum). It must notice by
+    /// itself: if it can send but not receive, its heartbeats keep up the lease of a primary that
+    /// commits nothing.
     fn reason_to_resign(&self, leader: &Leader, now: Time) -> Option<Reason> {
         let backlog = self.disk.unsynced_bytes();
         let disk_is_stuck = backlog >= self.config.backlog_bytes
@@ -137,7 +147,8 @@ impl Core {
     }
 
     pub(crate) fn handle_preempted(&mut self, now: Time, promised: Epoch) {
-        // Even if that epoch has no leader: its voter is of no use until someone goes above it.
+        // Resign even if that epoch has no leader, because the sender accepts nothing until an election
+        // goes above it.
         self.election_timer.highest_seen = self.election_timer.highest_seen.max(promised);
         if matches!(self.state, State::Leader(_)) && promised > self.promised {
             self.resign(now, Reason::Preempted);
@@ -151,9 +162,11 @@ impl Core {
         self.emit(Event::Resigned { epoch: self.promised, reason });
     }
 
+    /// Sends the periodic heartbeat, and does the checks that run at the same pace.
     fn tick(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
-        // Heartbeats are nearly all that an idle cluster costs. The slack that they buy matters under load.
+        // Heartbeats are nearly all that an idle cluster costs, so it sends half as many. Under load
+        // the full rate leaves the lease more slack for stalls.
         let [.., last] = leader.recently_chosen;
         let is_idle = last == self.log.end();
         leader.heartbeat_at = now + self.config.heartbeat() * if is_idle { 2 } else { 1 };
@@ -166,11 +179,13 @@ impl Core {
         self.spare_full_disks(now);
     }
 
-    /// Starts a new round, and takes the heartbeat to heart as a follower would.
+    /// Starts a new round of heartbeats, and updates this node's own view of the lease as a follower
+    /// would.
     fn send_heartbeats(&mut self, now: Time, send: fn(&mut Core, MemberId, Message)) {
         let State::Leader(leader) = &self.state else { return };
-        // LeaderLease runs from the last word of a majority at the latest. A leader that has gone deaf
-        // will release the lease, but cannot count on that message getting out.
+        // The lease is offered for no longer than its validity after a majority was last heard. A
+        // leader that can no longer receive will release it, but cannot count on that message getting
+        // out.
         let backed = self
             .quorum_until(leader)
             .saturating_add(self.config.lease_validity() - self.config.liveness_timeout());

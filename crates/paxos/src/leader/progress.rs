@@ -1,4 +1,8 @@
-//! What the leader knows of one follower.
+//! What the leader knows of one follower: how much it was sent, how much it has, and whether it is
+//! live.
+//!
+//! All of it is about one boot of one disk. When another answers for the member, the leader starts
+//! afresh, so it never counts a vote that the follower may have forgotten.
 
 use std::collections::VecDeque;
 
@@ -11,15 +15,19 @@ pub(crate) struct Progress {
     pub member: MemberId,
     /// The disk and the boot that all of the rest is about.
     answering: Option<Witness>,
-    /// `accepted <= matched`, and `matched <= sent` unless the leader has just backed up.
+    /// The last slot sent. It goes back after a `Reject`, but never below `matched`.
     pub sent: Slot,
+    /// The follower's log is the same as the leader's up to this slot.
     pub matched: Slot,
+    /// The follower has fsynced the leader's log up to this slot.
     pub accepted: Slot,
     /// When `accepted` last grew.
     pub advanced_at: Time,
     /// The chosen point that it was last sent.
     pub told: Slot,
+    /// How often the leader has gone back. A `Reject` of an earlier attempt is ignored.
     pub attempt: u32,
+    /// The newest heartbeat that it has acknowledged.
     pub round: u64,
     pub kept_after: Option<Position>,
     pub store: StoreProgress,
@@ -33,7 +41,8 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    /// Hopes that the follower holds everything up to `sent`; it will say if it does not.
+    /// Assumes that the follower holds everything up to `sent`. If it does not, it rejects the next
+    /// `Accept`.
     pub fn new(member: MemberId, sent: Slot, live_until: Time) -> Self {
         Self {
             member,
@@ -64,7 +73,7 @@ impl Progress {
         now < self.live_until()
     }
 
-    /// A large slice is given longer.
+    /// When it stops counting as live, unless it answers. A large slice in flight earns it more time.
     pub fn live_until(&self) -> Time {
         let awaited = self.in_flight.iter().find(|(end, _)| *end > self.matched);
         self.live_until + Config::transfer_time(awaited.map_or(0, |&(_, bytes)| bytes))

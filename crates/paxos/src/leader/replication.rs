@@ -45,8 +45,10 @@ impl Core {
         Some(peer)
     }
 
+    /// Chooses the entries that a majority of the voters has fsynced. This is the moment of commit.
     pub(super) fn advance_chosen(&mut self, now: Time) {
         let State::Leader(leader) = &mut self.state else { return };
+        // A change of voters may pause choosing for a round trip: see `copies`.
         if leader.holdback.choosing {
             return;
         }
@@ -56,8 +58,9 @@ impl Core {
         let accepted = quorum::reached(self.log.membership(), |voter| {
             if voter == self.me.node { Some(own.slot) } else { Some(leader.progress_of(voter)?.accepted) }
         });
-        // An inherited entry that a majority holds can still be overwritten, by a leader whose
-        // last epoch is higher than the entry's. Behind this epoch's record it no longer can.
+        // An inherited entry that a majority holds can still be overwritten, by a leader whose last
+        // epoch is higher than the entry's (Raft's Figure 8). So nothing is chosen until a majority
+        // also holds this epoch's record.
         let counts = |slot: &Slot| *slot >= leader.opened_at || planted::is_on(Bug::CountInherited);
         let Some(chosen) = accepted.filter(|slot| *slot > self.log.chosen()).filter(counts) else { return };
         leader.notice_at.get_or_insert(now + self.config.notice_delay());
@@ -68,6 +71,8 @@ impl Core {
         }
     }
 
+    /// Sends each follower the entries that it lacks, as far as its window allows, and the chosen
+    /// point.
     pub(super) fn replicate(&mut self, now: Time) {
         let from = self.own_witness();
         let State::Leader(leader) = &mut self.state else { return };
@@ -85,6 +90,7 @@ impl Core {
         }
     }
 
+    /// Sends an empty `Accept` to each follower that lags. It is rejected if an earlier one was lost.
     pub(super) fn probe_for_loss(&mut self) {
         let from = self.own_witness();
         let State::Leader(leader) = &mut self.state else { return };

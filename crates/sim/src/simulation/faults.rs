@@ -46,7 +46,8 @@ pub enum Fault {
     Move(Duration),
     /// The machine comes back with another disk, or a damaged one.
     LoseDisk(DiskFault, Duration),
-    /// The same, but only the process is stopped meanwhile.
+    /// Like [`LoseDisk`](Self::LoseDisk), but only the process is stopped meanwhile, and the machine
+    /// stays up.
     SwapDisk(DiskFault, Duration),
     /// The database comes back with no rows.
     LoseStore(Duration),

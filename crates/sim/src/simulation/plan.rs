@@ -107,7 +107,7 @@ impl Plan {
         }
     }
 
-    /// The same, with machines that can be added.
+    /// Adds spare machines, which can become members.
     pub fn with_spares(self, spares: u8) -> Self {
         Self { spares, ..self }
     }

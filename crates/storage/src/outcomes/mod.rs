@@ -84,7 +84,7 @@ pub struct Outcomes {
 struct State {
     anchor: Anchor,
     completeness: Completeness,
-    /// A run recorded beyond a gap. The completeness jumps over it once the gap has closed.
+    /// A run recorded beyond a gap. `completeness` advances over it once the gap has closed.
     ahead: Option<Span>,
     open: Option<Page>,
     /// The former open page, until its file is written.

@@ -105,7 +105,7 @@ async fn load_carries_on_past_a_frozen_primary_and_reports_the_gap() {
         let options = format!("--rate max --duration 8s --timeout 60s {path}");
         let (report, ()) = tokio::join!(load(&cluster, &options), freeze_midway);
 
-        // The voters stay loyal for most of a lease, and only the run's own time limit is 60 s.
+        // The voters honour the lease for most of a period, and only the run's own time limit is 60 s.
         let gap = report["longest_gap_ms"].as_f64().unwrap();
         assert!((500.0..30_000.0).contains(&gap) && report["check"]["unknown"] == 0, "{report}");
     }

@@ -12,7 +12,7 @@ use super::*;
 const REPORT: Report =
     Report { applied: Position(0), flushed: Position(0), needed: Position(1), is_full: false };
 
-/// A cluster whose primary is A, A's seat, and the store's end of the connection.
+/// A cluster whose primary is A, A's `AttachedStore`, and the store's end of the connection.
 struct Story {
     cluster: Cluster,
     attached: AttachedStore,
@@ -31,7 +31,7 @@ impl Story {
         let (store, (node, _)) =
             tokio::join!(dial(&credentials, &address, None, &Call::Attach, None), listener.accept());
         let mut cluster = Cluster::led_by_a(3, Cluster::config());
-        // From here on only the seat speaks for A's store.
+        // From here on only `attached` speaks for A's store.
         cluster.machine(A).store = None;
         let (attached, epoch) =
             (AttachedStore::new(1, node.into_connection().sender, cluster.now), cluster.core(A).promised());
