@@ -17,7 +17,7 @@ pub(super) struct Node {
     pub disk: Recovered,
     pub unsynced: Vec<(WriteId, Write)>,
     /// The store's epoch and the end of its chain, if it was ever granted the lease.
-    pub tenure: Option<(Epoch, Tip)>,
+    pub term: Option<(Epoch, Tip)>,
 }
 
 impl Node {
@@ -31,7 +31,7 @@ impl Node {
         let nonce = disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
         let mut core = Core::new(config, disk.clone(), nonce, NOW);
         core.handle_store(NOW, Some(StoreReport { stands: true, ..StoreReport::default() }));
-        Self { core, disk, unsynced: Vec::new(), tenure: None }
+        Self { core, disk, unsynced: Vec::new(), term: None }
     }
 
     /// Makes the oldest `count` unsynced writes durable, and returns the last of them.

@@ -138,7 +138,7 @@ impl State {
             Action::Append(member) => {
                 self.left.appends -= 1;
                 self.change(member, |node, _| {
-                    let (epoch, tip) = node.tenure.as_mut()?;
+                    let (epoch, tip) = node.term.as_mut()?;
                     let mut builder = BatchBuilder::new(*epoch, *tip);
                     *tip = builder.push(tip.position.next().0, &[]);
                     node.core.append(NOW, builder.take()?).ok()
@@ -214,7 +214,7 @@ impl State {
                 match output {
                     Output::Send { to, envelope } => self.messages.push(Shared::new((to, envelope))),
                     Output::Write { id, write } => node.unsynced.push((id, write)),
-                    Output::Granted { epoch, tip } => node.tenure = Some((epoch, tip)),
+                    Output::Granted { epoch, tip } => node.term = Some((epoch, tip)),
                     _ => {}
                 }
             }

@@ -16,10 +16,10 @@ const MAX_UNACKNOWLEDGED: usize = 24;
 
 #[derive(Default)]
 pub(super) struct Database {
-    tenure: Option<Tenure>,
+    term: Option<PrimaryTerm>,
 }
 
-struct Tenure {
+struct PrimaryTerm {
     epoch: Epoch,
     began: Tip,
     /// The tip after each transaction sequenced.
@@ -31,7 +31,7 @@ fn payload(id: TxnId) -> Vec<u8> {
     vec![id.number as u8; (id.number * 37 % 150) as usize]
 }
 
-impl Tenure {
+impl PrimaryTerm {
     fn batch(&self, from: usize, to: usize) -> Option<Batch> {
         let mut builder =
             BatchBuilder::new(self.epoch, self.tips[..from].last().copied().unwrap_or(self.began));
@@ -44,25 +44,25 @@ impl Tenure {
 
 impl Database {
     pub fn epoch(&self) -> Option<Epoch> {
-        self.tenure.as_ref().map(|tenure| tenure.epoch)
+        self.term.as_ref().map(|term| term.epoch)
     }
 
     pub fn grant(&mut self, epoch: Epoch, began: Tip) {
-        self.tenure = Some(Tenure { epoch, began, tips: Vec::new(), acknowledged: 0 });
+        self.term = Some(PrimaryTerm { epoch, began, tips: Vec::new(), acknowledged: 0 });
     }
 
     /// Sequences a few transactions, and returns batches that hold them and some earlier ones.
     pub fn write(&mut self, random: &mut SmallRng) -> Vec<Batch> {
-        let Some(tenure) = &mut self.tenure else { return Vec::new() };
-        let sent = tenure.tips.len();
-        while tenure.tips.len() < tenure.acknowledged + MAX_UNACKNOWLEDGED && random.random_bool(0.7) {
+        let Some(term) = &mut self.term else { return Vec::new() };
+        let sent = term.tips.len();
+        while term.tips.len() < term.acknowledged + MAX_UNACKNOWLEDGED && random.random_bool(0.7) {
             // IDs need not be in log order.
-            let id = TxnId { epoch: tenure.epoch, number: (tenure.tips.len() as u64 + 2) ^ 1 };
-            tenure.tips.push(tenure.tips.last().unwrap_or(&tenure.began).then(id, &payload(id)));
+            let id = TxnId { epoch: term.epoch, number: (term.tips.len() as u64 + 2) ^ 1 };
+            term.tips.push(term.tips.last().unwrap_or(&term.began).then(id, &payload(id)));
         }
-        let from = if random.random_bool(0.5) { sent } else { tenure.acknowledged.saturating_sub(2) };
-        let middle = random.random_range(from..=tenure.tips.len());
-        [tenure.batch(from, middle), tenure.batch(middle, tenure.tips.len())].into_iter().flatten().collect()
+        let from = if random.random_bool(0.5) { sent } else { term.acknowledged.saturating_sub(2) };
+        let middle = random.random_range(from..=term.tips.len());
+        [term.batch(from, middle), term.batch(middle, term.tips.len())].into_iter().flatten().collect()
     }
 
     /// A batch at the right position that names another previous transaction.
@@ -75,28 +75,27 @@ impl Database {
 
     /// Tells its clients what its own log node knows, and returns how many are (committed, refused).
     pub fn answer(&mut self, core: &Core, oracle: &Oracle) -> Result<(u64, u64), String> {
-        let Some(tenure) = &mut self.tenure else { return Ok((0, 0)) };
-        let closed_at = match core.base().closing(tenure.epoch) {
+        let Some(term) = &mut self.term else { return Ok((0, 0)) };
+        let closed_at = match core.base().closing(term.epoch) {
             Closing::Open => None,
             Closing::At(position) => Some(position),
             Closing::Forgotten => {
                 // The oracle has checked this table against the true one.
-                let later = core.base().epochs.iter().filter(|start| start.epoch > tenure.epoch).count();
-                ensure!(later >= core.config().epochs_kept, "epoch {} is forgotten too soon", tenure.epoch);
-                self.tenure = None;
+                let later = core.base().epochs.iter().filter(|start| start.epoch > term.epoch).count();
+                ensure!(later >= core.config().epochs_kept, "epoch {} is forgotten too soon", term.epoch);
+                self.term = None;
                 return Ok((0, 0));
             }
         };
-        let chosen = closed_at.unwrap_or(core.base().tip.position).since(tenure.began.position) as usize;
-        let waiting = &tenure.tips[tenure.acknowledged..];
-        let (committed, rest) =
-            waiting.split_at(chosen.saturating_sub(tenure.acknowledged).min(waiting.len()));
+        let chosen = closed_at.unwrap_or(core.base().tip.position).since(term.began.position) as usize;
+        let waiting = &term.tips[term.acknowledged..];
+        let (committed, rest) = waiting.split_at(chosen.saturating_sub(term.acknowledged).min(waiting.len()));
         let refused = if closed_at.is_some() { rest } else { &[] };
         check_fate(committed, true, oracle)?;
         check_fate(refused, false, oracle)?;
         let counts = (committed.len() as u64, refused.len() as u64);
-        tenure.acknowledged += committed.len();
-        self.tenure.take_if(|_| closed_at.is_some());
+        term.acknowledged += committed.len();
+        self.term.take_if(|_| closed_at.is_some());
         Ok(counts)
     }
 }
