@@ -40,3 +40,10 @@ before one round of questions to the peers. `make test` also has scripts, and a 
 
 **Rewriting.** The table now comes first in the state file, so it keeps its offset, and a save writes only the 4 KiB blocks that
 differ. Rewriting had also been mending damage at rest without anyone meaning it to, so one save in 1,024 still writes everything.
+
+## One more, from seed 116033
+
+A follower that skips keeps the entries that the leader's base bears out. It checked them from the front, and stopped at
+the first whose epoch the base had forgotten. So it also dropped the entries *after* that one, which no store had flushed
+and of which it was one of two copies. Only the check of copies could see this, in a seed with a table of three rows, after
+16,000 others had passed. It now looks for the last entry that agrees, which vouches for all before it.

@@ -155,11 +155,13 @@ impl Core {
         if !longer.shares_chosen(shorter.slot, shorter.epoch()) {
             return Err(Mismatch::Diverged);
         }
-        // An unchosen entry stays only if the base can still name its epoch.
+        // One entry that the base bears out vouches for all before it, even for those whose epochs the
+        // base has forgotten. So the search goes backward.
         let agrees =
-            |log: &Log, slot| log.epoch_at(slot).is_some_and(|epoch| base.epoch_at(slot) == Some(epoch));
-        while self.log.chosen() < base.slot && agrees(&self.log, self.log.chosen().next()) {
-            self.choose_through(self.log.chosen().next());
+            |&slot: &Slot| base.epoch_at(slot).is_some_and(|epoch| self.log.epoch_at(slot) == Some(epoch));
+        let unchosen = self.log.chosen().next().0..=self.log.end().min(base.slot).0;
+        if let Some(last) = unchosen.map(Slot).rfind(agrees) {
+            self.choose_through(last);
         }
         let keep = self.log.chosen();
         if keep < base.slot {

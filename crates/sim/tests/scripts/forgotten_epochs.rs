@@ -1,8 +1,8 @@
 //! Members that return from before the oldest row of the epoch table.
 
-use synod_paxos::{Accept, Message};
+use synod_paxos::{Accept, Config, Message, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{Base, Closing, Epoch};
+use synod_types::{Base, Closing, Epoch, Slot};
 
 fn elect_many_times(cluster: &mut Cluster) {
     for _ in 0..=Base::EPOCHS_KEPT {
@@ -54,6 +54,43 @@ fn an_epoch_is_remembered_until_a_majority_of_stores_have_flushed_it() {
     cluster.in_flight.clear();
     elect_many_times(&mut cluster);
     assert_eq!(cluster.core(B).base().closing(epoch), Closing::At(payment));
+}
+
+/// C has two payments, and after a restart knows of neither that it is chosen. Only the first is flushed,
+/// and its epoch forgotten. C is one of the two copies of the second.
+#[test]
+fn entries_that_follow_a_forgotten_epoch_are_not_discarded_with_it() {
+    let mut cluster = Cluster::led_by_a(3, Config { window_bytes: 0, epochs_kept: 3, ..Cluster::config() });
+    let (epoch, flushed) = (cluster.core(A).promised(), cluster.append(A));
+    cluster.deliver(A, B);
+    cluster.deliver(A, C);
+    cluster.in_flight.clear();
+    let saved = cluster.machine(C).disk.durable.base.clone();
+    cluster.elect(B, &[B, C]);
+    cluster.append(B);
+    cluster.settle(&[B, C]);
+    let held = cluster.oracle.base().slot;
+    // It is as if C had never saved its chosen point since.
+    let mut disk = cluster.machine(C).disk.clone();
+    let entries = (saved.slot.0 + 1..=held.0).map(|slot| cluster.oracle.entry(Slot(slot)).unwrap().clone());
+    (disk.entries, disk.durable.base) = (entries.collect(), saved);
+    cluster.start_on(C, disk);
+
+    for member in [A, B] {
+        cluster.machine(member).store.as_mut().unwrap().flushed = flushed;
+    }
+    for _ in 0..4 {
+        cluster.elect(B, &[A, B]);
+    }
+    cluster.run_for(LEASE / 2, &[A, B]);
+    assert_eq!(cluster.core(B).base().closing(epoch), Closing::Forgotten);
+
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    let kept = cluster.machine(C).outputs.iter().find_map(|output| match output {
+        Output::Skipped { after, .. } => Some(*after),
+        _ => None,
+    });
+    assert_eq!(kept, Some(held));
 }
 
 /// The founding slot's epoch is never forgotten, but that of the entry after it is.
