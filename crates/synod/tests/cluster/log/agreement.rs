@@ -21,12 +21,12 @@ async fn nothing_is_chosen_without_a_majority(members: u8) {
     frozen.iter().for_each(|&member| cluster.freeze(log(member)));
     (0..100).for_each(|_| lease.append(chain.next(10)).unwrap());
     assert!(timeout(A_WHILE, engine.client.confirm()).await.is_err(), "a minority confirmed a position");
-    assert_eq!(engine.tenure.borrow().chosen, Position(10));
+    assert_eq!(engine.term.borrow().chosen, Position(10));
 
     // One more makes a majority. All hundred batches were taken without waiting for the first.
     cluster.wake(log(frozen[0]));
     engine.wait_until_chosen(chain.end()).await;
-    assert_eq!(engine.tenure.borrow().turned_away, []);
+    assert_eq!(engine.term.borrow().turned_away, []);
 
     // Those still frozen never wrote them. The leader dies too, and any others that a majority can spare.
     frozen[1..].iter().for_each(|&member| cluster.kill(log(member)));
@@ -94,7 +94,7 @@ async fn overload_slows_the_primary_and_loses_nothing() {
     [2, 3].into_iter().for_each(|member| cluster.wake(log(member)));
 
     engine.wait_until_chosen(chain.end()).await;
-    assert_eq!(engine.tenure.borrow().turned_away, []);
+    assert_eq!(engine.term.borrow().turned_away, []);
     assert_logs_are(&cluster, &chain.ids(chain.end())).await;
 }
 
@@ -154,7 +154,7 @@ async fn outcomes_in_the_open_epoch_are_settled_by_the_primary() {
 
     // Sequenced, but held up on its way to the log: that must not be taken for aborted.
     let delayed = chain.next(1);
-    engine.tenure.send_modify(|tenure| tenure.sequenced = chain.end());
+    engine.term.send_modify(|term| term.sequenced = chain.end());
     assert_eq!(asker.outcome(id(2), A_WHILE).await, Ok(Outcome::Pending));
     lease.append(delayed).unwrap();
     assert_eq!(asker.outcome(id(2), PATIENCE).await, Ok(Outcome::Committed));
@@ -165,7 +165,7 @@ async fn outcomes_in_the_open_epoch_are_settled_by_the_primary() {
     assert_eq!(asker.outcome(id(3), A_WHILE).await, Ok(Outcome::Pending));
     engine.set_frozen(false);
     assert_eq!(asker.outcome(id(3), PATIENCE).await, Ok(Outcome::Aborted));
-    assert!(engine.tenure.borrow().fenced.contains(&id(3)));
+    assert!(engine.term.borrow().fenced.contains(&id(3)));
 
     let future = Chain::new(lease.epoch().next_for(synod_types::MemberId::new(3)), chain.tip()).next(1);
     assert_eq!(asker.outcome(future.through().id, A_WHILE).await, Ok(Outcome::Pending));

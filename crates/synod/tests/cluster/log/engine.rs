@@ -13,7 +13,7 @@ use crate::support::*;
 
 /// What an engine has heard of its latest lease.
 #[derive(Default)]
-pub struct Tenure {
+pub struct PrimaryTerm {
     pub lease: Option<Lease>,
     pub chosen: Position,
     pub has_ended: bool,
@@ -27,7 +27,7 @@ pub struct Tenure {
 
 pub struct Engine {
     pub client: Client,
-    pub tenure: watch::Sender<Tenure>,
+    pub term: watch::Sender<PrimaryTerm>,
     /// What its subscription has delivered.
     pub applied: Arc<Mutex<Vec<TxnId>>>,
     reporter: Reporter,
@@ -39,16 +39,16 @@ impl Engine {
     pub async fn attach(cluster: &Cluster, member: u8) -> Self {
         let client = cluster.client(member);
         let attachment = eventually("an attachment", async || client.attach().await.ok()).await;
-        let (tenure, applied, is_frozen) =
+        let (term, applied, is_frozen) =
             (watch::Sender::default(), Arc::default(), watch::Sender::new(false));
         let (reporter, mut tasks) = (attachment.reporter(), JoinSet::new());
         tasks.spawn(follow(client.clone(), Arc::clone(&applied)));
-        tasks.spawn(listen(attachment, tenure.clone(), Arc::clone(&applied), is_frozen.subscribe()));
-        Self { client, tenure, applied, reporter, is_frozen, _tasks: tasks }
+        tasks.spawn(listen(attachment, term.clone(), Arc::clone(&applied), is_frozen.subscribe()));
+        Self { client, term, applied, reporter, is_frozen, _tasks: tasks }
     }
 
     pub fn stand(&self) {
-        self.tenure.send_replace(Tenure::default());
+        self.term.send_replace(PrimaryTerm::default());
         self.reporter.stand(true);
     }
 
@@ -59,7 +59,7 @@ impl Engine {
     }
 
     pub async fn granted(&self) -> (Lease, Chain) {
-        let lease = self.wait_for("the lease", |tenure| tenure.lease.clone()).await;
+        let lease = self.wait_for("the lease", |term| term.lease.clone()).await;
         let chain = Chain::new(lease.epoch(), lease.tip());
         (lease, chain)
     }
@@ -71,19 +71,19 @@ impl Engine {
     }
 
     pub async fn wait_until_chosen(&self, position: Position) {
-        self.wait_for("a commit", |tenure| (tenure.chosen >= position).then_some(())).await;
+        self.wait_for("a commit", |term| (term.chosen >= position).then_some(())).await;
     }
 
     /// Sends one batch, and returns why it was turned away.
     pub async fn refusal_of(&self, lease: &Lease, batch: &Batch) -> TurnedAway {
-        let earlier = self.tenure.borrow().turned_away.len();
+        let earlier = self.term.borrow().turned_away.len();
         lease.append_unordered(batch).unwrap();
-        self.wait_for("a refusal", |tenure| Some(tenure.turned_away.get(earlier)?.1)).await
+        self.wait_for("a refusal", |term| Some(term.turned_away.get(earlier)?.1)).await
     }
 
-    pub async fn wait_for<T>(&self, what: &str, find: impl Fn(&Tenure) -> Option<T>) -> T {
-        let mut tenure = self.tenure.subscribe();
-        let found = tokio::time::timeout(PATIENCE, tenure.wait_for(|tenure| find(tenure).is_some())).await;
+    pub async fn wait_for<T>(&self, what: &str, find: impl Fn(&PrimaryTerm) -> Option<T>) -> T {
+        let mut term = self.term.subscribe();
+        let found = tokio::time::timeout(PATIENCE, term.wait_for(|term| find(term).is_some())).await;
         find(&found.unwrap_or_else(|_| panic!("waited in vain for {what}")).unwrap()).unwrap()
     }
 
@@ -109,7 +109,7 @@ async fn follow(client: Client, applied: Arc<Mutex<Vec<TxnId>>>) {
 
 async fn listen(
     mut attachment: Attachment,
-    tenure: watch::Sender<Tenure>,
+    term: watch::Sender<PrimaryTerm>,
     applied: Arc<Mutex<Vec<TxnId>>>,
     mut is_frozen: watch::Receiver<bool>,
 ) {
@@ -121,17 +121,17 @@ async fn listen(
             _ = is_frozen.changed() => {}
             _ = due.tick() => {
                 reporter.report(Report { applied: Position(applied.lock().len() as u64), ..Report::default() });
-                tenure.borrow().lease.iter().for_each(Lease::renew);
+                term.borrow().lease.iter().for_each(Lease::renew);
             }
             event = attachment.next() => match event {
-                Ok(event) => tenure.send_modify(|tenure| tenure.hear(event)),
-                Err(_) => return tenure.send_modify(|tenure| tenure.has_ended = true),
+                Ok(event) => term.send_modify(|term| term.hear(event)),
+                Err(_) => return term.send_modify(|term| term.has_ended = true),
             },
         }
     }
 }
 
-impl Tenure {
+impl PrimaryTerm {
     fn hear(&mut self, event: Event) {
         let epoch = self.lease.as_ref().map(Lease::epoch);
         match event {

@@ -14,14 +14,14 @@ async fn a_released_lease_never_revives_and_its_unagreed_transactions_are_named(
     first.commit(&lease, &mut chain, 5).await;
 
     lease.release();
-    first.wait_for("the lease's end", |tenure| tenure.has_ended.then_some(())).await;
+    first.wait_for("the lease's end", |term| term.has_ended.then_some(())).await;
     lease.renew();
     let refusal = first.refusal_of(&lease, &chain.next(3)).await;
     assert!(matches!(refusal, TurnedAway::LeaseLapsed | TurnedAway::NotPrimary { .. }), "{refusal}");
 
     let (next, _) = second.acquire().await;
     assert!(next.epoch() > lease.epoch());
-    assert_eq!(first.wait_for("the closing", |tenure| tenure.closed_at).await, Position(5));
+    assert_eq!(first.wait_for("the closing", |term| term.closed_at).await, Position(5));
     for member in cluster.members() {
         let unagreed = cluster.client(member).unagreed(lease.epoch(), chain.end()).await;
         assert_eq!(unagreed, Ok(Position(6)..=Position(8)));

@@ -39,7 +39,7 @@ async fn the_chain_holds(members: u8) {
 
         let (next_lease, next_chain) = next.granted().await;
         let closed_at = next.client.closed_at(lease.epoch()).await.unwrap();
-        assert!(closed_at >= engine.tenure.borrow().chosen, "an acknowledged commit was lost");
+        assert!(closed_at >= engine.term.borrow().chosen, "an acknowledged commit was lost");
         assert_eq!(next_lease.tip().position, closed_at);
         expected.extend(chain.ids(closed_at));
 
@@ -60,7 +60,7 @@ async fn the_chain_holds(members: u8) {
 
     assert_logs_are(&cluster, &expected).await;
     wait_until("the engine to catch up", async || *engine.applied.lock() == expected).await;
-    let reasons: Vec<_> = engine.tenure.borrow().turned_away.iter().map(|&(_, reason)| reason).collect();
+    let reasons: Vec<_> = engine.term.borrow().turned_away.iter().map(|&(_, reason)| reason).collect();
     assert!(reasons.iter().any(|reason| matches!(reason, TurnedAway::OutOfOrder { .. })));
     assert!(reasons.iter().any(|reason| matches!(reason, TurnedAway::NotPrimary { .. })));
     assert!(!reasons.iter().any(|reason| matches!(reason, TurnedAway::BrokenChain { .. })));
@@ -79,7 +79,7 @@ impl Mangler {
             due.tick().await;
             self.send(lease, chain.next(PER_MILLISECOND));
             if tick % 20 == 10 {
-                let chosen = engine.tenure.borrow().chosen;
+                let chosen = engine.term.borrow().chosen;
                 self.retry(lease, chain, Position(chosen.0.saturating_sub(50)).max(first));
             }
         }

@@ -54,12 +54,12 @@ async fn wakes_to_find_itself_deposed(members: u8, log_node_too: bool) {
     if log_node_too {
         cluster.wake(log(1));
     }
-    let refused = |tenure: &engine::Tenure| tenure.turned_away.iter().map(|(count, _)| count).sum::<u64>();
-    old.wait_for("every refusal", |tenure| (refused(tenure) == IN_FLIGHT).then_some(())).await;
-    for (_, reason) in &old.tenure.borrow().turned_away {
+    let refused = |term: &engine::PrimaryTerm| term.turned_away.iter().map(|(count, _)| count).sum::<u64>();
+    old.wait_for("every refusal", |term| (refused(term) == IN_FLIGHT).then_some(())).await;
+    for (_, reason) in &old.term.borrow().turned_away {
         assert!(matches!(reason, TurnedAway::LeaseLapsed | TurnedAway::NotPrimary { .. }), "{reason}");
     }
-    assert_eq!(old.wait_for("the closing", |tenure| tenure.closed_at).await, tip.position);
+    assert_eq!(old.wait_for("the closing", |term| term.closed_at).await, tip.position);
 
     // Nor does it help to learn where the log has got to since.
     let (_, later) = run_at_peak_from(&new).await;
@@ -94,13 +94,13 @@ async fn run_at_peak_from(engine: &Engine) -> (Lease, Chain) {
             due.tick().await;
             lease.append(chain.next(PER_MILLISECOND)).unwrap();
         }
-        let settled = |tenure: &engine::Tenure| {
-            (tenure.has_ended || tenure.chosen == chain.end()).then_some(tenure.has_ended)
+        let settled = |term: &engine::PrimaryTerm| {
+            (term.has_ended || term.chosen == chain.end()).then_some(term.has_ended)
         };
         if !engine.wait_for("the last commit", settled).await {
             return (lease, chain);
         }
-        engine.wait_for("the closing", |tenure| tenure.closed_at).await;
+        engine.wait_for("the closing", |term| term.closed_at).await;
         engine.stand();
     }
 }
