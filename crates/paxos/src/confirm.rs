@@ -8,7 +8,8 @@
 use serde::{Deserialize, Serialize};
 use synod_types::{MemberId, Position};
 
-use crate::state::State;
+use crate::leader::Leader;
+use crate::local::Local;
 use crate::{Core, Message, Output, Time, quorum};
 
 /// Stands for one request for a confirmed position. An answer covers all earlier tickets too.
@@ -42,71 +43,74 @@ pub(crate) struct ReadRequest {
 impl Core {
     /// Asks for a confirmed position. [`Output::Confirmed`] follows once some leader has a majority.
     pub fn confirm(&mut self) -> Ticket {
-        self.reads.drawn.0 += 1;
-        self.reads.drawn
+        self.local.reads.drawn.0 += 1;
+        self.local.reads.drawn
     }
 
     pub(crate) fn poll_reads(&mut self, now: Time) {
-        let PendingReads { drawn: ticket, sent, answered, resend_at } = self.reads;
+        let PendingReads { drawn: ticket, sent, answered, resend_at } = self.local.reads;
         if answered == ticket || (sent == ticket && now < resend_at) {
             return;
         }
-        self.reads.sent = ticket;
-        self.reads.resend_at = now + self.config.resend_interval();
+        self.local.reads.sent = ticket;
+        self.local.reads.resend_at = now + self.local.config.resend_interval();
         match self.follower.leader {
-            Some(leader) => self.send(leader, Message::Confirm { ticket }),
-            None => self.handle_confirm(self.member(), self.me.nonce, ticket),
+            Some(leader) => self.local.send(leader, Message::Confirm { ticket }),
+            None => {
+                self.if_leading(|leader, local| leader.handle_confirm(local.member(), local.me.nonce, ticket))
+            }
         }
     }
+}
 
+impl Leader {
     pub(crate) fn handle_confirm(&mut self, asker: MemberId, nonce: u64, ticket: Ticket) {
-        let State::Leader(leader) = &mut self.state else { return };
-        // An answer covers earlier tickets, so each asker needs one question for the next round.
-        // Its oldest stays too, or a steady stream of questions would never be answered.
-        let round = leader.round + 1;
-        let mut its =
-            leader.read_requests.iter_mut().filter(|held| (held.asker, held.nonce) == (asker, nonce));
+        // An answer covers earlier tickets, so each asker needs only one request for the next round.
+        // Its oldest stays too, or a steady stream of requests would never be answered.
+        let round = self.round + 1;
+        let mut its = self.read_requests.iter_mut().filter(|held| (held.asker, held.nonce) == (asker, nonce));
         match its.nth(1) {
             Some(held) if held.ticket < ticket => (held.ticket, held.round) = (ticket, round),
             Some(_) => {}
-            None => leader.read_requests.push(ReadRequest { asker, nonce, ticket, round }),
-        }
-    }
-
-    pub(crate) fn handle_confirmed(&mut self, ticket: Ticket, position: Position) {
-        if self.reads.answered < ticket && ticket <= self.reads.drawn {
-            self.reads.answered = ticket;
-            self.out.push(Output::Confirmed { through: ticket, position });
+            None => self.read_requests.push(ReadRequest { asker, nonce, ticket, round }),
         }
     }
 
     /// Answers the requests whose round a majority has acknowledged. Returns true if the rest need a
     /// new round, and none is under way.
-    pub(crate) fn answer_reads(&mut self) -> bool {
-        let State::Leader(leader) = &mut self.state else { return false };
+    pub(crate) fn answer_reads(&mut self, local: &mut Local) -> bool {
         // Until its epoch record is chosen, a leader does not know what earlier epochs committed.
-        if leader.read_requests.is_empty() || self.log.chosen() < leader.opened_at {
+        if self.read_requests.is_empty() || local.log.chosen() < self.opened_at {
             return false;
         }
-        let heard = quorum::reached(self.log.membership(), |voter| {
-            if voter == self.me.node { Some(leader.round) } else { Some(leader.progress_of(voter)?.round) }
+        let heard = quorum::reached(local.log.membership(), |voter| {
+            if voter == local.me.node { Some(self.round) } else { Some(self.progress_of(voter)?.round) }
         });
         let ready: Vec<_> =
-            leader.read_requests.extract_if(.., |request| Some(request.round) <= heard).collect();
-        let needs_round = heard == Some(leader.round) && !leader.read_requests.is_empty();
+            self.read_requests.extract_if(.., |request| Some(request.round) <= heard).collect();
+        let needs_round = heard == Some(self.round) && !self.read_requests.is_empty();
         assert_eq!(
-            self.log.base().epoch(),
-            self.promised,
+            local.log.base().epoch(),
+            local.promised,
             "a read is confirmed only once earlier epochs are closed"
         );
-        let position = self.log.base().tip.position;
+        let position = local.log.base().tip.position;
         for ReadRequest { asker, nonce, ticket, .. } in ready {
-            if asker == self.member() {
-                self.handle_confirmed(ticket, position);
+            if asker == local.member() {
+                local.handle_confirmed(ticket, position);
             } else {
-                self.send(asker, Message::Confirmed { nonce, ticket, position });
+                local.send(asker, Message::Confirmed { nonce, ticket, position });
             }
         }
         needs_round
+    }
+}
+
+impl Local {
+    pub(crate) fn handle_confirmed(&mut self, ticket: Ticket, position: Position) {
+        if self.reads.answered < ticket && ticket <= self.reads.drawn {
+            self.reads.answered = ticket;
+            self.out.push(Output::Confirmed { through: ticket, position });
+        }
     }
 }

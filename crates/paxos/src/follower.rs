@@ -44,14 +44,14 @@ impl Core {
         match self.take_slice(now, slice) {
             Ok(matched) => {
                 self.follower.matched = self.follower.matched.max(matched);
-                self.disk.mark_when_synced(Mark { promised: epoch, slot: self.follower.matched });
+                self.local.disk.mark_when_synced(Mark { promised: epoch, slot: self.follower.matched });
                 self.learn(chosen);
             }
             Err(Mismatch::Gap) => {
-                let hint = self.log.match_hint(self.follower.matched);
-                self.send(leader, Message::Reject { epoch, attempt, hint });
+                let hint = self.local.log.match_hint(self.follower.matched);
+                self.local.send(leader, Message::Reject { epoch, attempt, hint });
             }
-            Err(Mismatch::Diverged) => self.out.push(Output::Halt(self.divergence())),
+            Err(Mismatch::Diverged) => self.local.out.push(Output::Halt(self.divergence())),
         }
     }
 
@@ -62,11 +62,11 @@ impl Core {
         }
         self.follower.round = heartbeat.round;
         self.follower.owes_ack = true;
-        self.leader_lease.observe(now, &self.config, leader, heartbeat.lease);
-        self.leader_lease.successor = heartbeat.successor;
+        self.local.leader_lease.observe(now, &self.local.config, leader, heartbeat.lease);
+        self.local.leader_lease.successor = heartbeat.successor;
         self.learn(heartbeat.chosen);
-        self.retained.allow(heartbeat.retention, self.log.base().tip.position);
-        if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.leader_lease))
+        self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
+        if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.local.leader_lease))
         {
             self.state = State::Follower;
         }
@@ -78,17 +78,17 @@ impl Core {
         if epoch.proposer() != Some(leader) {
             return false;
         }
-        if epoch < self.promised && !planted::is_on(Bug::NoEpochCheck) {
-            self.send(leader, Message::Preempted { promised: self.promised });
+        if epoch < self.local.promised && !planted::is_on(Bug::NoEpochCheck) {
+            self.local.send(leader, Message::Preempted { promised: self.local.promised });
             return false;
         }
-        if epoch != self.promised {
+        if epoch != self.local.promised {
             self.step_down(now, Reason::Preempted);
             self.promise(now, epoch);
         }
         if self.follower.leader.replace(leader).is_none() {
-            self.election_timer.reset(now + self.config.heartbeat());
-            self.emit(Event::Following { epoch, leader });
+            self.election_timer.reset(now + self.local.config.heartbeat());
+            self.local.emit(Event::Following { epoch, leader });
         }
         true
     }
@@ -97,7 +97,7 @@ impl Core {
     /// entry here.
     fn learn(&mut self, chosen: Slot) {
         self.follower.chosen = self.follower.chosen.max(chosen);
-        self.choose_through(self.follower.chosen.min(self.follower.matched));
+        self.local.choose_through(self.follower.chosen.min(self.follower.matched));
     }
 
     /// Makes this log agree with a slice of another, and returns the slot up to which it does.
@@ -110,25 +110,25 @@ impl Core {
         }
         let mut matched = slice.after;
         // Nothing before the epoch table can be compared, so the sender is told to go on from later.
-        if self.log.base().horizon().is_some_and(|oldest| matched < oldest.slot) {
+        if self.local.log.base().horizon().is_some_and(|oldest| matched < oldest.slot) {
             return Err(Mismatch::Gap);
         }
-        if self.log.epoch_at(matched) != Some(slice.after_epoch) {
-            return Err(if matched <= self.log.chosen() { Mismatch::Diverged } else { Mismatch::Gap });
+        if self.local.log.epoch_at(matched) != Some(slice.after_epoch) {
+            return Err(if matched <= self.local.log.chosen() { Mismatch::Diverged } else { Mismatch::Gap });
         }
         for entry in slice.entries {
-            if entry.slot != matched.next() || entry.epoch > self.promised {
+            if entry.slot != matched.next() || entry.epoch > self.local.promised {
                 break;
             }
             // Entries that are here already stay, and so does what follows them: this may be a
             // late copy of a slice, and what follows may have been acknowledged since.
-            if self.log.epoch_at(entry.slot) != Some(entry.epoch) {
+            if self.local.log.epoch_at(entry.slot) != Some(entry.epoch) {
                 self.cut(matched)?;
-                if !self.log.is_continued_by(&entry) {
+                if !self.local.log.is_continued_by(&entry) {
                     break;
                 }
-                self.log.push(entry.clone());
-                self.disk.append(entry);
+                self.local.log.push(entry.clone());
+                self.local.disk.append(entry);
             }
             matched = matched.next();
         }
@@ -136,13 +136,13 @@ impl Core {
     }
 
     fn cut(&mut self, after: Slot) -> Result<(), Mismatch> {
-        if after < self.log.chosen() {
+        if after < self.local.log.chosen() {
             return Err(Mismatch::Diverged);
         }
-        if after < self.log.end() {
-            self.emit(Event::Cut { after, entries: self.log.end().since(after) });
-            self.log.cut(after);
-            self.disk.write(Write::Cut { after });
+        if after < self.local.log.end() {
+            self.local.emit(Event::Cut { after, entries: self.local.log.end().since(after) });
+            self.local.log.cut(after);
+            self.local.disk.write(Write::Cut { after });
         }
         Ok(())
     }
@@ -150,38 +150,42 @@ impl Core {
     /// Moves the chosen point to a peer's base. Entries that agree with the base are kept, and the rest
     /// of the way becomes a hole.
     fn take_base(&mut self, now: Time, base: Base) -> Result<(), Mismatch> {
-        let own = self.log.base();
+        let own = self.local.log.base();
         let (shorter, longer) = if own.slot <= base.slot { (own, &base) } else { (&base, own) };
         if !longer.shares_chosen(shorter.slot, shorter.epoch()) {
             return Err(Mismatch::Diverged);
         }
         // One entry that the base bears out vouches for all before it, even for those whose epochs the
         // base has forgotten. So the search goes backward.
-        let agrees =
-            |&slot: &Slot| base.epoch_at(slot).is_some_and(|epoch| self.log.epoch_at(slot) == Some(epoch));
-        let unchosen = self.log.chosen().next().0..=self.log.end().min(base.slot).0;
+        let agrees = |&slot: &Slot| {
+            base.epoch_at(slot).is_some_and(|epoch| self.local.log.epoch_at(slot) == Some(epoch))
+        };
+        let unchosen = self.local.log.chosen().next().0..=self.local.log.end().min(base.slot).0;
         if let Some(last) = unchosen.map(Slot).rfind(agrees) {
-            self.choose_through(last);
+            self.local.choose_through(last);
         }
-        let keep = self.log.chosen();
+        let keep = self.local.log.chosen();
         if keep < base.slot {
-            self.out.push(Output::Skipped { after: keep, through: base.slot });
-            self.retained.skip_to(base.slot);
-            self.log = Log::new(base);
-            let durable = self.state_to_save(now);
-            self.disk.write(Write::Skip { keep, durable });
+            self.local.out.push(Output::Skipped { after: keep, through: base.slot });
+            self.local.retained.skip_to(base.slot);
+            self.local.log = Log::new(base);
+            let durable = self.local.state_to_save(now);
+            self.local.disk.write(Write::Skip { keep, durable });
         }
         Ok(())
     }
 
     /// Sends the promise or the acknowledgement that has become durable, and answers a heartbeat.
     pub(crate) fn poll_follower(&mut self, now: Time) {
-        let durable = self.disk.durable();
-        let promise_is_durable = durable.promised == self.promised;
+        let durable = self.local.disk.durable();
+        let promise_is_durable = durable.promised == self.local.promised;
         if promise_is_durable && let Some((candidate, nonce)) = self.owed_promise.take() {
-            let summary = self.log.summary();
-            self.send_with_witnesses(candidate, Message::Promise { epoch: self.promised, nonce, summary });
-            self.election_timer.back_off(now, &self.config);
+            let summary = self.local.log.summary();
+            self.local.send_with_witnesses(
+                candidate,
+                Message::Promise { epoch: self.local.promised, nonce, summary },
+            );
+            self.election_timer.back_off(now, &self.local.config);
         }
         let Some(leader) = self.follower.leader else { return };
         let accepted = if promise_is_durable { durable.slot } else { Slot(0) };
@@ -193,17 +197,17 @@ impl Core {
             );
             self.follower.acked = accepted;
             let ack = Ack {
-                epoch: self.promised,
+                epoch: self.local.promised,
                 round: self.follower.round,
                 matched: self.follower.matched,
                 accepted,
-                kept_after: self.retained.kept_after(),
-                headroom: self.headroom,
-                store: self.store.progress(now),
+                kept_after: self.local.retained.kept_after(),
+                headroom: self.local.headroom,
+                store: self.local.store.progress(now),
             };
             // The witnesses go along, so that the leader discards any vote that an old disk has
             // forgotten.
-            self.send_with_witnesses(leader, Message::Ack(ack));
+            self.local.send_with_witnesses(leader, Message::Ack(ack));
         }
     }
 }

@@ -124,7 +124,7 @@
 //!
 //! | to read about | open |
 //! |---|---|
-//! | the state, and the calls that drive it | `state`, `output`, `message` |
+//! | the state, and the calls that drive it | `state`, `local`, `output`, `message` |
 //! | elections | `election` |
 //! | committing | `leader::append`, `leader::replication`, `follower`, `disk`, `log` |
 //! | the lease, and strong reads | `leader::lease`, `leader_lease`, `confirm` |
@@ -152,6 +152,7 @@ mod election;
 mod follower;
 mod leader;
 mod leader_lease;
+mod local;
 mod log;
 mod message;
 mod output;

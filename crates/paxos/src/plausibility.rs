@@ -20,14 +20,19 @@ const STRIDE: u64 = 1 << 40;
 impl Core {
     /// Whether the message may be acted on. If not, it counts as lost.
     pub(crate) fn is_plausible(&mut self, envelope: &Envelope) -> bool {
-        let own = max([count(self.promised), self.log.end().0, self.log.tip().position.0, self.me.boot]);
+        let own = max([
+            count(self.local.promised),
+            self.local.log.end().0,
+            self.local.log.tip().position.0,
+            self.local.me.boot,
+        ]);
         let is_in_reach = largest_count(envelope) <= own.max(self.stretched).saturating_add(STRIDE);
         if !is_in_reach {
             self.stretched = own.max(self.stretched).saturating_add(STRIDE);
         }
         let is_plausible = is_in_reach && is_well_formed(envelope);
         if !is_plausible {
-            self.emit(Event::Implausible { from: envelope.from.node.member });
+            self.local.emit(Event::Implausible { from: envelope.from.node.member });
         }
         is_plausible
     }

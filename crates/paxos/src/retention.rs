@@ -73,18 +73,18 @@ impl Retained {
 impl Core {
     /// Says what this node's files hold. Votes and member changes wait for it.
     pub fn handle_coverage(&mut self, coverage: Coverage) {
-        self.retained.cover(coverage);
+        self.local.retained.cover(coverage);
     }
 
     /// How far the log may be trimmed, as of the leader's last heartbeat.
     pub fn retention(&self) -> Retention {
-        self.retained.retention
+        self.local.retained.retention
     }
 
     /// The last position that this node need not have in its log: its own store has flushed it, or
     /// a majority's stores have.
     pub fn in_stores(&self) -> Position {
-        self.retained.horizon.max(self.store.flushed())
+        self.local.retained.horizon.max(self.local.store.flushed())
     }
 }
 

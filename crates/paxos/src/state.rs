@@ -1,11 +1,11 @@
 //! The core's state, and the calls that drive it.
 //!
 //! Start at [`Core::handle_message`], which hands each message to its step of the protocol, and at
-//! [`Core::poll`], which runs the timers and collects the outputs. The other modules each add the
-//! methods of one step to [`Core`].
+//! [`Core::poll`], which runs the timers and collects the outputs. A [`Core`] is a role ([`State`]) and
+//! what every role shares ([`Local`]). Each of the other modules holds one step.
 
 use synod_types::planted::{self, Bug};
-use synod_types::{Durable, Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness, Write};
+use synod_types::{Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness};
 
 use crate::confirm::PendingReads;
 use crate::disk::Disk;
@@ -13,11 +13,12 @@ use crate::election::{Candidate, ElectionTimer, Survey};
 use crate::follower::FollowerState;
 use crate::leader::Leader;
 use crate::leader_lease::LeaderLease;
+use crate::local::{Local, Saved};
 use crate::log::Log;
 use crate::retention::Retained;
 use crate::store::LocalStore;
 use crate::witness::Witnesses;
-use crate::{Config, Envelope, Event, Message, Output, Reason, Time, WriteId};
+use crate::{Config, Envelope, Message, Output, Reason, Time, WriteId};
 
 /// The node's role, with the state that lasts only as long as that role.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,16 +29,6 @@ pub(crate) enum State {
     Leader(Box<Leader>),
 }
 
-/// When the chosen point and the witnesses were last saved. Both are saved lazily.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Saved {
-    chosen: Slot,
-    witnesses: Vec<Witness>,
-    /// The bytes chosen since the last save, which a restart would have to read back.
-    bytes_since: usize,
-    due: Time,
-}
-
 /// One log node's share of the protocol.
 ///
 /// Make any number of calls, then [`poll`](Self::poll) and carry out what it returns, then sleep
@@ -45,9 +36,7 @@ pub(crate) struct Saved {
 /// two polls shares one write and one message to each follower. `now` must never go back.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Core {
-    pub(crate) config: Config,
-    /// This node's identity and boot. Its `reached` is not kept up to date: see [`Self::own_witness`].
-    pub(crate) me: Witness,
+    pub(crate) local: Local,
     /// The write that saves this boot and identity. Until it is synced the node ignores all messages
     /// and sends none, or peers could witness a boot number that a crash would let it use again.
     pub(crate) identity_saved: WriteId,
@@ -56,27 +45,15 @@ pub struct Core {
     pub(crate) verified: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
-    /// The highest epoch promised. It is durable only once [`Disk::durable`] says so.
-    pub(crate) promised: Epoch,
     /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
     pub(crate) owed_promise: Option<(MemberId, u64)>,
     /// The members, with their nonces, whose surveys are answered once the given write is synced.
     pub(crate) owed_surveys: Vec<((MemberId, u64), WriteId)>,
-    pub(crate) log: Log,
-    pub(crate) disk: Disk,
-    pub(crate) saved: Saved,
     pub(crate) state: State,
     pub(crate) follower: FollowerState,
-    pub(crate) leader_lease: LeaderLease,
     pub(crate) election_timer: ElectionTimer,
-    pub(crate) witnesses: Witnesses,
-    pub(crate) store: LocalStore,
-    pub(crate) reads: PendingReads,
-    pub(crate) retained: Retained,
-    pub(crate) headroom: Headroom,
     /// How far refused messages have widened what is [plausible](Self::is_plausible).
     pub(crate) stretched: u64,
-    pub(crate) out: Vec<Output>,
 }
 
 impl Core {
@@ -90,38 +67,40 @@ impl Core {
         let promised = if planted::is_on(Bug::ForgetPromise) { log.last_epoch() } else { began.promised };
         let reached = Mark { promised, slot: Slot(0) };
         let mut core = Self {
-            me: Witness { node: durable.node, boot, nonce, began, reached, old: false },
             identity_saved: WriteId::default(),
             verified,
             forced_epoch: None,
-            promised,
             owed_promise: None,
             owed_surveys: Vec::new(),
-            log,
-            disk: Disk::new(reached, now),
-            saved: Saved::default(),
             state: if verified { State::Follower } else { State::Surveying(Survey::new(now)) },
             follower: FollowerState::default(),
-            leader_lease: LeaderLease::none(now),
             // Wait two heartbeats before standing, to hear from any leader that there is.
             election_timer: ElectionTimer::new(now + 2 * config.heartbeat()),
-            witnesses: Witnesses(durable.witnesses),
-            store: LocalStore::default(),
-            reads: PendingReads::default(),
-            retained: Retained::default(),
-            headroom: Headroom::UNLIMITED,
             stretched: 0,
-            out: Vec::new(),
-            config,
+            local: Local {
+                config,
+                me: Witness { node: durable.node, boot, nonce, began, reached, old: false },
+                promised,
+                log,
+                disk: Disk::new(reached, now),
+                saved: Saved::default(),
+                leader_lease: LeaderLease::none(now),
+                witnesses: Witnesses(durable.witnesses),
+                store: LocalStore::default(),
+                reads: PendingReads::default(),
+                retained: Retained::default(),
+                headroom: Headroom::UNLIMITED,
+                out: Vec::new(),
+            },
         };
-        core.identity_saved = core.save(now);
+        core.identity_saved = core.local.save(now);
         core
     }
 
     /// A peer's message has arrived. The caller has checked that it comes from `envelope.from`.
     pub fn handle_message(&mut self, now: Time, envelope: Envelope) {
-        let is_mine = envelope.from.node.member == self.member();
-        if is_mine || !self.disk.has_synced(self.identity_saved) {
+        let is_mine = envelope.from.node.member == self.local.member();
+        if is_mine || !self.local.disk.has_synced(self.identity_saved) {
             return;
         }
         if !self.is_plausible(&envelope) || !self.hear_witnesses(now, &envelope) {
@@ -129,7 +108,7 @@ impl Core {
         }
         let Envelope { from, message, .. } = envelope;
         self.election_timer.highest_seen = self.election_timer.highest_seen.max(from.reached.promised);
-        let (peer, my_nonce) = (from.node.member, self.me.nonce);
+        let (peer, my_nonce) = (from.node.member, self.local.me.nonce);
         self.notice_force(&message);
         match message {
             Message::Survey => self.handle_survey(now, from),
@@ -152,12 +131,16 @@ impl Core {
             Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
             Message::Accept(accept) => self.handle_accept(now, peer, accept),
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(now, peer, heartbeat),
-            Message::Ack(ack) => self.handle_ack(now, from, ack),
-            Message::Reject { epoch, attempt, hint } => self.handle_reject(now, from, epoch, attempt, hint),
+            Message::Ack(ack) => self.if_leading(|leader, local| leader.handle_ack(local, now, from, ack)),
+            Message::Reject { epoch, attempt, hint } => {
+                self.if_leading(|leader, local| leader.handle_reject(local, now, from, epoch, attempt, hint));
+            }
             Message::Preempted { promised } => self.handle_preempted(now, promised),
-            Message::Confirm { ticket } => self.handle_confirm(peer, from.nonce, ticket),
+            Message::Confirm { ticket } => {
+                self.if_leading(|leader, _| leader.handle_confirm(peer, from.nonce, ticket))
+            }
             Message::Confirmed { nonce, ticket, position } if nonce == my_nonce => {
-                self.handle_confirmed(ticket, position);
+                self.local.handle_confirmed(ticket, position);
             }
             // These answer an earlier boot, or carry only witnesses, which were recorded above.
             Message::Surveyed { .. }
@@ -170,20 +153,20 @@ impl Core {
 
     /// Reports that the write `id` and all before it are durable.
     pub fn handle_synced(&mut self, now: Time, id: WriteId) {
-        self.disk.handle_synced(now, id);
+        self.local.disk.handle_synced(now, id);
     }
 
     /// Reports that `member`'s log node is known not to be running. If it was the leader, an election
     /// need not wait for its lease to expire.
     pub fn handle_peer_down(&mut self, now: Time, member: MemberId) {
-        if self.leader_lease.leader == Some(member) {
-            self.leader_lease.end(now);
+        if self.local.leader_lease.leader == Some(member) {
+            self.local.leader_lease.end(now);
         }
     }
 
     /// Acts on the calls since the last poll and on the passing of time, and adds the results to `out`.
     pub fn poll(&mut self, now: Time, out: &mut Vec<Output>) {
-        if self.disk.has_synced(self.identity_saved) {
+        if self.local.disk.has_synced(self.identity_saved) {
             self.poll_survey(now);
             self.poll_election(now);
             self.poll_reads(now);
@@ -192,17 +175,17 @@ impl Core {
             // stand.
             self.poll_election_timer(now);
             self.poll_follower(now);
-            self.poll_saved(now);
+            self.local.poll_saved(now);
         }
         // Writes go first, so that the disk works while the network does.
-        self.disk.poll(now, out);
-        out.append(&mut self.out);
+        self.local.disk.poll(now, out);
+        out.append(&mut self.local.out);
     }
 
     /// When to poll again if nothing happens before. Call it right after a poll.
     pub fn next_timeout(&self, now: Time) -> Time {
-        if !self.disk.has_synced(self.identity_saved) {
-            return now + self.config.lease;
+        if !self.local.disk.has_synced(self.identity_saved) {
+            return now + self.local.config.lease;
         }
         let state = match &self.state {
             State::Surveying(survey) => Some(survey.deadline()),
@@ -210,43 +193,30 @@ impl Core {
             State::Candidate(candidate) => Some(candidate.deadline()),
             State::Leader(leader) => Some(leader.deadline()),
         };
-        [state, self.reads.deadline()].into_iter().flatten().fold(self.saved.due, Time::min)
+        [state, self.local.reads.deadline()].into_iter().flatten().fold(self.local.saved.due, Time::min)
     }
 
-    pub(crate) fn member(&self) -> MemberId {
-        self.me.node.member
+    /// The leader's state, if this node leads.
+    pub(crate) fn leading(&self) -> Option<&Leader> {
+        if let State::Leader(leader) = &self.state { Some(leader) } else { None }
     }
 
-    /// What this node tells its peers about itself: its identity, its boot and how far its disk has
-    /// got.
-    pub(crate) fn own_witness(&self) -> Witness {
-        Witness { reached: self.disk.durable(), ..self.me }
-    }
-
-    pub(crate) fn send(&mut self, to: MemberId, message: Message) {
-        let envelope = Envelope { from: self.own_witness(), witnesses: Vec::new(), message };
-        self.out.push(Output::Send { to, envelope });
-    }
-
-    pub(crate) fn send_with_witnesses(&mut self, to: MemberId, message: Message) {
-        let witnesses = self.witnesses.for_peer(to, self.log.membership());
-        let envelope = Envelope { from: self.own_witness(), witnesses, message };
-        self.out.push(Output::Send { to, envelope });
-    }
-
-    pub(crate) fn emit(&mut self, event: Event) {
-        self.out.push(Output::Event(event));
+    /// Takes a step that only a leader takes. In any other role it does nothing.
+    pub(crate) fn if_leading(&mut self, step: impl FnOnce(&mut Leader, &mut Local)) {
+        if let State::Leader(leader) = &mut self.state {
+            step(leader, &mut self.local);
+        }
     }
 
     /// From now on, accepts nothing below `epoch`. Nobody is told until that is durable.
     pub(crate) fn promise(&mut self, now: Time, epoch: Epoch) {
-        assert!(epoch > self.promised || planted::is_on(Bug::NoEpochCheck), "a promise only rises");
+        assert!(epoch > self.local.promised || planted::is_on(Bug::NoEpochCheck), "a promise only rises");
         assert!(!matches!(self.state, State::Leader(_)), "a leader resigns before it promises again");
-        self.promised = epoch;
+        self.local.promised = epoch;
         self.owed_promise = None;
         self.follower = FollowerState::default();
-        self.save(now);
-        self.disk.mark_when_synced(Mark { promised: epoch, slot: Slot(0) });
+        self.local.save(now);
+        self.local.disk.mark_when_synced(Mark { promised: epoch, slot: Slot(0) });
     }
 
     /// Stops being a leader or a candidate. In any other role it does nothing.
@@ -257,59 +227,5 @@ impl Core {
             State::Candidate(_) => self.state = State::Surveying(Survey::new(now)),
             State::Follower | State::Surveying(_) => {}
         }
-    }
-
-    /// Marks every entry up to `slot` as chosen, and outputs each in order.
-    pub(crate) fn choose_through(&mut self, slot: Slot) {
-        while self.log.chosen() < slot {
-            let entry = self.log.choose_next();
-            self.saved.bytes_since += entry.bytes();
-            self.out.push(Output::Chosen(entry.clone()));
-        }
-    }
-
-    pub(crate) fn save(&mut self, now: Time) -> WriteId {
-        let durable = self.state_to_save(now);
-        self.disk.write(Write::Save(durable))
-    }
-
-    /// Returns the state to be saved, and notes it as saved. The caller must issue the write.
-    pub(crate) fn state_to_save(&mut self, now: Time) -> Box<Durable> {
-        let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
-        self.saved = Saved {
-            chosen: base.slot,
-            witnesses: witnesses.clone(),
-            bytes_since: 0,
-            due: now + self.config.lease,
-        };
-        Box::new(Durable {
-            node: self.me.node,
-            boots: self.me.boot,
-            promised: self.promised,
-            base,
-            witnesses,
-        })
-    }
-
-    /// Returns a write after which the present boot of `peer` is on record, issuing one if need be.
-    pub(crate) fn save_witness_of(&mut self, now: Time, peer: &Witness) -> WriteId {
-        let is_saved = |saved: &Witness| (saved.node, saved.nonce) == (peer.node, peer.nonce);
-        if self.saved.witnesses.iter().any(is_saved) { self.disk.last_write() } else { self.save(now) }
-    }
-
-    /// Saves the chosen point and the witnesses now and then, and drops old entries from memory.
-    fn poll_saved(&mut self, now: Time) {
-        self.log.forget_epochs(self.config.epochs_kept, self.retained.horizon());
-        let mut window = self.config.window_bytes;
-        if now >= self.saved.due || self.saved.bytes_since > window {
-            if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {
-                self.save(now);
-            } else {
-                // Nothing has changed for a whole period, so the node is idle and frees its window.
-                self.saved.due = now + self.config.lease;
-                window = 0;
-            }
-        }
-        self.log.evict(window, self.disk.durable().slot);
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use synod_types::{Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Slot, Tip};
 
+use crate::local::Local;
 use crate::state::State;
 use crate::{Config, Core, StoreProgress, Time};
 
@@ -68,53 +69,48 @@ pub struct Status {
 impl Core {
     /// The settings it was started with.
     pub fn config(&self) -> &Config {
-        &self.config
+        &self.local.config
     }
 
     /// This node's identity. It changes if the disk turns out to be old.
     pub fn node(&self) -> NodeId {
-        self.me.node
+        self.local.me.node
     }
 
     /// The highest epoch promised.
     pub fn promised(&self) -> Epoch {
-        self.promised
+        self.local.promised
     }
 
     /// Everything chosen so far, summed up.
     pub fn base(&self) -> &Base {
-        self.log.base()
+        self.local.log.base()
     }
 
     /// The newest membership in this log, chosen or not.
     pub fn membership(&self) -> &Membership {
-        self.log.membership()
+        self.local.log.membership()
     }
 
     /// The chosen entries from the one that holds the transaction after `position`, or `None` if
     /// that one has left memory. The first batch may begin earlier.
     pub fn chosen_since(&self, position: Position) -> Option<impl Iterator<Item = &Entry>> {
-        self.log.chosen_since(position)
+        self.local.log.chosen_since(position)
     }
 
     /// The leader of the promised epoch, if it has been heard from. It may have failed since.
     pub fn leader(&self) -> Option<MemberId> {
-        if matches!(self.state, State::Leader(_)) { Some(self.member()) } else { self.follower.leader }
+        if matches!(self.state, State::Leader(_)) { Some(self.local.member()) } else { self.follower.leader }
     }
 
     /// Whether its chosen log has reached the epoch of the leader that it follows.
     pub fn has_joined_leader(&self) -> bool {
-        self.leader().is_some() && self.log.base().epoch() == self.promised
+        self.leader().is_some() && self.local.log.base().epoch() == self.local.promised
     }
 
     /// Who holds a live lease, and in which epoch, as far as this node knows.
     pub fn primary(&self, now: Time) -> Option<(Epoch, MemberId)> {
-        let start = self.log.base().epochs.last()?;
-        let is_live = start.epoch == self.promised && now < self.leader_lease.primary_until;
-        Some((
-            start.epoch,
-            start.primary.filter(|&primary| is_live && self.leader_lease.leader == Some(primary))?,
-        ))
+        self.local.primary(now)
     }
 
     /// Everything about this node that an operator or a test may want to see.
@@ -128,20 +124,29 @@ impl Core {
             }
         };
         Status {
-            node: self.me.node,
+            node: self.local.me.node,
             role,
-            voter: self.membership().is_voter(self.me.node),
-            promised: self.promised,
+            voter: self.membership().is_voter(self.local.me.node),
+            promised: self.local.promised,
             leader: self.leader(),
             primary: self.primary(now),
-            chosen_slot: self.log.chosen(),
+            chosen_slot: self.local.log.chosen(),
             chosen: self.base().tip.position,
-            end: self.log.end(),
-            last_epoch: self.log.last_epoch(),
-            tip: self.log.tip(),
+            end: self.local.log.end(),
+            last_epoch: self.local.log.last_epoch(),
+            tip: self.local.log.tip(),
             membership: self.membership().clone(),
-            store: self.store.progress(now),
+            store: self.local.store.progress(now),
             peers,
         }
+    }
+}
+
+impl Local {
+    pub fn primary(&self, now: Time) -> Option<(Epoch, MemberId)> {
+        let start = self.log.base().epochs.last()?;
+        let lease = &self.leader_lease;
+        let is_live = start.epoch == self.promised && now < lease.primary_until;
+        Some((start.epoch, start.primary.filter(|&primary| is_live && lease.leader == Some(primary))?))
     }
 }

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use synod_types::Position;
 
+use crate::local::Local;
 use crate::{Core, Reason, Time};
 
 /// A store's account of itself. It sends several in each lease period.
@@ -69,15 +70,18 @@ impl Core {
     pub fn handle_store(&mut self, now: Time, report: Option<StoreReport>) {
         match report {
             Some(report) => {
-                self.store = LocalStore { report, live_until: now + self.config.liveness_timeout() }
+                self.local.store =
+                    LocalStore { report, live_until: now + self.local.config.liveness_timeout() }
             }
             None => {
-                self.store.live_until = now;
-                self.end_lease(now, Reason::StoreGone);
+                self.local.store.live_until = now;
+                self.if_leading(|leader, local| leader.end_lease(local, now, Reason::StoreGone));
             }
         }
     }
+}
 
+impl Local {
     pub(crate) fn store_is_ready(&self, now: Time, chosen: Position) -> bool {
         self.store.progress(now).is_ready(chosen, self.config.ready_lag)
     }

@@ -7,7 +7,6 @@
 
 use synod_types::{Incarnation, MemberId, Membership, NodeId, Witness};
 
-use crate::state::State;
 use crate::{Core, Envelope, Event, Message, Output, Reason, Time};
 
 /// Room for every member's disk and a few former ones each. Non-voters are forgotten first.
@@ -65,7 +64,7 @@ impl Core {
     /// Records what an envelope shows of its sender and others. Returns false if the message must be
     /// dropped, because the sender's disk or this node's own is old.
     pub(crate) fn hear_witnesses(&mut self, now: Time, envelope: &Envelope) -> bool {
-        let me = self.own_witness();
+        let me = self.local.own_witness();
         let mut exposed = false;
         for &seen in envelope.witnesses.iter().chain([&envelope.from]) {
             if seen.node == me.node {
@@ -74,21 +73,23 @@ impl Core {
                 let is_further_on = (seen.boot, seen.reached) > (me.boot, me.reached) || supersedes(seen, me);
                 exposed |= !supersedes(me, seen) && (is_further_on || merge(me, seen).old);
             } else {
-                self.witnesses.record(seen, self.log.membership());
+                self.local.witnesses.record(seen, self.local.log.membership());
             }
         }
         if exposed {
             self.renounce(now);
             return false;
         }
-        if let State::Leader(leader) = &mut self.state {
-            leader.peers.iter_mut().for_each(|peer| peer.forget_unless(|claim| self.witnesses.trusts(claim)));
-        }
-        let believed = self.witnesses.trusts(&envelope.from);
+        self.if_leading(|leader, local| {
+            for peer in &mut leader.peers {
+                peer.forget_unless(|claim| local.witnesses.trusts(claim));
+            }
+        });
+        let believed = self.local.witnesses.trusts(&envelope.from);
         // A testimony is never answered with another, or two old disks would accuse each other for
         // ever.
         if !believed && envelope.message != Message::Testimony {
-            self.send_with_witnesses(envelope.from.node.member, Message::Testimony);
+            self.local.send_with_witnesses(envelope.from.node.member, Message::Testimony);
         }
         believed
     }
@@ -97,14 +98,14 @@ impl Core {
     /// forgotten. The entries stay: the leader keeps those that are right.
     fn renounce(&mut self, now: Time) {
         self.step_down(now, Reason::OldDisk);
-        let old = self.me.node;
-        let incarnation = Incarnation(old.incarnation.0.rotate_left(1) ^ self.me.nonce);
-        self.me.node = NodeId { incarnation, ..old };
+        let old = self.local.me.node;
+        let incarnation = Incarnation(old.incarnation.0.rotate_left(1) ^ self.local.me.nonce);
+        self.local.me.node = NodeId { incarnation, ..old };
         self.owed_promise = None;
-        self.identity_saved = self.save(now);
+        self.identity_saved = self.local.save(now);
         // With nothing to have forgotten, it needs no survey either.
         self.end_survey();
-        self.out.push(Output::Event(Event::Renounced { old, new: self.me.node }));
+        self.local.out.push(Output::Event(Event::Renounced { old, new: self.local.me.node }));
     }
 }
 

@@ -36,30 +36,30 @@ impl Core {
     }
 
     fn fetch_next(&mut self, adoption: &Adoption) {
-        if !adoption.is_done(&self.log) {
-            let hint = self.log.match_hint(adoption.matched);
-            self.send(adoption.source, Message::Fetch { epoch: self.promised, hint });
+        if !adoption.is_done(&self.local.log) {
+            let hint = self.local.log.match_hint(adoption.matched);
+            self.local.send(adoption.source, Message::Fetch { epoch: self.local.promised, hint });
         }
     }
 
     pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, hint: MatchHint) {
         // After a higher promise this may no longer be the log that was described.
-        if self.promised <= epoch {
-            let slice = self.log.slice(self.log.common(hint), self.config.in_flight_bytes);
-            self.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
+        if self.local.promised <= epoch {
+            let slice = self.local.log.slice(self.local.log.common(hint), self.local.config.in_flight_bytes);
+            self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
         }
     }
 
     pub(crate) fn handle_fetched(&mut self, now: Time, source: MemberId, epoch: Epoch, slice: LogSlice) {
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
-        if epoch != self.promised || source != adoption.source || adoption.is_done(&self.log) {
+        if epoch != self.local.promised || source != adoption.source || adoption.is_done(&self.local.log) {
             return;
         }
         let matched = match self.take_slice(now, slice) {
             Ok(matched) => matched,
             // A node that surveys hears no leader, so this is where it learns that it was given up.
             Err(Mismatch::Diverged) if matches!(self.divergence(), Halt::GivenUp { .. }) => {
-                return self.out.push(Output::Halt(self.divergence()));
+                return self.local.out.push(Output::Halt(self.divergence()));
             }
             // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,
@@ -67,7 +67,7 @@ impl Core {
         if matched > adoption.matched {
             adoption.matched = matched;
             self.fetch_next(&adoption);
-            let extended = now + self.config.lease;
+            let extended = now + self.local.config.lease;
             if let Some((current, gives_up_at)) = self.adoption() {
                 (*current, *gives_up_at) = (adoption, extended);
             }

@@ -16,14 +16,14 @@ impl Core {
     /// This node's account for [`Recovery::plan`](synod_types::Recovery::plan). `files` are the
     /// stretches of chosen transactions in its history.
     pub fn survivor(&self, files: Vec<(Position, Position)>) -> Survivor {
-        let mut log = self.log.base().clone();
-        self.log.unchosen().for_each(|entry| log.advance(entry));
-        let txns = self.log.unchosen().filter_map(Entry::batch).flat_map(|batch| batch.txns());
+        let mut log = self.local.log.base().clone();
+        self.local.log.unchosen().for_each(|entry| log.advance(entry));
+        let txns = self.local.log.unchosen().filter_map(Entry::batch).flat_map(|batch| batch.txns());
         Survivor {
-            node: self.me.node,
+            node: self.local.me.node,
             is_waiting: !self.verified,
             log,
-            chosen: self.log.chosen(),
+            chosen: self.local.log.chosen(),
             unchosen: txns.map(|txn| txn.id).collect(),
             files,
             store: None,
@@ -41,11 +41,11 @@ impl Core {
     /// operator may then bring the missing members back, and expect to have lost nothing.
     pub(crate) fn notice_force(&mut self, message: &Message) {
         match *message {
-            Message::Prepare { epoch, forced: true, .. } if epoch > self.promised => {
+            Message::Prepare { epoch, forced: true, .. } if epoch > self.local.promised => {
                 self.forced_epoch = Some(epoch);
             }
             Message::Accept(Accept { epoch, .. }) | Message::Heartbeat(Heartbeat { epoch, .. })
-                if self.forced_epoch == Some(epoch) && epoch == self.promised =>
+                if self.forced_epoch == Some(epoch) && epoch == self.local.promised =>
             {
                 self.end_survey();
             }
@@ -56,15 +56,15 @@ impl Core {
     /// Whether `slice` shows that a recovery was forced from a lower log than this one, and so perhaps
     /// without commits that are here. That cannot happen to a member that was kept.
     pub(crate) fn is_given_up_by(&self, slice: &LogSlice) -> bool {
-        let missed = slice.forks.iter().find(|fork| fork.epoch.is_forced_since(self.log.last_epoch()));
-        missed.is_some_and(|fork| fork.from < self.log.height())
+        let missed = slice.forks.iter().find(|fork| fork.epoch.is_forced_since(self.local.log.last_epoch()));
+        missed.is_some_and(|fork| fork.from < self.local.log.height())
     }
 
     /// Why this node stops, now that the promised epoch's log has contradicted its own.
     pub(crate) fn divergence(&self) -> Halt {
-        match self.promised.is_forced_since(self.log.last_epoch()) {
-            true => Halt::GivenUp { through: self.log.tip().position },
-            false => Halt::Diverged { chosen: self.log.chosen() },
+        match self.local.promised.is_forced_since(self.local.log.last_epoch()) {
+            true => Halt::GivenUp { through: self.local.log.tip().position },
+            false => Halt::Diverged { chosen: self.local.log.chosen() },
         }
     }
 }

@@ -71,7 +71,7 @@ impl Core {
     /// Stands at once, without waiting for the election timer or probing. Voters still honour a live
     /// lease.
     pub fn campaign(&mut self, now: Time) {
-        let vacant = !self.store_is_ready(now, self.log.base().tip.position);
+        let vacant = !self.local.store_is_ready(now, self.local.log.base().tip.position);
         self.prepare(now, vacant, None);
     }
 
@@ -94,7 +94,7 @@ impl Core {
             let phase = Phase::Probing { granted: Tally::default(), resend_at: now };
             // A granted probe binds nobody, so the answers are thrown away after a while and asked for
             // again.
-            let gives_up_at = now + self.config.liveness_timeout();
+            let gives_up_at = now + self.local.config.liveness_timeout();
             self.state = State::Candidate(Candidate { vacant, forced: None, gives_up_at, phase });
         }
         self.poll_probing(now);
@@ -109,46 +109,46 @@ impl Core {
         };
         let (vacant, resend) = (*vacant, now >= *resend_at);
         if resend {
-            *resend_at = now + self.config.resend_interval();
+            *resend_at = now + self.local.config.resend_interval();
         }
-        let count = granted.count(self.me.node, self.log.summary(), &self.witnesses);
+        let count = granted.count(self.local.me.node, self.local.log.summary(), &self.local.witnesses);
         if count.elects() {
-            if vacant || self.store_is_ready(now, count.best.chosen) {
+            if vacant || self.local.store_is_ready(now, count.best.chosen) {
                 self.prepare(now, vacant, None);
             } else {
                 // The others have shown how far behind this store is. One of them will do better.
                 self.state = State::Follower;
-                self.election_timer.defer(count.best.chosen, now + self.config.stagger());
+                self.election_timer.defer(count.best.chosen, now + self.local.config.stagger());
             }
         } else if resend {
-            let recipients = granted.recipients(self.log.membership());
+            let recipients = granted.recipients(self.local.log.membership());
             self.broadcast(recipients, &Message::Probe { vacant });
         }
     }
 
     /// Picks an epoch above all that this node has seen, and asks for promises.
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
-        let own = self.log.membership();
+        let own = self.local.log.membership();
         let mut recipients = match &self.state {
             State::Candidate(Candidate { phase: Phase::Probing { granted, .. }, .. }) => {
                 granted.recipients(own)
             }
             _ => Tally::default().recipients(own),
         };
-        if !self.disk.has_synced(self.identity_saved) || !(self.verified || forced.is_some()) {
+        if !self.local.disk.has_synced(self.identity_saved) || !(self.verified || forced.is_some()) {
             return;
         }
         self.step_down(now, Reason::Released);
-        let highest = self.promised.max(self.election_timer.highest_seen);
-        let mut epoch = highest.next_for(self.member());
-        let mut gives_up_at = self.election_timer.back_off(now, &self.config);
+        let highest = self.local.promised.max(self.election_timer.highest_seen);
+        let mut epoch = highest.next_for(self.local.member());
+        let mut gives_up_at = self.election_timer.back_off(now, &self.local.config);
         if let Some(Forced { voters, since_1970 }) = &forced {
-            epoch = highest.forced_for(self.member(), *since_1970);
+            epoch = highest.forced_for(self.local.member(), *since_1970);
             recipients = voters.iter().map(|voter| voter.member).collect();
-            gives_up_at += self.config.lease;
+            gives_up_at += self.local.config.lease;
         }
         self.election_timer.highest_seen = epoch;
-        self.emit(Event::Standing { epoch, vacant });
+        self.local.emit(Event::Standing { epoch, vacant });
         self.broadcast(recipients, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
         let phase = Phase::Preparing { epoch, promises: Tally::default() };
         self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
@@ -162,17 +162,17 @@ impl Core {
             return;
         };
         // This node's own promise is counted here and made below, with no step between.
-        let count = promises.count(self.me.node, self.log.summary(), &self.witnesses);
+        let count = promises.count(self.local.me.node, self.local.log.summary(), &self.local.witnesses);
         if !forced.as_ref().map_or_else(|| count.elects(), |forced| count.includes(&forced.voters)) {
             return;
         }
         let epoch = *epoch;
-        assert!(epoch > self.promised, "any higher promise ends a candidacy");
+        assert!(epoch > self.local.promised, "any higher promise ends a candidacy");
         self.promise(now, epoch);
         let adoption = self.adopt(&count);
         if let State::Candidate(candidate) = &mut self.state {
             candidate.phase = Phase::Adopting(adoption);
-            candidate.gives_up_at = now + self.config.lease;
+            candidate.gives_up_at = now + self.local.config.lease;
         }
     }
 
@@ -184,12 +184,13 @@ impl Core {
             return;
         };
         // Its own promise was part of the majority, so that too must survive a crash.
-        if !adoption.is_done(&self.log) || self.disk.durable().promised != self.promised {
+        if !adoption.is_done(&self.local.log) || self.local.disk.durable().promised != self.local.promised {
             return;
         }
-        let forced = forced.as_ref().map(|forced| with_only_voters(self.log.membership(), &forced.voters));
+        let forced =
+            forced.as_ref().map(|forced| with_only_voters(self.local.log.membership(), &forced.voters));
         let has_primary =
-            !vacant && self.store.progress(now).is_ready(self.log.base().tip.position, u64::MAX);
+            !vacant && self.local.store.progress(now).is_ready(self.local.log.base().tip.position, u64::MAX);
         self.open_epoch(now, has_primary, forced);
         self.end_survey();
     }
@@ -210,9 +211,9 @@ impl Core {
     }
 
     fn broadcast(&mut self, mut recipients: BTreeSet<MemberId>, message: &Message) {
-        recipients.remove(&self.member());
+        recipients.remove(&self.local.member());
         for to in recipients {
-            self.send_with_witnesses(to, message.clone());
+            self.local.send_with_witnesses(to, message.clone());
         }
     }
 }

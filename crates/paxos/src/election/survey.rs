@@ -56,7 +56,7 @@ impl Core {
     pub(crate) fn handle_survey(&mut self, now: Time, from: Witness) {
         let asker = (from.node.member, from.nonce);
         if !self.owed_surveys.iter().any(|(owed, _)| *owed == asker) {
-            let witnessed = self.save_witness_of(now, &from);
+            let witnessed = self.local.save_witness_of(now, &from);
             self.owed_surveys.push((asker, witnessed));
         }
     }
@@ -64,17 +64,18 @@ impl Core {
     /// An old log may name none of the present members, or none at all if it is from before this disk
     /// caught up. So a stranger that speaks is asked too, and its answer shows whom else to ask.
     pub(crate) fn survey_stranger(&mut self, peer: MemberId) {
-        if self.log.membership().get(peer).is_none() {
-            self.send_with_witnesses(peer, Message::Survey);
+        if self.local.log.membership().get(peer).is_none() {
+            self.local.send_with_witnesses(peer, Message::Survey);
         }
     }
 
     fn answer_surveys(&mut self) {
-        let due: Vec<_> = self.owed_surveys.extract_if(.., |(_, id)| self.disk.has_synced(*id)).collect();
+        let due: Vec<_> =
+            self.owed_surveys.extract_if(.., |(_, id)| self.local.disk.has_synced(*id)).collect();
         for ((asker, nonce), _) in due {
-            let (promised, summary) = (self.promised, self.log.summary());
+            let (promised, summary) = (self.local.promised, self.local.log.summary());
             let unverified = !self.verified;
-            self.send_with_witnesses(asker, Message::Surveyed { nonce, promised, summary, unverified });
+            self.local.send_with_witnesses(asker, Message::Surveyed { nonce, promised, summary, unverified });
         }
     }
 
@@ -104,26 +105,26 @@ impl Core {
         if let State::Surveying(Survey::Collecting { answers, unverified, promised, resend_at }) =
             &mut self.state
         {
-            let count = answers.count(self.me.node, self.log.summary(), &self.witnesses);
+            let count = answers.count(self.local.me.node, self.local.log.summary(), &self.local.witnesses);
             if count.covers_the_others(unverified) {
                 let highest = *promised;
-                if highest > self.promised {
+                if highest > self.local.promised {
                     self.promise(now, highest);
                 }
-                let (adoption, gives_up_at) = (self.adopt(&count), now + self.config.lease);
+                let (adoption, gives_up_at) = (self.adopt(&count), now + self.local.config.lease);
                 self.state = State::Surveying(Survey::Adopting { adoption, gives_up_at });
             } else if now >= *resend_at {
-                *resend_at = now + self.config.heartbeat();
-                let recipients = answers.recipients(self.log.membership());
+                *resend_at = now + self.local.config.heartbeat();
+                let recipients = answers.recipients(self.local.log.membership());
                 self.broadcast(recipients, &Message::Survey);
             }
         }
         // The adopted entries need not be synced yet, because every vote waits for all writes before
         // it.
-        if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.log))
+        if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.local.log))
         {
             self.end_survey();
-            self.emit(Event::Rejoined);
+            self.local.emit(Event::Rejoined);
         }
     }
 
@@ -133,7 +134,7 @@ impl Core {
             self.state = State::Follower;
         }
         if !std::mem::replace(&mut self.verified, true) {
-            self.disk.write(Write::Verified);
+            self.local.disk.write(Write::Verified);
         }
     }
 
@@ -142,6 +143,10 @@ impl Core {
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
         let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };
-        Some(answers.count(self.me.node, self.log.summary(), &self.witnesses).silent_voters())
+        Some(
+            answers
+                .count(self.local.me.node, self.local.log.summary(), &self.local.witnesses)
+                .silent_voters(),
+        )
     }
 }

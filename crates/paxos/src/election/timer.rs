@@ -46,23 +46,33 @@ impl Core {
     pub(crate) fn stands_at(&self, now: Time) -> Option<(Time, bool)> {
         // A disk with writes outstanding may be stuck, and its node would then only hold up the
         // election.
-        let is_free = matches!(self.state, State::Follower | State::Leader(_)) && self.disk.is_idle();
-        if !is_free || self.log.membership().get(self.member()).is_none() {
+        let is_free = matches!(self.state, State::Follower | State::Leader(_)) && self.local.disk.is_idle();
+        if !is_free || self.local.log.membership().get(self.local.member()).is_none() {
             return None;
         }
-        let vacant =
-            !self.store_is_ready(now, self.log.base().tip.position.max(self.election_timer.chosen_elsewhere));
-        let expires_at = self.leader_lease.expires_at(vacant);
-        let earliest = if vacant { expires_at + self.config.vacancy_delay() } else { expires_at };
-        Some((earliest.max(self.election_timer.not_before) + self.config.stagger() * self.rank(), vacant))
+        let vacant = !self.local.store_is_ready(
+            now,
+            self.local.log.base().tip.position.max(self.election_timer.chosen_elsewhere),
+        );
+        let expires_at = self.local.leader_lease.expires_at(vacant);
+        let earliest = if vacant { expires_at + self.local.config.vacancy_delay() } else { expires_at };
+        Some((
+            earliest.max(self.election_timer.not_before) + self.local.config.stagger() * self.rank(),
+            vacant,
+        ))
     }
 
     /// The successor goes first, then the others by number, and whoever just lost the lease last.
     fn rank(&self) -> u32 {
         let order = |id: MemberId| {
-            (Some(id) != self.leader_lease.successor, Some(id) == self.leader_lease.leader, id)
+            (Some(id) != self.local.leader_lease.successor, Some(id) == self.local.leader_lease.leader, id)
         };
-        let ahead = self.log.membership().voters().filter(|voter| order(voter.member) < order(self.member()));
+        let ahead = self
+            .local
+            .log
+            .membership()
+            .voters()
+            .filter(|voter| order(voter.member) < order(self.local.member()));
         ahead.count() as u32
     }
 }

@@ -13,8 +13,9 @@ impl Core {
     pub(crate) fn handle_probe(&mut self, now: Time, candidate: MemberId, vacant: bool) {
         let is_about_to_lead =
             matches!(self.state, State::Candidate(Candidate { phase: Phase::Adopting(_), .. }));
-        if !is_about_to_lead && !self.leader_lease.blocks(now, candidate, vacant) {
-            self.send_with_witnesses(candidate, Message::ProbeGranted { summary: self.log.summary() });
+        if !is_about_to_lead && !self.local.leader_lease.blocks(now, candidate, vacant) {
+            self.local
+                .send_with_witnesses(candidate, Message::ProbeGranted { summary: self.local.log.summary() });
         }
     }
 
@@ -23,13 +24,13 @@ impl Core {
         // If two candidates prepare at once, the one with the higher epoch ignores the other.
         let own = match self.state {
             State::Candidate(Candidate { phase: Phase::Preparing { epoch, .. }, .. }) => epoch,
-            _ => self.promised,
+            _ => self.local.promised,
         };
         // An epoch is promised once only, so it is won once only, even by a proposer that has
         // lost its disk and thinks of the same number again.
         if epoch <= own
             || epoch.proposer() != Some(candidate)
-            || self.leader_lease.blocks(now, candidate, vacant)
+            || self.local.leader_lease.blocks(now, candidate, vacant)
         {
             return;
         }

@@ -15,13 +15,13 @@ impl Core {
     /// one put it there. It is committed when [`Output::Chosen`](crate::Output::Chosen) says so.
     pub fn append(&mut self, now: Time, batch: Batch) -> Result<(), TurnedAway> {
         // The lease comes first: a deposed primary may well name the right previous transaction.
-        self.check_lease(now, batch.epoch())?;
+        let (_, local) = self.check_lease(now, batch.epoch())?;
         if planted::is_on(Bug::NoPreviousIdCheck) {
-            self.propose(Record::Batch(batch));
+            local.propose(Record::Batch(batch));
             return Ok(());
         }
 
-        let tip = self.log.tip();
+        let tip = local.log.tip();
         if batch.after().position > tip.position {
             return Err(TurnedAway::OutOfOrder { tip });
         }
@@ -29,7 +29,7 @@ impl Core {
         // One that reaches back beyond memory cannot be compared, but adds nothing either.
         let (resent, fresh) = batch.split(tip.position);
         let contradicts = |resent: &Batch| {
-            self.log.tip_at(resent.through().position).is_some_and(|held| held != resent.through())
+            local.log.tip_at(resent.through().position).is_some_and(|held| held != resent.through())
         };
         if resent.as_ref().is_some_and(contradicts) {
             return Err(TurnedAway::BrokenChain { tip });
@@ -39,10 +39,10 @@ impl Core {
             return Err(TurnedAway::BrokenChain { tip });
         }
 
-        if self.log.unchosen_bytes().max(self.disk.unsynced_bytes()) >= self.config.backlog_bytes {
+        if local.log.unchosen_bytes().max(local.disk.unsynced_bytes()) >= local.config.backlog_bytes {
             return Err(TurnedAway::Overloaded);
         }
-        self.propose(Record::Batch(fresh));
+        local.propose(Record::Batch(fresh));
         Ok(())
     }
 }

@@ -21,7 +21,8 @@ use synod_types::planted::{self, Bug};
 use synod_types::{MemberId, Membership, NodeId, Position, Slot};
 
 use super::Leader;
-use crate::{Core, Retention, StoreProgress, Time, quorum};
+use crate::local::Local;
+use crate::{Retention, StoreProgress, Time, quorum};
 
 /// What a live voter has, by its own last account.
 #[derive(Clone, Copy)]
@@ -76,31 +77,31 @@ impl Holdback {
     }
 }
 
-impl Core {
+impl Leader {
     /// `None` unless that very disk answers, and keeps up with what is chosen.
-    pub(super) fn holder(&self, leader: &Leader, now: Time, node: NodeId) -> Option<Holder> {
-        let [earlier, .., lately] = leader.recently_chosen;
-        let (kept_after, accepted, due) = if node == self.me.node {
-            (self.retained.kept_after()?, self.disk.durable().slot, lately)
+    pub(super) fn holder(&self, local: &Local, now: Time, node: NodeId) -> Option<Holder> {
+        let [earlier, .., lately] = self.recently_chosen;
+        let (kept_after, accepted, due) = if node == local.me.node {
+            (local.retained.kept_after()?, local.disk.durable().slot, lately)
         } else {
-            let peer = leader.progress_of(node).filter(|peer| peer.is_live(now))?;
+            let peer = self.progress_of(node).filter(|peer| peer.is_live(now))?;
             // Under load a distant follower always trails by its round trip, but it never stands still.
-            let is_moving = now < peer.advanced_at + 2 * self.config.heartbeat();
+            let is_moving = now < peer.advanced_at + 2 * local.config.heartbeat();
             (peer.kept_after?, peer.accepted, if is_moving { earlier } else { lately })
         };
-        let store = self.store_of(leader, now, node);
+        let store = self.store_of(local, now, node);
         let (applied, flushed) = (store.applied(), store.flushed());
         // A heartbeat that allows more trimming may be on its way to it.
-        let kept_after = kept_after.max(self.retained.horizon());
+        let kept_after = kept_after.max(local.retained.horizon());
         (accepted >= due).then_some(Holder { kept_after, applied, flushed, accepted })
     }
 
     /// Whether `wanted` of these voters hold a copy each.
-    pub(super) fn copies(&self, leader: &Leader, now: Time, voters: &Membership, wanted: usize) -> Copies {
+    pub(super) fn copies(&self, local: &Local, now: Time, voters: &Membership, wanted: usize) -> Copies {
         if planted::is_on(Bug::VoteIsACopy) {
             return Copies::Enough;
         }
-        let holders = voters.voters().filter_map(|voter| self.holder(leader, now, voter));
+        let holders = voters.voters().filter_map(|voter| self.holder(local, now, voter));
         let mut near: Vec<_> = holders.filter(Holder::is_nearly_a_copy).collect();
         near.sort_by_key(|holder| std::cmp::Reverse(holder.flushed));
         let Some(flushed) = near.get(wanted - 1).map(|holder| holder.flushed) else { return Copies::Lacking };
@@ -108,36 +109,36 @@ impl Core {
         if near.len() < wanted {
             return Copies::Flushing(flushed);
         }
-        near.retain(|holder| holder.accepted >= self.log.chosen());
+        near.retain(|holder| holder.accepted >= local.log.chosen());
         if near.len() < wanted { Copies::Trailing(flushed) } else { Copies::Enough }
     }
 
     /// How far every node may trim.
-    pub(super) fn allowed_retention(&self, leader: &Leader, now: Time) -> Retention {
+    pub(super) fn allowed_retention(&self, local: &Local, now: Time) -> Retention {
         // Until its epoch record is chosen, a change of voters that this log lacks may yet win.
-        if self.log.chosen() < leader.opened_at {
+        if local.log.chosen() < self.opened_at {
             return Retention::default();
         }
         // While a change is not chosen, either set of voters may turn out to be the next.
-        let by_majority = [&self.log.base().membership, self.log.membership()].map(|voters| {
-            let flushed = |voter| Some(self.store_of(leader, now, voter).flushed());
+        let by_majority = [&local.log.base().membership, local.log.membership()].map(|voters| {
+            let flushed = |voter| Some(self.store_of(local, now, voter).flushed());
             quorum::reached(voters, flushed).unwrap_or_default()
         });
-        let flushed = by_majority.into_iter().chain(leader.holdback.trimming).min().unwrap_or_default();
+        let flushed = by_majority.into_iter().chain(self.holdback.trimming).min().unwrap_or_default();
         // A store that has gone silent is expected back, and needs what it last said.
-        let needed_by = |member: MemberId| match leader.peers.iter().find(|peer| peer.member == member) {
+        let needed_by = |member: MemberId| match self.peers.iter().find(|peer| peer.member == member) {
             Some(peer) => peer.store.report.needed,
-            None => self.store.progress(now).report.needed,
+            None => local.store.progress(now).report.needed,
         };
-        let needed = self.log.membership().members().iter().map(|member| needed_by(member.id));
+        let needed = local.log.membership().members().iter().map(|member| needed_by(member.id));
         Retention { flushed, needed: needed.fold(flushed, Ord::min) }
     }
 
     /// The store beside that very disk. Of a silent member nothing is known: its disk may be gone.
-    fn store_of(&self, leader: &Leader, now: Time, node: NodeId) -> StoreProgress {
-        if node == self.me.node {
-            return self.store.progress(now);
+    fn store_of(&self, local: &Local, now: Time, node: NodeId) -> StoreProgress {
+        if node == local.me.node {
+            return local.store.progress(now);
         }
-        leader.progress_of(node).filter(|peer| peer.is_live(now)).map(|peer| peer.store).unwrap_or_default()
+        self.progress_of(node).filter(|peer| peer.is_live(now)).map(|peer| peer.store).unwrap_or_default()
     }
 }

@@ -12,49 +12,51 @@
 use synod_types::{Headroom, MemberId};
 
 use super::Leader;
-use crate::state::State;
+use crate::local::Local;
 use crate::{Core, Time, quorum};
 
 impl Core {
     /// Says how much more this node's disk can take.
     pub fn set_headroom(&mut self, headroom: Headroom) {
-        self.headroom = headroom;
+        self.local.headroom = headroom;
     }
 
     /// How much more may be appended. Only a leader knows of more than its own disk.
     pub fn headroom(&self, now: Time) -> Headroom {
-        let State::Leader(leader) = &self.state else { return self.headroom };
-        self.majority_headroom(leader, now).map_or(self.headroom, |majority| majority.min(self.headroom))
+        let own = self.local.headroom;
+        let majority = self.leading().and_then(|leader| leader.majority_headroom(&self.local, now));
+        majority.map_or(own, |majority| majority.min(own))
     }
 
     /// The member to hand the lease to, if this one's own disks stop writes and that one's would not.
     pub fn successor_with_room(&self, now: Time) -> Option<MemberId> {
-        let State::Leader(leader) = &self.state else { return None };
-        let is_full = self.headroom.is_used_up() || self.store.progress(now).report.is_full;
-        if !is_full || self.majority_headroom(leader, now)?.is_used_up() {
+        let (leader, local) = (self.leading()?, &self.local);
+        let is_full = local.headroom.is_used_up() || local.store.progress(now).report.is_full;
+        if !is_full || leader.majority_headroom(local, now)?.is_used_up() {
             return None;
         }
-        let roomy =
-            self.ready_peers(now).filter(|peer| !peer.headroom.is_used_up() && !peer.store.report.is_full);
+        let roomy = leader
+            .ready_peers(local, now)
+            .filter(|peer| !peer.headroom.is_used_up() && !peer.store.report.is_full);
         roomy.max_by_key(|peer| peer.store.report.applied).map(|peer| peer.member)
     }
+}
 
+impl Leader {
     /// Decides which followers are sent no entries until the next heartbeat.
-    pub(super) fn spare_full_disks(&mut self, now: Time) {
-        let State::Leader(leader) = &self.state else { return };
-        let majority = self.majority_headroom(leader, now);
-        let State::Leader(leader) = &mut self.state else { return };
-        for peer in &mut leader.peers {
+    pub(super) fn spare_full_disks(&mut self, local: &Local, now: Time) {
+        let majority = self.majority_headroom(local, now);
+        for peer in &mut self.peers {
             // A majority of live voters has strictly more room, so it does not include this one.
             peer.is_paused = peer.headroom.is_used_up() && Some(peer.headroom) < majority;
         }
     }
 
     /// What each member of the roomiest majority of live voters has at least.
-    fn majority_headroom(&self, leader: &Leader, now: Time) -> Option<Headroom> {
-        quorum::reached(self.log.membership(), |voter| match voter == self.me.node {
-            true => Some(self.headroom),
-            false => leader.progress_of(voter).filter(|peer| peer.is_live(now)).map(|peer| peer.headroom),
+    fn majority_headroom(&self, local: &Local, now: Time) -> Option<Headroom> {
+        quorum::reached(local.log.membership(), |voter| match voter == local.me.node {
+            true => Some(local.headroom),
+            false => self.progress_of(voter).filter(|peer| peer.is_live(now)).map(|peer| peer.headroom),
         })
     }
 }

@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 
 use synod_types::{Epoch, MemberId, Position, TurnedAway};
 
+use super::Leader;
 use super::progress::Progress;
+use crate::local::Local;
 use crate::state::State;
 use crate::{Config, Core, LeaseState, Output, Reason, Time};
 
@@ -39,42 +41,36 @@ impl Lease {
 impl Core {
     /// Extends the lease of the primary of `epoch`, unless it has already ended.
     pub fn renew(&mut self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
-        self.check_lease(now, epoch)?;
-        if let State::Leader(leader) = &mut self.state {
-            let until = now + self.config.lease_validity();
-            // After a stall the lease is close to expiring at the followers, so tell them at once.
-            if self.leader_lease.primary_until + 3 * self.config.heartbeat() < until {
-                leader.heartbeat_at = now;
-            }
-            leader.lease = Lease::Held { until };
-            self.leader_lease.primary_until = until;
+        let (leader, local) = self.check_lease(now, epoch)?;
+        let until = now + local.config.lease_validity();
+        // After a stall the lease is close to expiring at the followers, so tell them at once.
+        if local.leader_lease.primary_until + 3 * local.config.heartbeat() < until {
+            leader.heartbeat_at = now;
         }
+        leader.lease = Lease::Held { until };
+        local.leader_lease.primary_until = until;
         Ok(())
     }
 
     /// The primary of `epoch` gives up its lease. What it has appended is still replicated.
     pub fn release(&mut self, now: Time, epoch: Epoch) {
-        if epoch == self.promised {
-            self.end_lease(now, Reason::Released);
+        if epoch == self.local.promised {
+            self.if_leading(|leader, local| leader.end_lease(local, now, Reason::Released));
         }
     }
 
     /// Makes `member` the successor for the rest of this epoch. False unless its store is ready.
     pub fn prefer(&mut self, now: Time, member: MemberId) -> bool {
         let is_ready = self.ready_peers(now).any(|peer| peer.member == member);
-        if is_ready && let State::Leader(leader) = &mut self.state {
-            leader.preferred = Some(member);
+        if is_ready {
+            self.if_leading(|leader, _| leader.preferred = Some(member));
         }
         is_ready
     }
 
     /// Who would stand first if the lease ended now. Only a leader knows.
     pub fn successor(&self, now: Time) -> Option<MemberId> {
-        let State::Leader(leader) = &self.state else { return None };
-        let merit = |peer: &&Progress| {
-            (Some(peer.member) == leader.preferred, peer.store.report.applied, Reverse(peer.member))
-        };
-        self.ready_peers(now).max_by_key(merit).map(|peer| peer.member)
+        self.leading()?.successor(&self.local, now)
     }
 
     /// The furthest that any ready store has applied. A primary slows down rather than leave it far
@@ -90,56 +86,71 @@ impl Core {
         self.ready_peers(now).filter(lacks_nothing).map(|peer| (peer.member, peer.store.report.applied))
     }
 
-    /// The live voters whose stores could take over without a long wait.
-    pub(super) fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
-        let peers = if let State::Leader(leader) = &self.state { &leader.peers[..] } else { &[] };
-        peers.iter().filter(move |peer| {
-            peer.is_live(now)
-                && !peer.is_paused
-                && peer.store.is_ready(self.log.base().tip.position, self.config.ready_lag)
-                && peer.node().is_some_and(|node| self.log.membership().is_voter(node))
-        })
+    fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
+        self.leading().into_iter().flat_map(move |leader| leader.ready_peers(&self.local, now))
     }
 
-    pub(super) fn check_lease(&self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
-        match &self.state {
-            State::Leader(leader) if epoch == self.promised => match leader.lease {
-                Lease::Held { until } if now < until => Ok(()),
+    /// Gives access to the leader's state only if the primary of `epoch` holds a live lease here.
+    pub(super) fn check_lease(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+    ) -> Result<(&mut Leader, &mut Local), TurnedAway> {
+        match &mut self.state {
+            State::Leader(leader) if epoch == self.local.promised => match leader.lease {
+                Lease::Held { until } if now < until => Ok((leader, &mut self.local)),
                 Lease::Held { .. } | Lease::Released => Err(TurnedAway::LeaseLapsed),
                 Lease::Vacant | Lease::Promised => Err(TurnedAway::NotPrimary { primary: None }),
             },
-            _ => Err(TurnedAway::NotPrimary { primary: self.primary(now).map(|(_, member)| member) }),
+            _ => Err(TurnedAway::NotPrimary { primary: self.local.primary(now).map(|(_, member)| member) }),
         }
+    }
+}
+
+impl Leader {
+    pub(super) fn successor(&self, local: &Local, now: Time) -> Option<MemberId> {
+        let merit = |peer: &&Progress| {
+            (Some(peer.member) == self.preferred, peer.store.report.applied, Reverse(peer.member))
+        };
+        self.ready_peers(local, now).max_by_key(merit).map(|peer| peer.member)
+    }
+
+    /// The live voters whose stores could take over without a long wait.
+    pub(super) fn ready_peers(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
+        self.peers.iter().filter(move |peer| {
+            peer.is_live(now)
+                && !peer.is_paused
+                && peer.store.is_ready(local.log.base().tip.position, local.config.ready_lag)
+                && peer.node().is_some_and(|node| local.log.membership().is_voter(node))
+        })
     }
 
     /// Grants the lease once the epoch record is chosen, and ends it if it has not been renewed.
-    pub(super) fn poll_lease(&mut self, now: Time) {
-        let State::Leader(leader) = &mut self.state else { return };
-        match leader.lease {
-            Lease::Promised if self.log.chosen() >= leader.opened_at => {
+    pub(super) fn poll_lease(&mut self, local: &mut Local, now: Time) {
+        match self.lease {
+            Lease::Promised if local.log.chosen() >= self.opened_at => {
                 assert_eq!(
-                    self.log.tip(),
-                    self.log.base().tip,
+                    local.log.tip(),
+                    local.log.base().tip,
                     "a new primary inherits only chosen transactions"
                 );
-                leader.lease = Lease::Held { until: now + self.config.lease_validity() };
-                self.out.push(Output::Granted { epoch: self.promised, tip: self.log.tip() });
+                self.lease = Lease::Held { until: now + local.config.lease_validity() };
+                local.out.push(Output::Granted { epoch: local.promised, tip: local.log.tip() });
             }
-            Lease::Held { until } if now >= until => self.end_lease(now, Reason::NotRenewed),
+            Lease::Held { until } if now >= until => self.end_lease(local, now, Reason::NotRenewed),
             _ => {}
         }
     }
 
     /// Ends the lease for good, and tells the followers at once so that they need not wait for it to
     /// expire.
-    pub(crate) fn end_lease(&mut self, now: Time, reason: Reason) {
-        let State::Leader(leader) = &mut self.state else { return };
-        match leader.lease {
+    pub(crate) fn end_lease(&mut self, local: &mut Local, now: Time, reason: Reason) {
+        match self.lease {
             Lease::Vacant | Lease::Released => return,
-            Lease::Held { .. } => self.out.push(Output::LeaseEnded { epoch: self.promised, reason }),
+            Lease::Held { .. } => local.out.push(Output::LeaseEnded { epoch: local.promised, reason }),
             Lease::Promised => {}
         }
-        leader.lease = Lease::Released;
-        self.send_heartbeats(now, Core::send);
+        self.lease = Lease::Released;
+        self.send_heartbeats(local, now, Local::send);
     }
 }

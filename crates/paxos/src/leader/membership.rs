@@ -14,6 +14,7 @@ use synod_types::{Addresses, Identity, Member, MemberId, Membership, NodeId, Rec
 use super::Leader;
 use super::copies::{Copies, Holdback};
 use super::progress::Progress;
+use crate::local::Local;
 use crate::state::State;
 use crate::{Core, Event, Time, quorum};
 
@@ -89,55 +90,60 @@ impl Core {
     /// A request can safely be repeated, and must be until it is done: the removal of a voter waits
     /// for [enough copies](ChangeRefused::TooFewCopies) for one lease period after it was last asked for.
     pub fn change_membership(&mut self, now: Time, change: Change) -> Result<(), ChangeRefused> {
-        let State::Leader(leader) = &self.state else {
-            return Err(ChangeRefused::NotLeader { leader: self.leader() });
-        };
-        if !self.may_change(leader) {
+        match &mut self.state {
+            State::Leader(leader) => leader.change_membership(&mut self.local, now, change),
+            _ => Err(ChangeRefused::NotLeader { leader: self.leader() }),
+        }
+    }
+
+    /// The voter whose removal is waiting for copies, if this node leads.
+    pub fn waiting_removal(&self) -> Option<MemberId> {
+        self.leading()?.removal.map(|(member, _)| member)
+    }
+}
+
+impl Leader {
+    fn change_membership(
+        &mut self,
+        local: &mut Local,
+        now: Time,
+        change: Change,
+    ) -> Result<(), ChangeRefused> {
+        if !self.may_change(local) {
             return Err(ChangeRefused::Busy);
         }
-        if change == Change::Remove(self.member()) {
+        if change == Change::Remove(local.member()) {
             return Err(ChangeRefused::IsLeader);
         }
-        let (current, next) = (self.log.membership(), change.applied_to(self.log.membership()));
+        let (current, next) = (local.log.membership(), change.applied_to(local.log.membership()));
         if next == *current {
             return Ok(());
         }
-        if !self.could_choose(leader, now, &next) {
+        if !self.could_choose(local, now, &next) {
             return Err(ChangeRefused::NoMajority);
         }
         match change {
             Change::Remove(id) if next.voters().ne(current.voters()) => {
                 let due = Due::removal(next);
-                let copies = self.copies(leader, now, &due.next, due.copies);
-                if let State::Leader(leader) = &mut self.state {
-                    leader.removal = Some((id, now + self.config.lease));
-                }
+                let copies = self.copies(local, now, &due.next, due.copies);
+                self.removal = Some((id, now + local.config.lease));
                 match copies {
                     Copies::Lacking | Copies::Flushing(_) => return Err(ChangeRefused::TooFewCopies),
-                    Copies::Trailing(_) | Copies::Enough => self.poll_voters(now),
+                    Copies::Trailing(_) | Copies::Enough => self.poll_voters(local, now),
                 }
             }
-            _ => self.propose_change(now, next),
+            _ => self.propose_change(local, now, next),
         }
         Ok(())
     }
 
-    /// The voter whose removal is waiting for copies, if this node leads.
-    pub fn waiting_removal(&self) -> Option<MemberId> {
-        let State::Leader(leader) = &self.state else { return None };
-        leader.removal.map(|(member, _)| member)
-    }
-
     /// Makes a change of voters that is due, or else lets the copies that it waits for catch up.
-    pub(super) fn poll_voters(&mut self, now: Time) {
-        let State::Leader(leader) = &mut self.state else { return };
-        leader
-            .removal
-            .take_if(|&mut (member, until)| now >= until || self.log.membership().get(member).is_none());
-        let State::Leader(leader) = &self.state else { return };
+    pub(super) fn poll_voters(&mut self, local: &mut Local, now: Time) {
+        self.removal
+            .take_if(|&mut (member, until)| now >= until || local.log.membership().get(member).is_none());
         let (mut holdback, mut ready) = (Holdback::default(), None);
-        for due in self.due_changes(leader, now).filter(|due| self.could_choose(leader, now, &due.next)) {
-            match self.copies(leader, now, &due.next, due.copies) {
+        for due in self.due_changes(local, now).filter(|due| self.could_choose(local, now, &due.next)) {
+            match self.copies(local, now, &due.next, due.copies) {
                 Copies::Enough => {
                     (holdback, ready) = (Holdback::default(), Some(due));
                     break;
@@ -145,29 +151,28 @@ impl Core {
                 waiting => holdback.add(waiting),
             }
         }
-        let State::Leader(leader) = &mut self.state else { return };
-        let was_choosing_held = std::mem::replace(&mut leader.holdback, holdback).choosing;
+        let was_choosing_held = std::mem::replace(&mut self.holdback, holdback).choosing;
         if let Some(Due { next, event, .. }) = ready {
-            event.into_iter().for_each(|event| self.emit(event));
-            self.propose_change(now, next);
+            event.into_iter().for_each(|event| local.emit(event));
+            self.propose_change(local, now, next);
         }
         if was_choosing_held {
-            self.advance_chosen(now);
+            self.advance_chosen(local, now);
         }
     }
 
-    fn due_changes(&self, leader: &Leader, now: Time) -> impl Iterator<Item = Due> {
-        let current = self.log.membership();
-        let removal = leader.removal.map(|(member, _)| Due::removal(current.removing(member)));
-        let votes = leader.peers.iter().filter_map(move |peer| self.vote_due(leader, now, peer.node()?));
-        self.may_change(leader).then(|| removal.into_iter().chain(votes)).into_iter().flatten()
+    fn due_changes(&self, local: &Local, now: Time) -> impl Iterator<Item = Due> {
+        let current = local.log.membership();
+        let removal = self.removal.map(|(member, _)| Due::removal(current.removing(member)));
+        let votes = self.peers.iter().filter_map(move |peer| self.vote_due(local, now, peer.node()?));
+        self.may_change(local).then(|| removal.into_iter().chain(votes)).into_iter().flatten()
     }
 
     /// A disk that has caught up gets its member's vote in two steps: the former disk loses it first.
-    fn vote_due(&self, leader: &Leader, now: Time, node: NodeId) -> Option<Due> {
-        let current = self.log.membership();
+    fn vote_due(&self, local: &Local, now: Time, node: NodeId) -> Option<Due> {
+        let current = local.log.membership();
         let member = current.get(node.member).filter(|member| member.vote != Some(node.incarnation))?;
-        self.holder(leader, now, node).filter(|holder| holder.has_caught_up(self.retained.horizon()))?;
+        self.holder(local, now, node).filter(|holder| holder.has_caught_up(local.retained.horizon()))?;
         let (vote, event) = match member.vote {
             Some(incarnation) => (None, Event::VoteTaken { node: NodeId { incarnation, ..node } }),
             None => (Some(node.incarnation), Event::VoteGiven { node }),
@@ -175,43 +180,40 @@ impl Core {
         Some(Due::vote(current.with(Member { vote, ..member.clone() }), event))
     }
 
-    fn may_change(&self, leader: &Leader) -> bool {
-        self.log.chosen() >= leader.opened_at && !self.log.is_changing_membership()
+    fn may_change(&self, local: &Local) -> bool {
+        local.log.chosen() >= self.opened_at && !local.log.is_changing_membership()
     }
 
     /// A record governs as soon as it is written, so one that cannot be chosen stops the cluster.
-    fn could_choose(&self, leader: &Leader, now: Time, membership: &Membership) -> bool {
+    fn could_choose(&self, local: &Local, now: Time, membership: &Membership) -> bool {
         quorum::holds(membership, |voter| {
-            voter == self.me.node || leader.progress_of(voter).is_some_and(|peer| peer.is_live(now))
+            voter == local.me.node || self.progress_of(voter).is_some_and(|peer| peer.is_live(now))
         })
     }
 
     /// Proposes any membership but a forced one. The module's opening says why these rules keep it safe.
-    fn propose_change(&mut self, now: Time, next: Membership) {
-        let current = self.log.membership();
+    fn propose_change(&mut self, local: &mut Local, now: Time, next: Membership) {
+        let current = local.log.membership();
         let only_in = |a: &Membership, b: &Membership| a.voters().filter(|&voter| !b.is_voter(voter)).count();
         assert!(only_in(current, &next) + only_in(&next, current) <= 1, "a change moves at most one vote");
-        assert!(!self.log.is_changing_membership(), "a change waits for the one before it");
-        assert_eq!(self.log.base().epoch(), self.promised, "a change waits for the epoch record");
-        self.propose_membership(now, next);
+        assert!(!local.log.is_changing_membership(), "a change waits for the one before it");
+        assert_eq!(local.log.base().epoch(), local.promised, "a change waits for the epoch record");
+        self.propose_membership(local, now, next);
     }
 
-    pub(super) fn propose_membership(&mut self, now: Time, membership: Membership) {
-        self.propose(Record::Membership(membership));
-        self.track_members(now);
+    pub(super) fn propose_membership(&mut self, local: &mut Local, now: Time, membership: Membership) {
+        local.propose(Record::Membership(membership));
+        self.track_members(local, now);
     }
 
     /// Keeps a `Progress` for every other member. One that is leaving keeps it until that is
     /// chosen, so that it usually learns of its removal.
-    pub(super) fn track_members(&mut self, now: Time) {
-        let State::Leader(leader) = &mut self.state else { return };
-        let memberships = [self.log.membership(), &self.log.base().membership];
-        leader
-            .peers
-            .retain(|peer| memberships.iter().any(|membership| membership.get(peer.member).is_some()));
+    pub(super) fn track_members(&mut self, local: &Local, now: Time) {
+        let memberships = [local.log.membership(), &local.log.base().membership];
+        self.peers.retain(|peer| memberships.iter().any(|membership| membership.get(peer.member).is_some()));
         for id in memberships.iter().flat_map(|membership| membership.members()).map(|member| member.id) {
-            if id != self.me.node.member && !leader.peers.iter().any(|peer| peer.member == id) {
-                leader.peers.push(Progress::new(id, self.log.end(), now + self.config.liveness_timeout()));
+            if id != local.me.node.member && !self.peers.iter().any(|peer| peer.member == id) {
+                self.peers.push(Progress::new(id, local.log.end(), now + local.config.liveness_timeout()));
             }
         }
     }

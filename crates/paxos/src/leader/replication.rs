@@ -7,15 +7,16 @@
 use synod_types::planted::{self, Bug};
 use synod_types::{Entry, Epoch, Slot, Witness};
 
+use super::Leader;
 use super::progress::Progress;
-use crate::state::State;
-use crate::{Accept, Ack, Core, Envelope, LogSlice, MatchHint, Message, Output, Time, quorum};
+use crate::local::Local;
+use crate::{Accept, Ack, Envelope, LogSlice, MatchHint, Message, Output, Time, quorum};
 
-impl Core {
-    pub(crate) fn handle_ack(&mut self, now: Time, from: Witness, ack: Ack) {
-        let live_until = now + self.config.liveness_timeout();
-        if ack.matched.max(ack.accepted) <= self.log.end()
-            && let Some(peer) = self.peer_answering(&from, ack.epoch)
+impl Leader {
+    pub(crate) fn handle_ack(&mut self, local: &Local, now: Time, from: Witness, ack: Ack) {
+        let live_until = now + local.config.liveness_timeout();
+        if ack.matched.max(ack.accepted) <= local.log.end()
+            && let Some(peer) = self.peer_answering(local, &from, ack.epoch)
         {
             peer.record_ack(now, &ack, live_until);
         }
@@ -23,79 +24,76 @@ impl Core {
 
     pub(crate) fn handle_reject(
         &mut self,
+        local: &Local,
         now: Time,
         from: Witness,
         epoch: Epoch,
         attempt: u32,
         hint: MatchHint,
     ) {
-        let (common, live_until) = (self.log.common(hint), now + self.config.liveness_timeout());
-        if let Some(peer) = self.peer_answering(&from, epoch)
+        let (common, live_until) = (local.log.common(hint), now + local.config.liveness_timeout());
+        if let Some(peer) = self.peer_answering(local, &from, epoch)
             && peer.attempt == attempt
         {
             peer.back_up(common, live_until);
         }
     }
 
-    fn peer_answering(&mut self, from: &Witness, epoch: Epoch) -> Option<&mut Progress> {
-        let State::Leader(leader) = &mut self.state else { return None };
+    fn peer_answering(&mut self, local: &Local, from: &Witness, epoch: Epoch) -> Option<&mut Progress> {
         let peer =
-            leader.peers.iter_mut().find(|peer| epoch == self.promised && peer.member == from.node.member)?;
+            self.peers.iter_mut().find(|peer| epoch == local.promised && peer.member == from.node.member)?;
         peer.identify(from);
         Some(peer)
     }
 
     /// Chooses the entries that a majority of the voters has fsynced. This is the moment of commit.
-    pub(super) fn advance_chosen(&mut self, now: Time) {
-        let State::Leader(leader) = &mut self.state else { return };
+    pub(super) fn advance_chosen(&mut self, local: &mut Local, now: Time) {
         // A change of voters may pause choosing for a round trip: see `copies`.
-        if leader.holdback.choosing {
+        if self.holdback.choosing {
             return;
         }
-        let own = self.disk.durable();
-        assert_eq!(own.promised, self.promised, "a leader counts only what it wrote in its own epoch");
-        assert!(own.slot <= self.log.end(), "a leader's log is never cut");
-        let accepted = quorum::reached(self.log.membership(), |voter| {
-            if voter == self.me.node { Some(own.slot) } else { Some(leader.progress_of(voter)?.accepted) }
+        let own = local.disk.durable();
+        assert_eq!(own.promised, local.promised, "a leader counts only what it wrote in its own epoch");
+        assert!(own.slot <= local.log.end(), "a leader's log is never cut");
+        let accepted = quorum::reached(local.log.membership(), |voter| {
+            if voter == local.me.node { Some(own.slot) } else { Some(self.progress_of(voter)?.accepted) }
         });
         // An inherited entry that a majority holds can still be overwritten, by a leader whose last
         // epoch is higher than the entry's (Raft's Figure 8). So nothing is chosen until a majority
         // also holds this epoch's record.
-        let counts = |slot: &Slot| *slot >= leader.opened_at || planted::is_on(Bug::CountInherited);
-        let Some(chosen) = accepted.filter(|slot| *slot > self.log.chosen()).filter(counts) else { return };
-        leader.notice_at.get_or_insert(now + self.config.notice_delay());
-        let was_changing = self.log.is_changing_membership();
-        self.choose_through(chosen);
+        let counts = |slot: &Slot| *slot >= self.opened_at || planted::is_on(Bug::CountInherited);
+        let Some(chosen) = accepted.filter(|slot| *slot > local.log.chosen()).filter(counts) else { return };
+        self.notice_at.get_or_insert(now + local.config.notice_delay());
+        let was_changing = local.log.is_changing_membership();
+        local.choose_through(chosen);
         if was_changing {
-            self.track_members(now);
+            self.track_members(local, now);
         }
     }
 
     /// Sends each follower the entries that it lacks, as far as its window allows, and the chosen
     /// point.
-    pub(super) fn replicate(&mut self, now: Time) {
-        let from = self.own_witness();
-        let State::Leader(leader) = &mut self.state else { return };
-        let (epoch, chosen) = (self.promised, self.log.chosen());
-        let notice_is_due = leader.notice_at.take_if(|at| now >= *at).is_some();
-        for peer in &mut leader.peers {
-            while peer.sent < self.log.end() && peer.has_room(&self.config) {
-                let slice = self.log.slice(peer.sent, self.config.slice_bytes);
+    pub(super) fn replicate(&mut self, local: &mut Local, now: Time) {
+        let from = local.own_witness();
+        let (epoch, chosen) = (local.promised, local.log.chosen());
+        let notice_is_due = self.notice_at.take_if(|at| now >= *at).is_some();
+        for peer in &mut self.peers {
+            while peer.sent < local.log.end() && peer.has_room(&local.config) {
+                let slice = local.log.slice(peer.sent, local.config.slice_bytes);
                 peer.record_sent(slice.end(), slice.entries.iter().map(Entry::bytes).sum());
-                self.out.push(accept(from, epoch, chosen, peer, slice));
+                local.out.push(accept(from, epoch, chosen, peer, slice));
             }
             if notice_is_due && peer.told < chosen.min(peer.sent) {
-                self.out.push(accept(from, epoch, chosen, peer, self.log.marker(peer.sent)));
+                local.out.push(accept(from, epoch, chosen, peer, local.log.marker(peer.sent)));
             }
         }
     }
 
     /// Sends an empty `Accept` to each follower that lags. It is rejected if an earlier one was lost.
-    pub(super) fn probe_for_loss(&mut self) {
-        let from = self.own_witness();
-        let State::Leader(leader) = &mut self.state else { return };
-        for peer in leader.peers.iter_mut().filter(|peer| peer.matched < peer.sent && leader.round > 1) {
-            self.out.push(accept(from, self.promised, self.log.chosen(), peer, self.log.marker(peer.sent)));
+    pub(super) fn probe_for_loss(&mut self, local: &mut Local) {
+        let (from, epoch, chosen) = (local.own_witness(), local.promised, local.log.chosen());
+        for peer in self.peers.iter_mut().filter(|peer| peer.matched < peer.sent && self.round > 1) {
+            local.out.push(accept(from, epoch, chosen, peer, local.log.marker(peer.sent)));
         }
     }
 }

@@ -1,0 +1,126 @@
+//! What a node keeps in every role: its log, its disk, its promise and its outputs.
+//!
+//! It is apart from the role's own state so that both can be borrowed at once. The leader's steps are
+//! methods of `Leader` that take a [`Local`], so they cannot run on a node that does not lead, and
+//! cannot change the node's role.
+
+use synod_types::{Durable, Epoch, Headroom, MemberId, Slot, Witness, Write};
+
+use crate::confirm::PendingReads;
+use crate::disk::Disk;
+use crate::leader_lease::LeaderLease;
+use crate::log::Log;
+use crate::retention::Retained;
+use crate::store::LocalStore;
+use crate::witness::Witnesses;
+use crate::{Config, Envelope, Event, Message, Output, Time, WriteId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Local {
+    pub config: Config,
+    /// This node's identity and boot. Its `reached` is not kept up to date: see [`Self::own_witness`].
+    pub me: Witness,
+    /// The highest epoch promised. It is durable only once [`Disk::durable`] says so.
+    pub promised: Epoch,
+    pub log: Log,
+    pub disk: Disk,
+    pub saved: Saved,
+    pub leader_lease: LeaderLease,
+    pub witnesses: Witnesses,
+    pub store: LocalStore,
+    pub reads: PendingReads,
+    pub retained: Retained,
+    pub headroom: Headroom,
+    pub out: Vec<Output>,
+}
+
+/// When the chosen point and the witnesses were last saved. Both are saved lazily.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Saved {
+    chosen: Slot,
+    witnesses: Vec<Witness>,
+    /// The bytes chosen since the last save, which a restart would have to read back.
+    bytes_since: usize,
+    pub due: Time,
+}
+
+impl Local {
+    pub fn member(&self) -> MemberId {
+        self.me.node.member
+    }
+
+    /// What this node tells its peers about itself: its identity, its boot and how far its disk has
+    /// got.
+    pub fn own_witness(&self) -> Witness {
+        Witness { reached: self.disk.durable(), ..self.me }
+    }
+
+    pub fn send(&mut self, to: MemberId, message: Message) {
+        let envelope = Envelope { from: self.own_witness(), witnesses: Vec::new(), message };
+        self.out.push(Output::Send { to, envelope });
+    }
+
+    pub fn send_with_witnesses(&mut self, to: MemberId, message: Message) {
+        let witnesses = self.witnesses.for_peer(to, self.log.membership());
+        let envelope = Envelope { from: self.own_witness(), witnesses, message };
+        self.out.push(Output::Send { to, envelope });
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.out.push(Output::Event(event));
+    }
+
+    /// Marks every entry up to `slot` as chosen, and outputs each in order.
+    pub fn choose_through(&mut self, slot: Slot) {
+        while self.log.chosen() < slot {
+            let entry = self.log.choose_next();
+            self.saved.bytes_since += entry.bytes();
+            self.out.push(Output::Chosen(entry.clone()));
+        }
+    }
+
+    pub fn save(&mut self, now: Time) -> WriteId {
+        let durable = self.state_to_save(now);
+        self.disk.write(Write::Save(durable))
+    }
+
+    /// Returns the state to be saved, and notes it as saved. The caller must issue the write.
+    pub fn state_to_save(&mut self, now: Time) -> Box<Durable> {
+        let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
+        self.saved = Saved {
+            chosen: base.slot,
+            witnesses: witnesses.clone(),
+            bytes_since: 0,
+            due: now + self.config.lease,
+        };
+        Box::new(Durable {
+            node: self.me.node,
+            boots: self.me.boot,
+            promised: self.promised,
+            base,
+            witnesses,
+        })
+    }
+
+    /// Returns a write after which the present boot of `peer` is on record, issuing one if need be.
+    pub fn save_witness_of(&mut self, now: Time, peer: &Witness) -> WriteId {
+        let is_saved = |saved: &Witness| (saved.node, saved.nonce) == (peer.node, peer.nonce);
+        if self.saved.witnesses.iter().any(is_saved) { self.disk.last_write() } else { self.save(now) }
+    }
+
+    /// Saves the chosen point and the witnesses now and then, and drops old entries from memory.
+    pub fn poll_saved(&mut self, now: Time) {
+        self.log.forget_epochs(self.config.epochs_kept, self.retained.horizon());
+        let mut window = self.config.window_bytes;
+        if now >= self.saved.due || self.saved.bytes_since > window {
+            if self.saved.chosen != self.log.chosen() || self.saved.witnesses != self.witnesses.0 {
+                self.save(now);
+            } else {
+                // Nothing has changed for a whole period, so the node is idle and frees its window.
+                self.saved.due = now + self.config.lease;
+                window = 0;
+            }
+        }
+        self.log.evict(window, self.disk.durable().slot);
+    }
+}
