@@ -40,13 +40,15 @@ use policy::Policy;
 pub use reader::{Reader, Trimmed};
 pub use serve::{Request, Response, Session};
 
-/// Large enough to hide a round trip, small enough that a commit's write never waits long behind it.
+/// The size of one read. It is large enough to hide a round trip, and small enough that a commit's
+/// write never waits long behind it.
 const READ_BYTES: usize = 1 << 20;
 
 /// How often the tasks look for work while the log grows. None reads the disk to find that out.
 const TICK: Duration = Duration::from_millis(200);
 
-/// And while it does not: a machine may hold hundreds of idle members, and each wake-up counts.
+/// How often they look while the log is idle. A machine may hold hundreds of idle members, so each
+/// wake-up counts.
 const IDLE_TICK: Duration = Duration::from_secs(2);
 
 /// How much is kept, and for how long.
@@ -104,7 +106,7 @@ struct Shared<H> {
     trimmed: AtomicU64,
     /// Requests to peers that have timed out since the last that did not.
     timeouts: AtomicU32,
-    /// Whether a leader has borne out this log since the process started.
+    /// Whether this log has been found to agree with a leader's since the process started.
     has_joined: AtomicBool,
     /// The peers that failed to answer when they were last tried.
     silent: Mutex<BTreeSet<MemberId>>,
@@ -166,7 +168,7 @@ impl<H: Host> History<H> {
         }
     }
 
-    /// For `synod status`.
+    /// What the files hold and how full the disk is, as `synod status` shows it.
     pub fn status(&self) -> HistoryStatus {
         self.0.state.borrow().status
     }

@@ -18,10 +18,11 @@ use crate::peer::Peer;
 use crate::reader::{Fetched, Reader};
 use crate::{Host, Request, Response, Shared, TICK};
 
-/// A restart reads this much history again, and the open page holds this much more than it should.
+/// How often the outcomes are saved. After a restart, up to this much history is read again to rebuild
+/// them.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 
-/// With nothing new, saving only lets pages expire.
+/// How often they are saved when nothing is being chosen, which only serves to let pages expire.
 const IDLE_SAVE_EVERY: Duration = Duration::from_secs(60);
 
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
@@ -90,7 +91,8 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
     Ok(shared.outcomes.through() != before)
 }
 
-/// Who has said that it has no more outcomes than this node, which counts as one of them.
+/// Which members have said that they have no more outcomes than this node. This node counts as one of
+/// them.
 #[derive(Default)]
 struct Asked {
     is_majority: bool,

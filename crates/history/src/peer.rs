@@ -9,10 +9,10 @@ use synod_types::MemberId;
 use crate::host::timeout;
 use crate::{Host, Link, Request, Response, Shared};
 
-/// A peer that is frozen costs this much before the next is tried.
+/// How long to wait for a peer's answer before trying the next peer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Patience doubles at each timeout, up to about two minutes, in case it is the link that is slow.
+/// The wait doubles at each timeout, up to about two minutes, in case it is the link that is slow.
 const MAX_DOUBLINGS: u32 = 6;
 
 /// A connection to a peer. After a request has failed it is of no more use.
@@ -43,7 +43,7 @@ impl<H: Host> Peer<H> {
         answer?
     }
 
-    /// Notes that entries got through, so that patience starts afresh.
+    /// Notes that entries got through, so that the timeout returns to its shortest.
     pub fn note_progress(&self) {
         self.shared.timeouts.store(0, Relaxed);
     }

@@ -30,7 +30,8 @@ impl Policy {
             bytes += *from_here;
             *from_here = bytes;
         }
-        // By choice the log never takes more than it leaves for writes, whoever else shares the disk.
+        // Entries that are kept by choice never take more room than they leave for writes, whoever else
+        // shares the disk.
         let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free).saturating_sub(disk.reserve) / 2);
         Self {
             retention,

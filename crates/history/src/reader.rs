@@ -12,7 +12,8 @@ use crate::host::blocking_with;
 use crate::peer::Peer;
 use crate::{Host, READ_BYTES, Request, Response, Shared, TICK};
 
-/// An entry that is chosen reaches the files within about one fsync.
+/// How long to wait for an entry that is chosen but not yet in the files. It gets there within about
+/// one fsync.
 const WRITE_DELAY: Duration = Duration::from_millis(5);
 
 /// How long a silent peer is waited for, when the others lack the entries and a checkpoint has them.
@@ -40,7 +41,8 @@ pub(crate) enum Fetched {
 /// Reads for one subscription. Going on from where the last read stopped costs no seek and no dial.
 pub struct Reader<H: Host> {
     shared: Arc<Shared<H>>,
-    /// Each is taken out while in use, so that a cancelled read leaves nothing half done.
+    /// The readers are taken out of their fields while in use, so that a cancelled read leaves nothing
+    /// half done.
     local: Option<HistoryReader>,
     peer: Option<Peer<H>>,
 }
@@ -114,7 +116,7 @@ impl<H: Host> Reader<H> {
         }
     }
 
-    /// A peer that does not answer is like one that has not got that far.
+    /// Asks one peer for entries. One that does not answer is treated as one that has not got that far.
     async fn ask(&mut self, mut peer: Peer<H>, from: Seek) -> Read {
         match peer.ask(Request::Entries { from, last: Slot(u64::MAX) }).await {
             Some(Response::Entries(Read::Entries(mut entries))) => {

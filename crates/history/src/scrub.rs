@@ -9,7 +9,7 @@ use synod_segments::Point;
 use crate::host::blocking_with;
 use crate::{Host, READ_BYTES, Shared};
 
-/// After each read: a scrub takes at most 32 MiB/s of the disk.
+/// The pause after each read, which keeps a scrub below 32 MiB/s.
 const PACE: Duration = Duration::from_millis(32);
 
 /// A small log is cheap to check, so it is checked more often than the configuration asks: the rest

@@ -14,9 +14,9 @@ use crate::READ_BYTES;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's line covers its fields")]
 pub enum Request {
-    /// Which spans do you hold?
+    /// Asks which spans the peer holds.
     Inventory,
-    /// Send about a megabyte of entries, and none beyond `last`.
+    /// Asks for about a megabyte of entries, and none beyond `last`.
     Entries { from: Seek, last: Slot },
     /// Asks for the next part of the peer's outcomes beyond `after`. It is repeated until the answer is
     /// [`Response::Completeness`].

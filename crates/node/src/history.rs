@@ -13,7 +13,8 @@ use synod_telemetry::{Counter, Metrics};
 use synod_types::{MemberId, Outcome, Position, TxnId};
 use tokio::sync::Semaphore;
 
-/// Each takes a thread, and after a failover every session of a store may ask at once.
+/// The most outcomes that are looked up at once. Each lookup takes a thread, and after a failover every
+/// session of a store may ask at the same time.
 const MAX_LOOKUPS: usize = 4;
 
 /// Reads history for one subscription.

@@ -105,7 +105,7 @@ fn run_loop(
         tokio::task::spawn_local(serve::accept(node.clone(), listener));
         let driver = tokio::task::spawn_local(node.clone().drive(synced));
         let retired = async {
-            // Nothing is ever sent: the sender is dropped.
+            // This returns when the sender is dropped. Nothing is ever sent on the channel.
             let _ = stopped.await;
             serve::retire(&node).await;
         };
@@ -143,7 +143,7 @@ fn open(config: &Config) -> Result<Opened> {
     Ok(opened)
 }
 
-/// Ends only if the port cannot be had.
+/// Serves the metrics. It ends only if it cannot listen on their port.
 fn serve_metrics(
     config: &Config,
     metrics: Metrics,

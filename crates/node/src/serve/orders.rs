@@ -1,5 +1,5 @@
-//! What only the leader can do: fences, switchovers and member changes. And `force`, for when
-//! there can be no leader.
+//! Carrying out what only the leader can do: fences, switchovers and member changes. `force` is here
+//! too, for when there can be no leader.
 //!
 //! An order that meets an election or another change is tried again, here or by whoever leads next.
 //! All orders are harmless to repeat.
@@ -74,7 +74,7 @@ pub async fn route(node: &Shared, order: Order) -> Result<Answer, Refusal> {
     Err(Refusal::OrderTimedOut)
 }
 
-/// One try at an order, here.
+/// Makes one attempt at an order on this node.
 async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
     match order {
         Order::Switchover(to) => Ok(if switch_over(node, to).await? { done(node) } else { Answer::NotYet }),
@@ -88,7 +88,7 @@ fn done(node: &Shared) -> Answer {
     Answer::Done(node.look(|state, now| state.status(now, node).view))
 }
 
-/// Asks the local store, if it is the primary of the ID's epoch.
+/// Has the local store fence `id`, if it is the primary of that ID's epoch.
 pub async fn fence(node: &Shared, id: TxnId, user: Option<String>) -> Answer {
     let Some(asked) = node.update(|node, _| Some(node.store.as_mut()?.fence(id, user))) else {
         return Answer::NotYet;
@@ -105,7 +105,7 @@ async fn switch_over(node: &Shared, to: Option<MemberId>) -> Result<bool, String
     if to == Some(me) {
         return Ok(true);
     }
-    // A member that was primary a moment ago needs that moment to stand again.
+    // A member that has only just stopped being the primary needs time to rejoin and stand again.
     let deadline = Instant::now() + lease;
     while !begin_handover(node, epoch, to) {
         if node.look(|node, _| node.lease()) != Some(epoch) {
@@ -134,7 +134,8 @@ fn begin_handover(node: &Shared, epoch: Epoch, to: Option<MemberId>) -> bool {
     })
 }
 
-/// Hands over any lease, before the process stops. Gives up after one period, as a crash would cost.
+/// Hands over any lease before the process stops. It gives up after one lease period, which is what a
+/// crash would cost.
 pub async fn retire(node: &Shared) {
     if let Some(epoch) = node.look(|node, _| node.lease())
         && begin_handover(node, epoch, None)

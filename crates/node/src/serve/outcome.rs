@@ -1,4 +1,4 @@
-//! Did this transaction commit?
+//! Answering whether a transaction committed, for a client whose answer was lost.
 //!
 //! "Committed" needs only the ID among the chosen ones. "Aborted" needs a position beyond which
 //! the ID can never appear, and every chosen ID up to there. That position comes from the epoch's

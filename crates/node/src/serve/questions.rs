@@ -12,7 +12,8 @@ use super::orders::{self, Relay};
 use super::{outcome, vetting};
 use crate::node::Shared;
 
-/// Enough for every SQL session of a store to ask about a commit after a failover.
+/// The most questions that one connection may have open. It is enough for every SQL session of a store
+/// to ask about a commit after a failover.
 const MAX_OPEN_QUESTIONS: usize = 16 << 10;
 
 /// Questions are not read while this much of the answers is unread.
@@ -43,7 +44,7 @@ pub async fn serve(node: &Shared, relay: &Rc<Relay>, caller: Caller) -> Result<(
     }
 }
 
-/// `shown` is the serial of the asker's certificate.
+/// Answers one question. `shown` is the serial of the asker's certificate.
 async fn answer(
     node: &Shared,
     relay: &Relay,
