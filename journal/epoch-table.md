@@ -33,8 +33,9 @@ bugs that the scripted tests had missed, and that would have waited years in pro
    commits. Any cluster that had seen 1,024 epochs could have met that.
 
 With all four mended, seeds 0 to 29,999 pass with three rows. The size of the table is now a setting of the core, and one seed in four
-draws three rows. A recovery is still not recognised once its own row is the oldest or gone, which takes a thousand elections
-before one round of questions to the peers. `make test` also has scripts, and a real cluster that goes through a thousand switchovers.
+draws three rows. Seed 175545 then showed that a recovery went unrecognised once its own row was the oldest or gone, so that a
+member which returned after that cut the commits it had been given up with. Such a recovery now counts as having branched off at the
+start of the log, and the member sets all its files aside. `make test` also has scripts, and a real cluster that goes through a thousand switchovers.
 
 **So the bound has a condition.** While a majority of the stores cannot flush, the table grows by a row an election, as the log does.
 

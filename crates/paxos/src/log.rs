@@ -33,7 +33,11 @@ impl Log {
         let (floor, tip) = (base.slot, base.tip);
         let forks =
             base.epochs.iter().filter_map(|it| fork(it.epoch, it.slot, base.epoch_at(it.slot.previous())?));
-        let (forks, entries) = (forks.collect(), VecDeque::new());
+        // A recovery may lie before the oldest row. Where it branched off is forgotten, so the start of
+        // the log is assumed, and whoever has missed it keeps all that it has.
+        let forgotten =
+            base.horizon().and_then(|oldest| fork(oldest.epoch, Base::FOUNDING_SLOT.next(), Epoch(0)));
+        let (forks, entries) = (forgotten.into_iter().chain(forks).collect(), VecDeque::new());
         Self { base, floor, entries, window_bytes: 0, unchosen_bytes: 0, tip, change: None, forks }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use synod_paxos::{Core, Halt, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::{MemberId, Position, Recovered, Recovery};
+use synod_types::{Base, MemberId, Position, Recovered, Recovery};
 
 const SINCE_1970: Duration = Duration::from_secs(2_000_000_000);
 
@@ -49,6 +49,20 @@ fn a_member_that_holds_more_than_was_kept_stops_and_cuts_nothing_and_the_others_
         assert_eq!([A, C].map(|member| cluster.core(member).has_joined_leader()), [false, true]);
         assert_eq!(cluster.core(A).survivor(Vec::new()).log.tip.position, Position(1));
     }
+}
+
+#[test]
+fn a_member_that_was_given_up_cuts_nothing_even_once_the_recovery_has_left_the_epoch_table() {
+    let mut cluster = forced_without_a(false);
+    for _ in 0..=Base::EPOCHS_KEPT {
+        cluster.elect(B, &[B]);
+    }
+    cluster.run_for(LEASE * 2, &[B]);
+    cluster.restart(B);
+    cluster.elect(B, &[B]);
+    cluster.restart(A);
+    cluster.run_for(LEASE / 5, &[A, B]);
+    assert!(is_given_up(&mut cluster, A));
 }
 
 /// Only A holds a payment: B has been rolled back across a reboot, and C never had it. The operator
