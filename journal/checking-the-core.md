@@ -91,7 +91,7 @@ tells the attempts apart makes each round a new state.
 
 ## The checks can fail
 
-`make planted` turns on each of six bugs, and fails unless some seed breaks with it and passes without.
+`make planted` turns on each planted bug, and fails unless some seed breaks with it and passes without.
 
 Five are caught within the first few dozen seeds. Two of those, acknowledging before fsync and forgetting a promise, are
 caught by the witnesses, which see an honest disk go backwards. *Counting inherited entries as chosen* takes four elections

@@ -35,7 +35,8 @@ bugs that the scripted tests had missed, and that would have waited years in pro
 With all four mended, seeds 0 to 29,999 pass with three rows. The size of the table is now a setting of the core, and one seed in four
 draws three rows. Seed 175545 then showed that a recovery went unrecognised once its own row was the oldest or gone, so that a
 member which returned after that cut the commits it had been given up with. Such a recovery now counts as having branched off at the
-start of the log, and the member sets all its files aside. `make test` also has scripts, and a real cluster that goes through a thousand switchovers.
+start of the log, and the member sets all its files aside. Seed 203871 had the same cause, and left new IDs `forgotten`.
+`make test` also has scripts, and a real cluster that goes through a thousand switchovers.
 
 **So the bound has a condition.** While a majority of the stores cannot flush, the table grows by a row an election, as the log does.
 

@@ -136,8 +136,9 @@ impl Base {
     }
 
     /// The first forced epoch in the table that began after `slot`, whose own epoch may be forgotten.
+    /// In that case the oldest row counts too if it is of a forced era, since it may be the recovery's own.
     pub fn first_forced_after(&self, slot: Slot) -> Option<&EpochStart> {
-        let epoch = self.epoch_at(slot).or(self.horizon().map(|oldest| oldest.epoch))?;
+        let epoch = self.epoch_at(slot).unwrap_or(Epoch(0));
         self.epochs.iter().find(|start| start.epoch.is_forced_since(epoch))
     }
 
@@ -198,9 +199,12 @@ mod tests {
     #[test]
     fn a_recovery_is_found_from_a_slot_whose_epoch_is_forgotten() {
         let forced = Epoch(1).forced_for(MemberId::new(1), Default::default());
-        let base = log_of((1..=2 * Base::EPOCHS_KEPT as u64).chain([forced.0]));
+        let mut base = log_of((1..=2 * Base::EPOCHS_KEPT as u64).chain([forced.0]));
         assert_eq!(base.first_forced_after(Slot(2)).map(|start| start.epoch), Some(forced));
         assert_eq!(base.first_forced_after(base.slot), None);
+
+        base.epochs.retain(|start| start.epoch >= forced);
+        assert_eq!(base.first_forced_after(Slot(2)).map(|start| start.epoch), Some(forced));
     }
 
     #[test]
