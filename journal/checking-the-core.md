@@ -98,3 +98,13 @@ caught by the witnesses, which see an honest disk go backwards. *Counting inheri
 in just the wrong order. At first 50,000 seeds missed it, and that showed a weakness in the simulator: a cut link still
 delivered what was already on its way, so a new leader's epoch record nearly always got out. With that mended, seed 16666
 found it (44922 as of 6749a98).
+
+## Long runs since the simulator has stores
+
+Seeds 100,000 to 279,403 were run in stretches, each on the code as mended after the stretch before, and not all again at the end.
+Three failures were real. All three need an epoch table that has overflowed, and are told in [epoch-table](epoch-table.md).
+
+**Two seeds still fail: 260633 and 279403.** Neither gives a wrong answer. In both, a majority of the disks end up without a vote, and
+the cluster rightly waits, where the run demands progress. The simulator loses the next disk once the last one votes again and its
+store has flushed what it lost. Both seeds do that before the first transaction, when there is nothing to flush, and while a disk that was
+rolled back is still to be exposed. The fault is probably in that gate, which has not been changed.
