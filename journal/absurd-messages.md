@@ -5,7 +5,7 @@ epoch above it was left; restarts and `member force` did not help. Fixed in f8a4
 
 ## Finding the siblings
 
-Reading every field would miss the next one that is added. So [a test](../crates/sim/tests/scripts/absurd_numbers.rs) plays
+Reading every field would miss the next one that is added. So [a test](../crates/testing/sim/tests/scripts/absurd_numbers.rs) plays
 a story with all 20 kinds of message, walks each envelope through serde, and inflates one number at a time in a copy of the
 cluster. The copy must then commit a payment on every member, and another after a failover. It takes under a second.
 

@@ -24,7 +24,7 @@ sysbench will see less than our table above about 128 threads; `bench/run --jit`
 
 **Pacing.** Tokio's timers tick in milliseconds, so payments would leave in bursts and late, and since
 latency counts from when they were due, the generator's lateness would be charged to the server. We
-use a `timerfd` for each thread, with sleeps of at least 100 µs (`crates/load/src/drive/pace.rs`). The
+use a `timerfd` for each thread, with sleeps of at least 100 µs (`crates/tools/load/src/drive/pace.rs`). The
 other side was a one-line change, not kept. Idle 32-core virtual machine, `9ea7527`, three runs each:
 
 | Offered | p50 with `timerfd` | p50 with Tokio's timer | Generator's CPU over 3 s |

@@ -13,8 +13,8 @@ committed in between, `SELECT SUM(balance) ... FOR UPDATE` saw the debit and not
 missed it. On a real cluster, with twelve clients moving rows, 304 of 309 such sums were wrong; after the fix, none of 1,219.
 We had filed this under "no gap locks, so phantoms", but a phantom appears *between* statements, and this was
 a wrong answer from one. Now all ranges of a statement are scanned at one sequenced position, and if a row that matters
-has changed by the time it is locked, the pass is made again with the locks kept (`crates/sql/src/run/lock.rs`). Gap
-locks would also mend it, at the cost of an ordered lock table on every insert. Tests: `crates/sql/tests/session/ranges.rs`.
+has changed by the time it is locked, the pass is made again with the locks kept (`crates/engines/rowstore/sql/src/run/lock.rs`). Gap
+locks would also mend it, at the cost of an ordered lock table on every insert. Tests: `crates/engines/rowstore/sql/tests/session/ranges.rs`.
 
 **Large rows stayed in the primary's memory, whatever its budget.** Found by reading the row table. A row cannot leave
 until the engine has it, so never at its own release, and a shard was swept only at its next release. With few, large

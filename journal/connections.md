@@ -1,6 +1,6 @@
 # Connections: who gets in, and how a dead link is noticed
 
-Built in 77070eb (`crates/net`).
+Built in 77070eb (`crates/common/net`).
 
 ## Authorise in the handshake, once
 

@@ -14,13 +14,13 @@ stores have flushed". That was the majority about to be dissolved.
 ## The invariant
 
 Whichever minority of the voters is lost, the rest can rebuild every chosen transaction from their logs and flushed
-stores. A member holds a *copy* if it could do that alone. [copies.rs](../crates/paxos/src/leader/copies.rs) keeps it,
-and the simulator [checks it](../crates/sim/src/simulation/copies.rs) after every step, with arithmetic of its own.
+stores. A member holds a *copy* if it could do that alone. [copies.rs](../crates/log/paxos/src/leader/copies.rs) keeps it,
+and the simulator [checks it](../crates/testing/sim/src/simulation/copies.rs) after every step, with arithmetic of its own.
 
 ## Options
 
 Only the last was built. The others fell to counterexamples on paper. The races among those are now scripts, in
-`crates/sim/tests/scripts/copies.rs`.
+`crates/testing/sim/tests/scripts/copies.rs`.
 
 | option | why not |
 |---|---|

@@ -8,12 +8,12 @@ file lists those changes.
 |---|---|---|
 | `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | Checked by a reviewer who did not write it, against 5b3795b. Three lines differ, each only in whose certificate it shows. The same nodes are asked, a follower among them, and faults, timing and assertions are unchanged. The first test's watcher now has the administrator's certificate too, which takes the same path as a member's. As strict |
 | `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | As strict: it tests the purpose of the old assertion, that neither old disk can vote, and also that both keep their logs. The rest is unchanged |
-| `outcomes::` in `crates/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | As strict: seeds, faults, byte limits and assertions are the same. The helper `transfer` now does nothing if the import is refused, but both logs hold the whole chain in the random test, so it never is |
+| `outcomes::` in `crates/log/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | As strict: seeds, faults, byte limits and assertions are the same. The helper `transfer` now does nothing if the import is refused, but both logs hold the whole chain in the random test, so it never is |
 | simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after, and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter |
 | model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | As strict: the properties and actions are the same. `--led --changes 2` has 4,672 states, against 6,146, since the core now refuses a removal before followers have reported; `--changes 1 --crashes 1` has 677 in both. Copies are not checked here |
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who does |
 | `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
-| `isolation::` in `crates/store/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
+| `isolation::` in `crates/engines/rowstore/transactions/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
 | `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the two-member one passes (924,945 states at e89dd79); the other was not run to its end again. Both are narrower than what was dropped, as the row says. 761b054 dropped a second model too, an election with an append and a power cut, which `make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member form catches that bug |
 | the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed forgot an epoch, until some drew a smaller table (below) |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)) |
@@ -27,7 +27,7 @@ file lists those changes.
 | `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | Stricter. Shrinking takes a little from larger clusters: in 2,000 seeds, changes among three or more voters went from 1,868 to 1,809, and those with fewer from 323 to 549. A loss that is put off is dropped when the chaos ends, so it cannot reach the later acts |
 | `sim`, the size of the epoch table | One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same | Slightly weaker as edited: a primary took `Forgotten` on trust, and so skipped its verdicts. It now demands as many later epochs as the table keeps. In 2,000 seeds that ends 3 tenures, against 1,289 that get verdicts |
 | `a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote` | `force` now takes the time of day, and the script passes one in 2065 | Stricter: with a time of zero it missed that kept members ignored a real forced epoch as implausible. Its steps and assertions are the same |
-| the Python in `crates/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (f308725). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | As strict: parsed before and after, only `cluster.py` differs, in that argument |
+| the Python in `crates/testing/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (f308725). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | As strict: parsed before and after, only `cluster.py` differs, in that argument |
 | `log/*` (the test engine, `mangled_batches`, `lease`, `strangers`), `advice` | They follow the client library and the new words: `send` is `append_unordered`, each append must now succeed, a second attachment is matched by type and not by text, the oversized frame is a plain string, and status says "sent" for "lent". Steps, timing and seeds are the same | Stricter: `append_unordered` posts just as `send` did, and an append that goes nowhere now fails the test. The frame is still a MiB. `rebuild` and `catch_up` changed only in names, a comment and the protocol's version |
 | `access::removal`: the store without its log node, the member that slept, and the new router | A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs | As strict: each file is deleted before its process starts, and `member remove` reloads no running process, so those too learn from the log alone. No assertion changed |
 | `access::crowds::handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments` | It read a thread's count of sleeps straight after a login, and failed once on a busy machine, where that low-priority thread had not slept again yet. It now waits for the count to rise | As strict: the count must still rise above the same reading, and the test holds no time limit |

@@ -15,7 +15,7 @@ only matters after five unlucky events in a row.
 | Larger models | Two elections with a member change do not finish ([checking-the-core](checking-the-core.md)) |
 | **Spell the race out** | 88 scripts run in 0.3 s, and each says why its rule exists |
 
-A [script](../crates/sim/src/script.rs) drives real cores one message at a time, under the simulator's oracle. Each of
+A [script](../crates/testing/sim/src/script.rs) drives real cores one message at a time, under the simulator's oracle. Each of
 these bugs was put in again at 649da01, and failed the test named.
 
 | bug | test | what then happens |
@@ -89,7 +89,7 @@ above its sender's, and a follower that took it stopped (072e86f). The rest were
 - A backup that was restored twice could take the same identity twice.
 
 `history` had one test of its own beside its policy, and relied on the seeds. Those check that no answer is wrong, but not
-when a node gives up or how often it asks. So we first wrote [tests](../crates/history/src/tests/cluster.rs) that set holes
+when a node gives up or how often it asks. So we first wrote [tests](../crates/log/history/src/tests/cluster.rs) that set holes
 up by hand on simulated time, and did not count the survivors without them.
 
 A hang counts as caught, which is wrong on an overloaded machine. At a load of 200 on 32 cores, mutants that other runs

@@ -57,7 +57,7 @@ peer was down, and lost 2,655 acknowledged commits. A right answer comes before 
 - **Only without a receipt** (4422512). After each sync, and before anyone is told of it, the node writes what the disk now
   holds to `/dev/shm`. A disk that holds as much at the next start votes at once.
 
-Share of simulated time without a commit, from `crates/sim/examples/availability.rs`: 50 seeds of five minutes a cell, the
+Share of simulated time without a commit, from `crates/testing/sim/examples/availability.rs`: 50 seeds of five minutes a cell, the
 same faults for each design. Every 10 s one member restarts for 1 s, or with chance 0.1 leaves for a minute. These rates are
 far above real ones, so only the comparison means anything. It was measured before the simulator had stores of its own.
 
@@ -105,7 +105,7 @@ last slot with its epoch.
 | A receipt older than the disk: the disk ran on another machine, was rolled back, and returned | The receipt fits, wrongly. But the other machine's boot surveyed, so enough peers saved its number, and boots that survey are numbered above any run of boots that do not. Every quorum has a member that exposes the disk |
 
 Taking out the survey, that numbering, the comparison, or the wait for the survey's end each fails a story in
-`crates/sim/tests/stories.rs`. Random seeds were another matter: with the survey taken out, 5,000 of them passed, because
+`crates/testing/sim/tests/stories.rs`. Random seeds were another matter: with the survey taken out, 5,000 of them passed, because
 the loss takes four faults in the right order. Seeds now draw those four as one fault, and seed 93 found it.
 
 ## A `chown` took every vote

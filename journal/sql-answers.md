@@ -1,6 +1,6 @@
 # When a session may answer, and what an ID names
 
-These were reasoned out, not measured. All are in d7a7abc, with tests in `crates/sql/tests/session` (06ab365).
+These were reasoned out, not measured. All are in d7a7abc, with tests in `crates/engines/rowstore/sql/tests/session` (06ab365).
 
 ## Answers that rest on unchosen data
 

@@ -9,7 +9,7 @@ use tokio::process::{Child, Command};
 use crate::clients::{CONNECTOR_J, PYTHON};
 use crate::support::*;
 
-const GUIDE: &str = include_str!("../../../../../../docs/lost-answers.md");
+const GUIDE: &str = include_str!("../../../../../../../docs/lost-answers.md");
 const RECIPES: [&str; 3] = ["asking", "one_round_trip", "by_key"];
 
 /// All the guide's code in `language`.

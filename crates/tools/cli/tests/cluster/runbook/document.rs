@@ -1,6 +1,6 @@
 //! The commands in docs/runbook.md, as they are written there.
 
-const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
+const RUNBOOK: &str = include_str!("../../../../../../docs/runbook.md");
 
 /// The text under one heading.
 pub struct Section(&'static str);

@@ -55,7 +55,8 @@ impl Site {
         fs::remove_dir_all(self.path(machine, "")).ok();
         SYSTEM_PATHS[..2].iter().for_each(|path| fs::create_dir_all(self.path(machine, path)).unwrap());
         symlink(BINARY, self.path(machine, "synod")).unwrap();
-        symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy"), self.path(machine, "deploy")).unwrap();
+        symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy"), self.path(machine, "deploy"))
+            .unwrap();
     }
 
     /// Puts fresh copies of the machine's part of `ledger/` at hand there.

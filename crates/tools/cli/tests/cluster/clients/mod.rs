@@ -4,7 +4,7 @@
 use crate::support::*;
 
 const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clients");
-const TRANSFER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/peers/transfer.lua");
+const TRANSFER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../bench/peers/transfer.lua");
 
 /// Debian's own, which sees Debian's Python packages whatever else is on the path.
 pub const PYTHON: &str = "/usr/bin/python3";
