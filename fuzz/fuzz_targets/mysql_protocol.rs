@@ -11,9 +11,11 @@ use std::time::Duration;
 use libfuzzer_sys::fuzz_target;
 use synod_config::{Config, Ports};
 use synod_fuzz::FIXTURE;
+use synod_mysql_protocol::{
+    AuthSwitch, Column, Done, Greeting, Prepared, RowFormat, ServerError, capability, command,
+};
 use synod_telemetry::Metrics;
 use synod_types::{ClusterId, MemberId};
-use synod_wire::{AuthSwitch, Column, Done, Greeting, Prepared, RowFormat, ServerError, capability, command};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -24,7 +26,7 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let mut config = Config::local(ClusterId(1), MemberId::new(1), 1, Ports(4400));
     (config.tls, config.users, config.database) = (None, Vec::new(), Some("d".into()));
     config.store.sql.set_port(0);
-    let server = synod_mysql::Server::bind(&config).unwrap();
+    let server = synod_sql_server::Server::bind(&config).unwrap();
     let address = server.address().unwrap();
     tokio::spawn(async {
         server.serve(FIXTURE.replica.clone(), &Metrics::new(), std::future::pending()).await

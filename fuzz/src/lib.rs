@@ -2,10 +2,12 @@
 
 use std::sync::LazyLock;
 
-use synod_replica::Replica;
-use synod_sql::{Column, ColumnType, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value};
-use synod_store::{Options, Store};
+use synod_rowstore::Replica;
+use synod_sql::{
+    Column, ColumnType, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value,
+};
 use synod_telemetry::Metrics;
+use synod_transactions::{Options, Store};
 use synod_types::Position;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use synod_wire::Value;
+use synod_mysql_protocol::Value;
 
 use crate::servers::{RetryingClient, Servers};
 use crate::tally::{Ledger, Outcome};

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use synod_wire::ServerError;
-use synod_wire::client::{Connection, Error, Options, Reply, Tls};
+use synod_mysql_protocol::ServerError;
+use synod_mysql_protocol::client::{Connection, Error, Options, Reply, Tls};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

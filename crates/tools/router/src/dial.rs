@@ -4,8 +4,8 @@
 use std::future::pending;
 use std::time::Duration;
 
+use synod_mysql_protocol::{Greeting, Inbox, Stream};
 use synod_types::{Epoch, MemberId};
-use synod_wire::{Greeting, Inbox, Stream};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -60,7 +60,7 @@ impl Router {
 
 async fn greeted_by_primary(address: &str) -> Option<(TcpStream, Vec<u8>)> {
     let socket = TcpStream::connect(address).await.ok()?;
-    synod_wire::tune(&socket).ok()?;
+    synod_mysql_protocol::tune(&socket).ok()?;
     let (mut stream, mut inbox) = (Stream::Plain(socket), Inbox::new(MAX_GREETING_BYTES));
     let greeting = loop {
         match inbox.next_packet().ok()? {

@@ -21,8 +21,8 @@ use std::time::Duration;
 use anyhow::Context;
 use synod_client::{Credentials, Identity};
 use synod_config::RouterConfig;
+use synod_mysql_protocol::ClientListener;
 use synod_telemetry::{Counter, Endpoints, Metrics};
-use synod_wire::ClientListener;
 use tokio::sync::{RwLock, Semaphore, watch};
 
 use crate::route::Route;

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_wire::{Outbox, PendingLogin, ServerError, hang_up};
+use synod_mysql_protocol::{Outbox, PendingLogin, ServerError, hang_up};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};

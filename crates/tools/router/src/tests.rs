@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use synod_client::View;
 use synod_config::{Peer, Ports};
+use synod_mysql_protocol::client::{Connection, Options};
+use synod_mysql_protocol::{Challenge, Greeting, Outbox, capability};
 use synod_types::{Epoch, MemberId, Membership};
-use synod_wire::client::{Connection, Options};
-use synod_wire::{Challenge, Greeting, Outbox, capability};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

@@ -1,8 +1,8 @@
 //! A small MySQL client, for Synod's own tools and tests. It also speaks to MariaDB.
 //!
 //! ```no_run
-//! # async fn example() -> Result<(), synod_wire::client::Error> {
-//! use synod_wire::client::{Connection, Options};
+//! # async fn example() -> Result<(), synod_mysql_protocol::client::Error> {
+//! use synod_mysql_protocol::client::{Connection, Options};
 //!
 //! let options = Options::new("127.0.0.1:4400", "root", "secret").database("bank");
 //! let mut connection = Connection::open(&options).await?;

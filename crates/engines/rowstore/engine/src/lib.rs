@@ -1,6 +1,6 @@
 //! The stand-in database as an engine of [`synod_runtime`], which does everything between it and the log.
 //!
-//! [`RowStore`] adapts [`synod_store`] to the runtime's traits, and `binlog` records what it sequences as
+//! [`RowStore`] adapts [`synod_transactions`] to the runtime's traits, and `binlog` records what it sequences as
 //! primary. [`Replica`] is the handle for the SQL layer.
 
 mod binlog;

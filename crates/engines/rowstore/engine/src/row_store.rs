@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use synod_config::{Config, Descriptors};
 use synod_runtime::{Closed, Engine, Fault, Term};
-use synod_store::{self as store, Options, Primary, PrimaryTerm, Store};
+use synod_transactions::{self as store, Options, Primary, PrimaryTerm, Store};
 use synod_types::{Batch, Epoch, Position, Tip, TxnId};
 
 use crate::binlog::FileBinlog;

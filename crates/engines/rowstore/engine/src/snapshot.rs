@@ -4,14 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use synod_runtime::{RangeDigest, RowRange, Sample, Snapshot, TableList};
-use synod_store::{Digest, Error, Key, KeyRange, Table};
+use synod_transactions::{Digest, Error, Key, KeyRange, Table};
 
 /// A row is shown up to this many characters.
 const SHOWN_CHARACTERS: usize = 1000;
 
 /// The row store at one position.
 #[derive(Clone)]
-pub struct RowSnapshot(pub(crate) synod_store::Snapshot);
+pub struct RowSnapshot(pub(crate) synod_transactions::Snapshot);
 
 impl RowSnapshot {
     fn locate(&self, range: &RowRange) -> io::Result<(Arc<Table>, KeyRange)> {

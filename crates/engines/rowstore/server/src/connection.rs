@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use synod_config::Access;
-use synod_sql::Session;
-use synod_wire::{
+use synod_mysql_protocol::{
     Challenge, Login, Malformed, Packet, PendingLogin, Reader, RowFormat, ServerError, capability, command,
 };
+use synod_sql::Session;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

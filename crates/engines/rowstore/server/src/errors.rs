@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use synod_wire::{Malformed, ServerError, TooLarge};
+use synod_mysql_protocol::{Malformed, ServerError, TooLarge};
 
 pub fn from_sql(error: &synod_sql::Error) -> ServerError {
     ServerError::new(error.code, error.state, &*error.message)

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use synod_mysql_protocol::{Inbox, Outbox, Packet, ServerError, Stream};
 use synod_sql::{Charge, Session};
-use synod_wire::{Inbox, Outbox, Packet, ServerError, Stream};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};

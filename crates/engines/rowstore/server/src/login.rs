@@ -7,11 +7,11 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use synod_config::Access;
-use synod_replica::Admission;
-use synod_sql::{SERVER_VERSION, Session};
-use synod_wire::{
+use synod_mysql_protocol::{
     AuthSwitch, Challenge, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Stream, capability,
 };
+use synod_rowstore::Admission;
+use synod_sql::{SERVER_VERSION, Session};
 use tokio::net::TcpStream;
 
 use crate::errors;

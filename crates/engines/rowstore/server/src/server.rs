@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_config::{Config, Descriptors, StoreConfig, User};
-use synod_replica::Replica;
+use synod_mysql_protocol::ClientListener;
+use synod_rowstore::Replica;
 use synod_sql::{Limits, Sessions};
 use synod_telemetry::Metrics;
-use synod_wire::ClientListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 

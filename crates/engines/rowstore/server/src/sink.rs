@@ -1,10 +1,10 @@
 //! Turns what a session says into packets.
 
-use synod_sql::{Column, ColumnType, Disconnected, Done, Error, Sink, Status, Value};
-use synod_wire::{
+use synod_mysql_protocol::{
     self as wire, BINARY, Prepared, PutField, RowFormat, UTF8MB4, capability, column_flag, column_type,
     status,
 };
+use synod_sql::{Column, ColumnType, Disconnected, Done, Error, Sink, Status, Value};
 
 use crate::errors;
 use crate::link::{End, Link};

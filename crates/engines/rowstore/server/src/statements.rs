@@ -3,8 +3,10 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
+use synod_mysql_protocol::{
+    self as wire, Execute, MAX_PACKET_BYTES, ParameterType, Reader, ServerError, ValueRef,
+};
 use synod_sql::{Charge, Prepared, Session, Value};
-use synod_wire::{self as wire, Execute, MAX_PACKET_BYTES, ParameterType, Reader, ServerError, ValueRef};
 
 use crate::errors;
 use crate::sink::AnswerWriter;

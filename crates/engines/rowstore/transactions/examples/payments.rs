@@ -1,15 +1,15 @@
 //! Measures the store alone: payments on a primary whose "log" chooses at once, and then the same
 //! log applied to a replica. No SQL, sockets or fsync of a log are in these figures.
 //!
-//! `cargo run --release -p synod-store --example payments -- [uniform|zipf|hot] [THREADS] [SECONDS]`
+//! `cargo run --release -p synod-transactions --example payments -- [uniform|zipf|hot] [THREADS] [SECONDS]`
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use synod_store::testing::Standalone;
-use synod_store::*;
+use synod_transactions::testing::Standalone;
+use synod_transactions::*;
 use synod_types::Batch;
 
 const ACCOUNTS: i64 = 1_000_000;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use synod_config::{Config, ConfigFile, RouterConfig};
-use synod_replica::Replica;
+use synod_rowstore::Replica;
 use synod_telemetry::{Metrics, logging};
 
 use crate::layout::PidFile;
@@ -58,7 +58,7 @@ pub fn store(args: Args) -> Result<()> {
     system::make_private(&config.store.dir);
     system::run(config.store.thread_count(), async {
         let (terminated, metrics) = (system::termination()?, Metrics::new());
-        let server = synod_mysql::Server::bind(&config)?;
+        let server = synod_sql_server::Server::bind(&config)?;
         let replica = Replica::start(&config, metrics.clone()).await?;
         let mut retired = Ok(());
         // Sessions stay open until the lease is handed over, so that every commit in flight is answered.

@@ -99,7 +99,7 @@ async fn relay(log: &Client, printed: &mut Position, end: Position) -> Result<()
 fn print(batch: &Batch, end: Position) -> Result<()> {
     let mut out = BufWriter::new(io::stdout().lock());
     for txn in batch.txns().take_while(|txn| txn.position <= end) {
-        writeln!(out, "{}", synod_store::record::to_json(txn)?)?;
+        writeln!(out, "{}", synod_transactions::record::to_json(txn)?)?;
     }
     Ok(out.flush()?)
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use synod_config::{Config, ConfigFile, Login, Ports, RouterConfig, Setting};
+use synod_mysql_protocol::client::{Connection, Options};
 use synod_types::MemberId;
-use synod_wire::client::{Connection, Options};
 use tokio::time::{sleep, timeout};
 
 use super::options::{ClusterOptions, parse_ports};
@@ -105,7 +105,7 @@ async fn ensure_database(address: &str, login: &Login) -> Result<()> {
         if !databases.iter().flatten().any(|name| *name == login.database) {
             connection.query(format!("CREATE DATABASE IF NOT EXISTS `{}`", login.database)).await?;
         }
-        Ok::<_, synod_wire::client::Error>(())
+        Ok::<_, synod_mysql_protocol::client::Error>(())
     };
     let deadline = Instant::now() + PATIENCE;
     loop {

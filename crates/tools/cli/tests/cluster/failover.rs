@@ -1,6 +1,6 @@
 //! Another member takes over from a primary that is killed, frozen or cut off, and nothing is lost.
 
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 
 use crate::support::*;
 

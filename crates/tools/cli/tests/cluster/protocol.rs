@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use synod_wire::client::{Connection, Error, Options, Tls};
-use synod_wire::{
+use synod_mysql_protocol::client::{Connection, Error, Options, Tls};
+use synod_mysql_protocol::{
     AuthSwitch, Done, Greeting, Inbox, Login, MAX_PACKET_BYTES, NATIVE_PASSWORD, Outbox, ServerError, Stream,
     Value, capability, command,
 };

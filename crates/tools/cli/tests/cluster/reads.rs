@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 
 use crate::support::*;
 

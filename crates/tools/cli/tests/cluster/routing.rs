@@ -1,7 +1,7 @@
 //! What sessions see when the primary changes, through the router and directly; and `synod load`.
 
 use serde_json::Value as Json;
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 use tokio::time::timeout;
 
 use crate::support::*;

@@ -4,8 +4,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, Rlimit, setrlimit};
+use synod_mysql_protocol::client::Connection;
 use synod_types::Position;
-use synod_wire::client::Connection;
 
 use crate::support::*;
 

@@ -25,7 +25,7 @@ async fn a_row_altered_behind_a_stores_back_is_named() {
     let member = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
     cluster.stop(store(member)).await;
     let altered =
-        synod_store::testing::tamper(&cluster.data(store(member)).join("engine"), DATABASE, "vault");
+        synod_transactions::testing::tamper(&cluster.data(store(member)).join("engine"), DATABASE, "vault");
     cluster.restart(store(member)).await;
     cluster.wait_until_settled().await;
 

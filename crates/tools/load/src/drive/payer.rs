@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use synod_wire::client::{Connection, Error};
+use synod_mysql_protocol::client::{Connection, Error};
 use tokio::time::sleep;
 
 use super::worker::{Due, Worker};

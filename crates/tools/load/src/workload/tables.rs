@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use synod_wire::Value;
+use synod_mysql_protocol::Value;
 
 use super::{Random, Workload};
 use crate::servers::{RetryingClient, Servers};

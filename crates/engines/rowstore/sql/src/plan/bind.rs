@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use synod_store::Table;
+use synod_transactions::Table;
 
 use super::expr::order_of_like;
 use super::types::{Class, Typed};

@@ -1,6 +1,6 @@
 //! Checks a `CREATE` statement and turns it into the store's terms.
 
-use synod_store::{Column, ColumnType, Decimal, Schema, Value as Stored};
+use synod_transactions::{Column, ColumnType, Decimal, Schema, Value as Stored};
 
 use super::rows::MAX_COLUMNS;
 use super::{NAME_COMPARISON, same_column};

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use synod_store::Value as Stored;
+use synod_transactions::Value as Stored;
 
 use super::types::Class;
 use crate::error::{Error, Result};

@@ -12,7 +12,7 @@ mod types;
 
 use std::sync::Arc;
 
-use synod_store::{Catalog, Table};
+use synod_transactions::{Catalog, Table};
 
 pub use bind::Slot;
 pub use define::{check_database_name, schema};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use synod_store::Table;
+use synod_transactions::Table;
 
 use super::bind::Binder;
 use super::types::Typed;

@@ -7,7 +7,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use synod_store::{Column, ColumnType, Direction, Key, KeyRange, Table, Value as Stored};
+use synod_transactions::{Column, ColumnType, Direction, Key, KeyRange, Table, Value as Stored};
 
 use super::{Expr, RowSelection, Scope};
 use crate::Value;
@@ -143,7 +143,7 @@ impl Part {
         match (self, column.kind) {
             (Self::Bytes(bytes), _) => Stored::Bytes(bytes.clone()),
             (&Self::Number(units), ColumnType::Decimal { scale, .. }) => {
-                Stored::Decimal(synod_store::Decimal { units, scale })
+                Stored::Decimal(synod_transactions::Decimal { units, scale })
             }
             (&Self::Number(units), _) => Stored::Int(units as i64),
         }

@@ -1,6 +1,6 @@
 //! The type of each expression, known before any row is read.
 
-use synod_store::Table;
+use synod_transactions::Table;
 
 use super::Expr;
 use crate::error::{Error, Result};
@@ -68,8 +68,8 @@ impl ColumnType {
         }
     }
 
-    pub(crate) fn stored(kind: synod_store::ColumnType) -> Self {
-        use synod_store::ColumnType as Stored;
+    pub(crate) fn stored(kind: synod_transactions::ColumnType) -> Self {
+        use synod_transactions::ColumnType as Stored;
         match kind {
             Stored::Int => Self::Int,
             Stored::BigInt => Self::BigInt,

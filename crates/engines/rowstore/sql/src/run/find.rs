@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use synod_store::{Direction, Row, Scan, Table, Transaction, Value as Stored};
+use synod_transactions::{Direction, Row, Scan, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::Output;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use synod_store::{Lock, Row, Scan, Table, Transaction, Value as Stored};
+use synod_transactions::{Lock, Row, Scan, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::find::{Sorter, matches};
@@ -78,7 +78,7 @@ impl Search<'_> {
             }
             self.first_pass = false;
         }
-        Err(synod_store::Error::Conflict.into())
+        Err(synod_transactions::Error::Conflict.into())
     }
 
     /// Gives `None` if the pass was torn.

@@ -14,7 +14,7 @@ pub use lock::{lock_rows, values_of};
 pub use output::Output;
 pub use write::{Counts, known_keys, write};
 
-use synod_store::Error as StoreError;
+use synod_transactions::Error as StoreError;
 
 use crate::Error;
 
@@ -49,7 +49,7 @@ impl From<StoreError> for Error {
 
 #[cfg(test)]
 mod tests {
-    use synod_store::Fault;
+    use synod_transactions::Fault;
 
     use super::*;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use synod_store::{Column, Key, Lock, Table, Transaction, Value as Stored};
+use synod_transactions::{Column, Key, Lock, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::find::{Cursor, Sorter, matches};

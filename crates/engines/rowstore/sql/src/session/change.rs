@@ -2,7 +2,7 @@
 
 use std::io::Write as _;
 
-use synod_store::{Error as StoreError, SchemaChange};
+use synod_transactions::{Error as StoreError, SchemaChange};
 use synod_types::Position;
 
 use super::transaction::{Open, State};

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_replica::WaitError;
-use synod_store::{Catalog, Error as StoreError};
+use synod_rowstore::WaitError;
+use synod_transactions::{Catalog, Error as StoreError};
 use synod_types::Position;
 
 use super::Session;

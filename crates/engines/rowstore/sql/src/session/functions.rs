@@ -1,6 +1,6 @@
 //! The functions that ask the session or the cluster, and `SET`, which tells the session.
 
-use synod_store::Error as StoreError;
+use synod_transactions::Error as StoreError;
 use synod_types::{Position, TxnId};
 use tokio::task::coop::consume_budget;
 

@@ -17,8 +17,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use synod_config::Access;
-use synod_replica::{Admission, Replica};
-use synod_store::{Catalog, Reservation};
+use synod_rowstore::{Admission, Replica};
+use synod_transactions::{Catalog, Reservation};
 use synod_types::Position;
 
 use failure::{RequestProgress, Stake};
@@ -262,7 +262,7 @@ impl Session {
         match (statement, &self.killed, &self.state) {
             (_, Some(why), _) => Err(why.clone()),
             (Statement::Rollback | Statement::Show(Show::Warnings), ..) => Ok(()),
-            _ if self.is_deposed() => Err(synod_store::Error::NotPrimary.into()),
+            _ if self.is_deposed() => Err(synod_transactions::Error::NotPrimary.into()),
             (Statement::Begin { .. } | Statement::Commit, ..) => Ok(()),
             (_, _, State::Doomed(why)) => Err(why.clone()),
             _ => Ok(()),

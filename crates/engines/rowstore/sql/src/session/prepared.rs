@@ -76,7 +76,10 @@ impl Session {
         Ok(Prepared { parsed, parameters, columns, database: self.database.clone(), _charge: charge })
     }
 
-    async fn catalog_for(&self, table: Option<&TableName<'_>>) -> std::sync::Arc<synod_store::Catalog> {
+    async fn catalog_for(
+        &self,
+        table: Option<&TableName<'_>>,
+    ) -> std::sync::Arc<synod_transactions::Catalog> {
         self.catalog_with(|catalog| {
             table.is_none_or(|table| self.context(catalog, None).table(table).is_ok())
         })

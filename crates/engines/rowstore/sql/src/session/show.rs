@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use synod_store::{Catalog, ColumnType as Stored, Table};
+use synod_transactions::{Catalog, ColumnType as Stored, Table};
 
 use super::{Call, Session};
 use crate::error::{Error, Result};

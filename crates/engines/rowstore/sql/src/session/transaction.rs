@@ -3,7 +3,7 @@
 //! An ID that the client has seen names exactly one transaction. It is spent when that transaction
 //! ends, however it ends, so a retry never commits under the ID of the attempt that failed.
 
-use synod_store::{Commit, Error as StoreError, Reservation, Transaction};
+use synod_transactions::{Commit, Error as StoreError, Reservation, Transaction};
 use synod_types::Position;
 
 use super::Session;

@@ -2,7 +2,7 @@
 //! trailing blanks dropped, and any other loss is an error.
 
 use bytes::Bytes;
-use synod_store::{BadValue, Column, ColumnType, Value as Stored};
+use synod_transactions::{BadValue, Column, ColumnType, Value as Stored};
 
 use super::number::leading_number;
 use super::{Number, Value, whole};
@@ -52,7 +52,7 @@ fn integer(number: Number) -> Option<Stored> {
 
 fn decimal(number: Number, scale: u8) -> Option<Stored> {
     let units = number.to_decimal()?.round(scale)?.units()?;
-    Some(Stored::Decimal(synod_store::Decimal { units, scale }))
+    Some(Stored::Decimal(synod_transactions::Decimal { units, scale }))
 }
 
 /// `CHAR` keeps no trailing blanks; the other text types keep those that they have room for.

@@ -140,13 +140,15 @@ impl<'a> From<&'a str> for Value<'a> {
     }
 }
 
-impl<'a> From<&'a synod_store::Value> for Value<'a> {
-    fn from(stored: &'a synod_store::Value) -> Self {
+impl<'a> From<&'a synod_transactions::Value> for Value<'a> {
+    fn from(stored: &'a synod_transactions::Value) -> Self {
         match stored {
-            synod_store::Value::Null => Self::Null,
-            synod_store::Value::Int(int) => Self::Int(*int),
-            synod_store::Value::Decimal(decimal) => Self::Decimal(Decimal::new(decimal.units, decimal.scale)),
-            synod_store::Value::Bytes(bytes) => Self::Bytes(Cow::Borrowed(bytes)),
+            synod_transactions::Value::Null => Self::Null,
+            synod_transactions::Value::Int(int) => Self::Int(*int),
+            synod_transactions::Value::Decimal(decimal) => {
+                Self::Decimal(Decimal::new(decimal.units, decimal.scale))
+            }
+            synod_transactions::Value::Bytes(bytes) => Self::Bytes(Cow::Borrowed(bytes)),
         }
     }
 }

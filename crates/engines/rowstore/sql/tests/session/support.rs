@@ -5,10 +5,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use synod_replica::Replica;
+use synod_rowstore::Replica;
 use synod_sql::{Column, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value};
-use synod_store::{Options, Store};
 use synod_telemetry::Metrics;
+use synod_transactions::{Options, Store};
 use tempfile::TempDir;
 use tokio::sync::watch;
 

@@ -5,8 +5,8 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use synod_store::testing::Standalone;
-use synod_store::*;
+use synod_transactions::testing::Standalone;
+use synod_transactions::*;
 use synod_types::{Batch, Position};
 
 pub fn column(name: &str, kind: ColumnType) -> Column {

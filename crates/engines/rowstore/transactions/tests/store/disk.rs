@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use synod_store::*;
+use synod_transactions::*;
 use synod_types::Epoch;
 use tempfile::TempDir;
 

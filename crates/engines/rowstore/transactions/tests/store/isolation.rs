@@ -3,7 +3,7 @@
 use std::pin::{Pin, pin};
 use std::time::Duration;
 
-use synod_store::*;
+use synod_transactions::*;
 
 use crate::bank::*;
 

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use synod_store::*;
+use synod_transactions::*;
 
 use crate::bank::*;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use synod_store::*;
+use synod_transactions::*;
 use synod_types::{Batch, Epoch, Position, TxnId};
 use tempfile::TempDir;
 

@@ -1,8 +1,8 @@
 //! Change records are a format that others read, and that outlives any one build.
 
 use serde_json::json;
-use synod_store::record::to_json;
-use synod_store::*;
+use synod_transactions::record::to_json;
+use synod_transactions::*;
 use synod_types::{Position, Txn, TxnId};
 
 use crate::bank::*;

@@ -1,6 +1,6 @@
 //! Applying the log: no gaps, no duplicates, and the same rows at the same position.
 
-use synod_store::*;
+use synod_transactions::*;
 use synod_types::{BatchBuilder, Epoch, Position};
 use tempfile::TempDir;
 

@@ -3,7 +3,7 @@
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::pin::pin;
 
-use synod_store::*;
+use synod_transactions::*;
 
 use crate::bank::*;
 

@@ -3,8 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use synod_store::testing::Standalone;
-use synod_store::*;
+use synod_transactions::testing::Standalone;
+use synod_transactions::*;
 use synod_types::{Epoch, TxnId};
 
 use crate::bank::*;

@@ -1,10 +1,10 @@
 //! A removal revokes the member's certificates, and nobody else's.
 
 use synod_client::Client;
+use synod_mysql_protocol::client::Connection;
 use synod_net::{Error, Listener};
 use synod_telemetry::Metrics;
 use synod_types::{Epoch, MemberId};
-use synod_wire::client::Connection;
 
 use super::*;
 

@@ -4,8 +4,8 @@ use std::os::unix::process::CommandExt;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, setrlimit};
-use synod_wire::client::Connection;
-use synod_wire::command;
+use synod_mysql_protocol::client::Connection;
+use synod_mysql_protocol::command;
 use tokio::net::TcpStream;
 
 use crate::support::*;

@@ -1,6 +1,6 @@
 //! Whatever a session holds counts against one budget, and is given back.
 
-use synod_wire::command;
+use synod_mysql_protocol::command;
 
 use super::{add_big_rows, ask, start};
 use crate::support::*;

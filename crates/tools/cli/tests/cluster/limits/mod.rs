@@ -7,7 +7,7 @@ mod time;
 mod users;
 
 use synod_config::{Access, User};
-use synod_wire::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options};
 
 use crate::sql::ask;
 use crate::support::*;

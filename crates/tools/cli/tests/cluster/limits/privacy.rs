@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use synod_wire::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options};
 
 use crate::support::*;
 

@@ -1,6 +1,6 @@
 //! No statement and no transaction lasts for ever, and none keeps the others waiting for a thread.
 
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 
 use super::{add_big_rows, ask, error_of, log_in, send, start, wait_for_processes};
 use crate::support::*;

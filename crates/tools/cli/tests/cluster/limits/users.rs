@@ -1,6 +1,6 @@
 //! What each kind of user may do, and to whom.
 
-use synod_wire::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options};
 use tokio::task::JoinSet;
 
 use super::{ask, log_in, start};

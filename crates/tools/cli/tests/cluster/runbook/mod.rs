@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use synod::layout::{Folder, edit};
 use synod_config::{RouterConfig, User};
+use synod_mysql_protocol::client::{Connection, Options};
 use synod_types::Position;
-use synod_wire::client::{Connection, Options};
 
 use self::document::Section;
 use self::site::Machine::{Member, Operator, Router};
@@ -203,7 +203,7 @@ async fn repairing_a_store_that_differs() {
     let member = scene.in_restart_order().await[0];
     site.cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM vault").await.unwrap();
     site.follow(Member(member), &repair[..1]).await;
-    synod_store::testing::tamper(
+    synod_transactions::testing::tamper(
         &site.path(Member(member), "/var/lib/synod/ledger/store/engine"),
         DATABASE,
         "vault",

@@ -1,6 +1,6 @@
 //! Isolation, anomaly by anomaly, under the names of Adya's thesis.
 
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 
 use super::ask;
 use super::story::*;

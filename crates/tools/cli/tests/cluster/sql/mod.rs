@@ -7,7 +7,7 @@ mod oracle;
 mod refusals;
 mod story;
 
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 
 /// The last statement's rows, as `1 10, 2 20`, or its count as `changed 1`; or else `error 1062`.
 pub async fn ask(session: &mut Connection, sql: &str) -> String {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use synod_wire::client::Connection;
+use synod_mysql_protocol::client::Connection;
 use tokio::task::JoinHandle;
 
 use super::ask;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use synod::remote::Remote;
 use synod_client::{Client, Credentials};
+use synod_mysql_protocol::client::{Connection, Options, Reply};
 use synod_types::{MemberId, Position};
-use synod_wire::client::{Connection, Options, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use synod_wire::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use synod_wire::Value;
-use synod_wire::client::{Connection, Error, Reply};
+use synod_mysql_protocol::Value;
+use synod_mysql_protocol::client::{Connection, Error, Reply};
 
 use super::random::Writer;
 use super::statement::Sql;

@@ -15,7 +15,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use futures_util::future::join_all;
-use synod_wire::client::{Connection, Options};
+use synod_mysql_protocol::client::{Connection, Options};
 use tokio::process::{Child, Command};
 
 use self::compare::Pair;

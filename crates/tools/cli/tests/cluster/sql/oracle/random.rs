@@ -4,7 +4,7 @@
 //! So filters are built so that they cannot fail, while selected and assigned values often do.
 
 use rand::prelude::*;
-use synod_wire::Value;
+use synod_mysql_protocol::Value;
 
 use super::statement::{Sql, sql};
 use super::tables::{Column, Kind, Table, decimal, string};

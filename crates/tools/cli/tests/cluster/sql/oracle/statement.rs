@@ -1,6 +1,6 @@
 //! A statement that can be sent either as text or as a prepared statement with parameters.
 
-use synod_wire::Value;
+use synod_mysql_protocol::Value;
 
 #[derive(Clone, Debug, Default)]
 pub struct Sql {

@@ -1,7 +1,7 @@
 //! Random tables, and values that crowd around the edges of their columns.
 
 use rand::prelude::*;
-use synod_wire::Value;
+use synod_mysql_protocol::Value;
 
 use super::statement::{Sql, sql};
 
