@@ -52,7 +52,7 @@ turn, two or three of each. The machine was shared, at load averages of 35 to 12
 | store port, likewise | | 87%, 70% |
 | SQL port, as many as it takes: 3,000 before, 900 after | 5% | 74%, 79% |
 
-On 32 quiet cores (f7ec31d; `bench/crowds --rounds 1 --cores 0-27 --crowd-cores 28-31`, three times, 10 s each) the cluster was
+On 32 quiet cores (7c5165d; `bench/crowds --rounds 1 --cores 0-27 --crowd-cores 28-31`, three times, 10 s each) the cluster was
 saturated at 95,000 to 104,000 payments a second. The run with no crowd always came first, on the emptiest tables.
 
 | crowd at the primary | share of the rate, in each run | p99, against 5.7 to 5.9 ms |

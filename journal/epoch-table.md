@@ -8,7 +8,7 @@ transactions committed.
 | option | |
 |---|---|
 | A file of its own, appended to | Ends the rewriting, but still grows, and still travels whole with every base. Not built |
-| Keep the last 1,024 rows, always | Built (b2ec2fb), and **unsafe**: see below |
+| Keep the last 1,024 rows, always | Built (2aa2bcc), and **unsafe**: see below |
 | **Keep 1,024 rows, and any more that a majority's stores have not flushed** | Stays |
 
 **Who returns from before the table is told so.** `Closing` has a third case, `Forgotten`, so no caller can take it for a position.

@@ -14,10 +14,10 @@ file lists those changes.
 | the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who does |
 | `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
 | `isolation::` in `crates/engines/rowstore/transactions/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
-| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the two-member one passes (924,945 states at e89dd79); the other was not run to its end again. Both are narrower than what was dropped, as the row says. 761b054 dropped a second model too, an election with an append and a power cut, which `make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member form catches that bug |
+| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the two-member one passes (924,945 states at dd4f748); the other was not run to its end again. Both are narrower than what was dropped, as the row says. 761b054 dropped a second model too, an election with an append and a power cut, which `make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member form catches that bug |
 | the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed forgot an epoch, until some drew a smaller table (below) |
 | `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)) |
-| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass. A second reviewer checked that mend (92b9974). Votes, appends, filling and checkpoints are all cut; a survey may still fetch the minority's log, as it must. But the surveys had 30 periods of their own, which doubled the limit for the first commit. The two now share the old 30, and 10,000 seeds pass. In 2,000 seeds, 313 of 601 such acts need the minority's answers |
+| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass. A second reviewer checked that mend (30fda4e). Votes, appends, filling and checkpoints are all cut; a survey may still fetch the minority's log, as it must. But the surveys had 30 periods of their own, which doubled the limit for the first commit. The two now share the old 30, and 10,000 seeds pass. In 2,000 seeds, 313 of 601 such acts need the minority's answers |
 | `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | Stricter: the story now has all four kinds of old disk, each with and without a reboot |
 | `faults`, seeds that set `log.rejoin=strict` | The setting is gone. Those seeds delete the receipt at every stop, which has the same effect. A power cut deletes it too, and so does every other rollback | As strict for the stops that the harness orders, and the draw is the same. A log node that exits by itself now keeps its receipt, where it used to survey; that is the new default's behaviour |
 | `every_crash_leaves_a_prefix_of_the_writes_and_the_vote` | Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write | Stricter: the assertion that no crash costs the vote now covers receipts too. Seeds and faults are the same |
@@ -27,12 +27,12 @@ file lists those changes.
 | `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | Stricter. Shrinking takes a little from larger clusters: in 2,000 seeds, changes among three or more voters went from 1,868 to 1,809, and those with fewer from 323 to 549. A loss that is put off is dropped when the chaos ends, so it cannot reach the later acts |
 | `sim`, the size of the epoch table | One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same | Slightly weaker as edited: a primary took `Forgotten` on trust, and so skipped its verdicts. It now demands as many later epochs as the table keeps. In 2,000 seeds that ends 3 tenures, against 1,289 that get verdicts |
 | `a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote` | `force` now takes the time of day, and the script passes one in 2065 | Stricter: with a time of zero it missed that kept members ignored a real forced epoch as implausible. Its steps and assertions are the same |
-| the Python in `crates/testing/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (f308725). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | As strict: parsed before and after, only `cluster.py` differs, in that argument |
+| the Python in `crates/testing/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (8f29974). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | As strict: parsed before and after, only `cluster.py` differs, in that argument |
 | `log/*` (the test engine, `mangled_batches`, `lease`, `strangers`), `advice` | They follow the client library and the new words: `send` is `append_unordered`, each append must now succeed, a second attachment is matched by type and not by text, the oversized frame is a plain string, and status says "sent" for "lent". Steps, timing and seeds are the same | Stricter: `append_unordered` posts just as `send` did, and an append that goes nowhere now fails the test. The frame is still a MiB. `rebuild` and `catch_up` changed only in names, a comment and the protocol's version |
 | `access::removal`: the store without its log node, the member that slept, and the new router | A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs | As strict: each file is deleted before its process starts, and `member remove` reloads no running process, so those too learn from the log alone. No assertion changed |
 | `access::crowds::handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments` | It read a thread's count of sleeps straight after a login, and failed once on a busy machine, where that low-priority thread had not slept again yet. It now waits for the count to rise | As strict: the count must still rise above the same reading, and the test holds no time limit |
 | `synod-faults`, and its stories | Only additions: four scenarios, and `--races`. What a seed or a story draws, does and checks is unchanged. The retry of a member change moved so that a scenario can use it, the preloaded library has one more knob, which seeds leave off, and plots no longer have the rate in their titles | As strict: the retry is the same line for line, with the same 60 s and 90 s. The knob has the same place in Rust and in C, and adds zero. Without `--races` the stories are drawn from the same list |
 | `forgotten_epochs::a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch` | It failed in about two runs of three, waiting for the returning store to be told that its epoch was forgotten. The store was told the true end of the epoch instead: the test had seen only one log node forget it, and had restarted both since. It now waits until both have. Its faults and assertions are the same | As strict: the test was wrong, since either answer is true. It only adds a wait for the case that it is named for, and that wait can fail |
-| `forgotten_epochs`, the script and the cluster test (5770c16) | Rows now go only once a majority's stores have flushed. The cluster test allowed 2,047 switchovers where it had allowed 1,025, and flushes every 200 ms. The script sets its stores' flushes, runs longer, and compared the returning member with another where it had used the true log | Weaker as edited. The cluster test now stops at 1,025 epochs and waits for the flush, and the script compares both members with the end of the true log |
+| `forgotten_epochs`, the script and the cluster test (320d9cd) | Rows now go only once a majority's stores have flushed. The cluster test allowed 2,047 switchovers where it had allowed 1,025, and flushes every 200 ms. The script sets its stores' flushes, runs longer, and compared the returning member with another where it had used the true log | Weaker as edited. The cluster test now stops at 1,025 epochs and waits for the flush, and the script compares both members with the end of the true log |
 | `scripts/planted` | The search for `CountInherited` starts at seed 106,000, not 44,000, because seeds play out differently. Three bugs were added | As strict: it must still find a seed that fails with the bug and passes without, and all nine are caught. Whether the simulator finds that bug as often as before is not known: it has been seen at 16666, 44922 and 106397, each time in another version |
 | `SimDisk` | It has no change times and no `sync_all`, which nothing uses any more. It has a memory, which a power cut clears | As strict: what a crash tears or loses is the same. Files overwritten in place leave no trace, as in the row on the plan of a seed |

@@ -21,7 +21,7 @@ that exits cannot trim. So the leader sends it no entries until it has room; to 
 obvious trigger, but 10% of 4 TB is hours at peak and 10% of a small disk is seconds. A rate that follows the headroom needs no
 trigger, and costs a roomy disk one comparison a commit. Without the floor, writes would crawl and never be refused.
 
-**Measured** once, at 99db85d, on a busy machine: three members on one 256 MiB file system, two stores killed, 10,000 payments
+**Measured** once, at 6922612, on a busy machine: three members on one 256 MiB file system, two stores killed, 10,000 payments
 a second offered.
 
 | second | 1-16 | 18 | 22 | 26 | 30 | 33-39 | 41 on |

@@ -6,10 +6,10 @@ would have had to grow on a parser of request lines. So each was rebuilt on the 
 
 | | library | lines before | after | verdict |
 |---|---|--:|--:|---|
-| HTTP (18a13ba) | `axum`, `hyper` | 123 | 127 | taken, but for the accept loop |
-| metrics (2362f2f) | `prometheus-client` | 291 | 271 | taken, but for the histogram |
-| plot (6a8a38e) | `plotters` | 141 | 103 | taken |
-| log queue (1acf0a6) | `tracing-appender` | 129 | 133 | removed again (cf85b06) |
+| HTTP (da2ee8e) | `axum`, `hyper` | 123 | 127 | taken, but for the accept loop |
+| metrics (81a18cd) | `prometheus-client` | 291 | 271 | taken, but for the histogram |
+| plot (764f3a9) | `plotters` | 141 | 103 | taken |
+| log queue (fe8aa61) | `tracing-appender` | 129 | 133 | removed again (d56f99a) |
 
 Lines exclude tests. **We expected them to halve, and they fell by a tenth.** Most of this code was our policy (bounds,
 names, rotation), which no library has. What we gain is that no code of ours parses a stranger's HTTP, or writes SVG or

@@ -46,7 +46,7 @@ the log's safety code, and fails on a survivor that [the list](../scripts/mutant
 | `segments`: format, scan and recovery | 243 | 22 | 177 | 44 |
 
 The code was changing meanwhile, so each row is of a different commit, up to 20d8fa3. We wrote tests for the survivors and
-ran them again at af4d47f, with the store's seat in `node`. Five more were killed after that run. The list then excused 52:
+ran them again at 918ae43, with the store's seat in `node`. Five more were killed after that run. The list then excused 52:
 boundaries of timers and soft limits, work done twice, sizes of reads, and code that only a planted bug reaches.
 
 These runs took about an hour in all on six cores of a busy machine. `make mutants SINCE=commit` tries only the lines
@@ -68,19 +68,19 @@ Copies, receipts, forced recovery, the bounded epoch table and the checks of a m
 
 | what, and at which commit | mutants | did not compile | caught, or hung | survived |
 |---|--:|--:|--:|--:|
-| `paxos`, lines changed from 20d8fa3 to f12309f | 230 | 17 | 183 | 30 |
+| `paxos`, lines changed from 20d8fa3 to 6f75724 | 230 | 17 | 183 | 30 |
 | `types`, likewise | 83 | 4 | 69 | 10 |
 | `storage`, likewise | 120 | 12 | 84 | 24 |
-| all of `history` at f12309f, with most of the tests of aca43fd | 287 | 51 | 208 | 28 |
-| all of `paxos` at eb4a05c, with tests for the first row's survivors | 946 | 111 | 789 | 46 |
-| `node`: the store's seat, at eb4a05c | 46 | 4 | 41 | 1 |
+| all of `history` at 6f75724, with most of the tests of cb59c07 | 287 | 51 | 208 | 28 |
+| all of `paxos` at ede9335, with tests for the first row's survivors | 946 | 111 | 789 | 46 |
+| `node`: the store's seat, at ede9335 | 46 | 4 | 41 | 1 |
 | `node`: `serve/outcome.rs`, by hand against one test on real processes | 7 | 2 | 5 | 0 |
 
 Each survivor was then run again and killed, or is among the 78 that the list now excuses, or was deleted with its code
-(8e3772b). That second run also took in the few lines of `types` and `history` that had changed by e89dd79.
+(ad09247). That second run also took in the few lines of `types` and `history` that had changed by dd4f748.
 
 Writing tests for the checks of a message's form turned up one gap. A piece could name a recovery forced in an epoch
-above its sender's, and a follower that took it stopped (072e86f). The rest were rules that no quick test held the code to:
+above its sender's, and a follower that took it stopped (ec88a45). The rest were rules that no quick test held the code to:
 
 - A survey could be answered before the asker's new boot was saved, and a late forced `Prepare` could excuse a later reboot.
 - Followers need never have been told that they may trim, and the leader's own store could be left out of what is needed.
@@ -111,7 +111,7 @@ makes that check itself.
 - The durations in `paxos/src/config.rs`, and the wording of messages.
 - The rest of `segments`, which includes its disks and so the memory that holds a receipt, and all of `node` but the store's
   seat. `serve/outcome.rs` needs running nodes, so it was mutated once and is not part of `make mutants`.
-- Nothing has been mutated since the renaming that followed e89dd79.
+- Nothing has been mutated since the renaming that followed dd4f748.
 - No single run has covered everything. The lines of `types`, `storage` and `segments` that have not changed since 20d8fa3
   were mutated only in the first round.
 - The tool does not swap one value for another of the same type, nor drop a statement. Most of the bugs in the first

@@ -39,13 +39,13 @@ A node takes over the highest promise and log of a majority of the other voters 
    leader A, is rolled back, and surveys C, D and E, who do not have the entry yet. Then C receives it. A counts A, B and
    C, but B has forgotten, and B, D and E can elect without it. Now a node answers a survey only after saving a witness of
    the new boot, and shows its witnesses with each vote, so C's vote cancels B's. Both were mended in 98006e7.
-3. **Two old disks of five vouched for each other** (reasoning, then a story; 96237f7). The simulator had lost only one
+3. **Two old disks of five vouched for each other** (reasoning, then a story; 112960b). The simulator had lost only one
    disk at a time. Now a member that is surveying itself counts only if *all* have answered. The price is that after a
    power cut of five machines, four are not enough.
 4. **A disk that knew no members skipped it,** as having nothing to forget. But it may be a snapshot from before the disk
    caught up and got its vote. Our first mend gave such a disk a new identity. That broke a `force` during which an empty
    member rebooted, so it surveys like any other.
-5. **It asked only the members in its own log,** who may all be gone (simulator; 7181b85). It now asks any stranger that speaks.
+5. **It asked only the members in its own log,** who may all be gone (simulator; 94a40bf). It now asks any stranger that speaks.
 
 ## When to survey
 
@@ -53,8 +53,8 @@ At first the survey was a setting, `rejoin = "strict"`, and off: with three memb
 others. We documented the fourth row above as a limit. Then a run on separate machines restored a block snapshot while a
 peer was down, and lost 2,655 acknowledged commits. A right answer comes before time, so the default had to change. We built two:
 
-- **Always** (98bbf14). Every start surveys.
-- **Only without a receipt** (4422512). After each sync, and before anyone is told of it, the node writes what the disk now
+- **Always** (5f8e3a7). Every start surveys.
+- **Only without a receipt** (16224ab). After each sync, and before anyone is told of it, the node writes what the disk now
   holds to `/dev/shm`. A disk that holds as much at the next start votes at once.
 
 Share of simulated time without a commit, from `crates/testing/sim/examples/availability.rs`: 50 seeds of five minutes a cell, the
@@ -112,7 +112,7 @@ the loss takes four faults in the right order. Seeds now draw those four as one 
 
 To notice files copied in place, the state recorded the change time of a file that was never written. A `chown -R` moves
 that too, and cost all members their votes at the next restart. The two cannot be told apart by time stamps. A copy in place
-is just a rollback, so that file went (7f8c5c3). One thing is lost: if *most* folders are overwritten in place and their
+is just a rollback, so that file went (64d1a52). One thing is lost: if *most* folders are overwritten in place and their
 machines rebooted, nothing stops the cluster from going on from the backup. We looked again for a way to have that back. `cp -a`
 restores the modification time and extended attributes, and a file whose name counts the boots would miss every backup from the same boot.
 Most disks going back is beyond the promise, and block snapshots always did it unseen, so it stays lost.
@@ -120,9 +120,9 @@ Most disks going back is beyond the promise, and block snapshots always did it u
 ## What no design reaches
 
 - **A machine whose memory goes back with its disk,** such as a virtual machine resumed from a snapshot. Its process never
-  restarts, so no rule for restarts helps. A peer that saw it further on exposes it (2a2bc45); if all of those are
+  restarts, so no rule for restarts helps. A peer that saw it further on exposes it (c80b4e4); if all of those are
   unreachable, commits can be lost. Here alone the receipt is weaker than surveying always: that would still catch a snapshot
   with memory which was taken while the log node was stopped.
 - **Most disks going back at once,** across a reboot. What they alone held is gone, and there may be nobody left to say so.
 - **The operator's word.** `synod member force` takes the kept disks as they are. Witnesses from before it count no more,
-  or a returning member could take the only voter's vote (simulator; 865c301).
+  or a returning member could take the only voter's vote (simulator; 82ad78d).
