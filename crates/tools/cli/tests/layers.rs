@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-/// A crate may depend on those in its own folder, and in the folders before it.
+/// A crate may depend on those in its own folder, and in the folders before it. Its tests may also use `testing`.
 const LAYERS: [&str; 6] = ["common", "log", "engines/runtime", "engines", "tools", "testing"];
 
 #[test]
@@ -23,7 +23,8 @@ fn no_crate_imports_one_from_a_later_layer() {
             if let (Some(own), Some(other)) =
                 (layer_of(&package["manifest_path"]), layer_of(&dependency["path"]))
             {
-                assert!(other <= own, "{} imports {}", package["name"], dependency["name"]);
+                let is_for_tests = dependency["kind"] == "dev" && LAYERS[other] == "testing";
+                assert!(other <= own || is_for_tests, "{} imports {}", package["name"], dependency["name"]);
                 imports += 1;
             }
         }
