@@ -104,3 +104,10 @@ open questions at the log node. Instead the client asks again, for twice as long
 once, so 200 sessions that kept reading one 20 MiB row took the store to a peak of 5.2 GB, with a budget of 1 GiB. A fixed
 limit on reads would slow the payments of every store whose rows are mostly on disk. So each read takes room for the largest
 row that the engine has ever held, out of 256 MiB. That costs nothing until a row exceeds 512 KiB. The peak is now 0.64 GB.
+
+## The cost at saturation
+
+Closed loop over 1,000 connections, on 32 cores that ran nothing else, in turn with 5b3795b, three runs each. At 7c5165d (30 s):
+98,000, 110,000 and 130,000 payments a second, against 123,000, 125,000 and 133,000. At 0e77eb4 (25 s, on a busier host): 95,000,
+99,000 and 116,000, against 92,000, 113,000 and 121,000. The ranges overlap, but both medians are about an eighth lower. That
+covers every change between those commits, not only these limits. At 30,000 a second p99 was 3.5 to 4.0 ms, against 3.5 to 4.3.
