@@ -4,17 +4,14 @@
 //! is seen, names its writer, and the checker never has to search for an order that explains a read.
 
 use serde::{Deserialize, Serialize};
+pub use synod_cluster::{Member, Position};
 
 use crate::promise::Promise;
 
 /// Microseconds since the recording began, on the one clock that all clients share.
 pub type Micros = u64;
-/// A transaction's dense index in the log.
-pub type Position = u64;
 /// The harness's own name for a transaction.
 pub type Mark = u64;
-/// A member's number, from 1.
-pub type Member = u8;
 
 /// From before a request was sent until after its answer came.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,13 +3,12 @@
 //! This crate was written from the documents alone. It links none of Synod's code, and speaks SQL through another
 //! project's client, so a misunderstanding in the system is not repeated here.
 //!
-//! - [`workload`] is the clients, which record a [`history`] of a [`target`];
-//! - [`cluster`] is a local cluster and the ways to hurt it, used by a seeded [`schedule`] or a named [`scenario`];
+//! - [`workload`] is the clients, which record a [`history`] of a cluster;
+//! - [`synod_cluster`] is a local cluster and the ways to hurt it, used by a seeded [`schedule`] or a named [`scenario`];
 //! - [`check`] judges the history against each [`promise`], and [`report`] writes the verdicts and a plot;
 //! - a [`trial`] does all that once, and a [`soak`] for many seeds.
 
 pub mod check;
-pub mod cluster;
 pub mod history;
 pub mod promise;
 pub mod recorder;
@@ -17,7 +16,6 @@ pub mod report;
 pub mod scenario;
 pub mod schedule;
 pub mod soak;
-pub mod target;
 pub mod trial;
 pub mod witness;
 pub mod workload;

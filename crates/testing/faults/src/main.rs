@@ -7,12 +7,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use synod_faults::cluster::{Knob, Rig, enter_namespaces};
+use synod_cluster::target::Target;
+use synod_cluster::{Knob, Rig, enter_namespaces};
 use synod_faults::report::Summary;
 use synod_faults::scenario::{self, Failure, Stage};
 use synod_faults::schedule::{self, Plan};
 use synod_faults::soak::soak;
-use synod_faults::target::Target;
 use synod_faults::trial::Trial;
 use synod_faults::witness::witness;
 

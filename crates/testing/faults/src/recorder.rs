@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use synod_cluster::wait_until;
 
 use crate::history::{Answer, History, Injection, Mark, Micros, Observation, Position, Span, Transaction};
 use crate::promise::Promise;
@@ -117,16 +118,4 @@ impl Recorder {
         let time = humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
         println!("{} {:8.3}s  {message}", &time[11..23], self.now() as f64 / 1e6);
     }
-}
-
-/// Polls `done` until it holds, or `patience` runs out.
-pub fn wait_until(patience: Duration, interval: Duration, mut done: impl FnMut() -> bool) -> bool {
-    let began = Instant::now();
-    while !done() {
-        if began.elapsed() > patience {
-            return false;
-        }
-        std::thread::sleep(interval);
-    }
-    true
 }

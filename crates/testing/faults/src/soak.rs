@@ -6,9 +6,9 @@ use std::process::Command;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use synod_cluster::command::end_with_thread;
 
 use crate::report::{SUMMARY_FILE, Summary};
-use crate::target::end_with_thread;
 
 /// The total, and the seeds that broke a promise or could not finish.
 #[derive(Default)]

@@ -4,8 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
+use synod_cluster::{Check, Cluster, Rig, Verdicts};
 
-use crate::cluster::{Cluster, Rig};
+use crate::promise::Promise;
 use crate::recorder::Recorder;
 use crate::report::{self, Summary};
 use crate::workload::{self, Context, Mix};
@@ -34,7 +35,7 @@ impl Trial<'_> {
         let dir = self.dir.canonicalize()?;
         let recorder = Arc::new(Recorder::default());
         recorder.say(&format!("{}: {:?}", self.title, self.rig));
-        let cluster = Cluster::create(&self.rig, &dir, &recorder)?;
+        let cluster = Cluster::create(&self.rig, &dir, recorded_by(recorder.clone()))?;
         let context = Context::new(cluster.target.clone(), recorder.clone());
         let finished = workload::record(&context, self.mix, self.seed, || disturb(&cluster, &context));
         drop(cluster);
@@ -50,6 +51,16 @@ impl Trial<'_> {
         finished.with_context(|| format!("the run could not finish. So far:\n{summary}"))?;
         Ok(summary)
     }
+}
+
+fn recorded_by(recorder: Arc<Recorder>) -> Verdicts {
+    Box::new(move |check, result| {
+        let promise = match check {
+            Check::Stops => Promise::Recovers,
+            Check::NoCrash => Promise::NoCrash,
+        };
+        recorder.observe(promise, result);
+    })
 }
 
 /// Makes an empty folder for results, clearing only what an earlier run left.

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use synod_cluster::target::Target;
+use synod_cluster::wait_until;
 
-use crate::recorder::{Recorder, wait_until};
+use crate::recorder::Recorder;
 use crate::report::{self, Summary};
-use crate::target::Target;
 use crate::trial::prepare_folder;
 use crate::workload::{self, Context, Mix};
 

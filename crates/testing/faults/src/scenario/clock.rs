@@ -1,9 +1,9 @@
 //! Every member's time of day jumps far beyond the day for which outcomes are kept, and comes back.
 
 use anyhow::Result;
+use synod_cluster::Knob;
 
 use super::{Stage, outgrow_retention};
-use crate::cluster::Knob;
 use crate::report::Summary;
 use crate::schedule::SMALL_RETENTION;
 use crate::workload::Mix;

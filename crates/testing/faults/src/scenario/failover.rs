@@ -7,11 +7,11 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use synod_cluster::network::{Condition, Rule};
+use synod_cluster::{Cluster, Process};
 
 use super::load::beside_load;
 use super::{LEASE, Stage, primary};
-use crate::cluster::network::{Condition, Rule};
-use crate::cluster::{Cluster, Process};
 use crate::history::longest_gap;
 use crate::promise::Promise;
 use crate::report::Summary;

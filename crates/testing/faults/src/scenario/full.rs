@@ -4,9 +4,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use synod_cluster::Process;
 
 use super::{Stage, primary};
-use crate::cluster::Process;
 use crate::promise::Promise;
 use crate::report::Summary;
 use crate::workload::session::{BUSY, Failure, Session};

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use serde::Deserialize;
+use synod_cluster::command::finish_or_interrupt;
 
 use crate::promise::Promise;
-use crate::target::finish_or_interrupt;
 use crate::workload::Context;
 
 /// Making this many takes a moment, which a scenario that runs sixty times can afford.

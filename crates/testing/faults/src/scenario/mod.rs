@@ -15,10 +15,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use synod_cluster::{Cluster, Rig, wait_until};
 
-use crate::cluster::{Cluster, Rig};
 use crate::history::Member;
-use crate::recorder::wait_until;
 use crate::report::Summary;
 use crate::trial::Trial;
 use crate::workload::{Context, HEALTH_PATIENCE, Mix, WRITE_PATIENCE};

@@ -9,15 +9,14 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use synod_cluster::network::{Condition, Rule};
+use synod_cluster::{Cluster, Knob, Process, Undo, wait_until};
 
 use super::load::beside_load;
 use super::pipeline::{Pipeline, prepare_many};
 use super::{LEASE, Stage, primary};
-use crate::cluster::network::{Condition, Rule};
-use crate::cluster::{Cluster, Knob, Process, Undo};
 use crate::history::{Key, Member, Read, Row, Table};
 use crate::promise::Promise;
-use crate::recorder::wait_until;
 use crate::report::Summary;
 use crate::workload::session::Session;
 use crate::workload::{Context, HEALTH_PATIENCE, Mix, schema};

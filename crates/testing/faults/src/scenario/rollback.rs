@@ -7,9 +7,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
+use synod_cluster::{Cluster, Process, disk};
 
 use super::{Stage, primary};
-use crate::cluster::{Cluster, Process, disk};
 use crate::report::Summary;
 use crate::workload::{Context, Mix};
 

@@ -7,11 +7,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use synod_cluster::{Cluster, Knob, Process, Undo, wait_until};
 
 use super::{Stage, outgrow_retention, primary};
-use crate::cluster::{Cluster, Knob, Process, Undo};
 use crate::history::Member;
-use crate::recorder::wait_until;
 use crate::report::Summary;
 use crate::schedule::MIDDLING_RETENTION;
 use crate::workload::{Context, HEALTH_PATIENCE, Mix};

@@ -8,11 +8,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
+use synod_cluster::{Cluster, Process};
 
 use super::load::beside_load;
 use super::pipeline::{Pipeline, prepare_many};
 use super::{Stage, primary};
-use crate::cluster::{Cluster, Process};
 use crate::history::{Answer, Member};
 use crate::promise::Promise;
 use crate::report::Summary;

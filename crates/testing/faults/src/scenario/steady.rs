@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use synod_cluster::network::{Condition, Rule};
+use synod_cluster::{Cluster, Knob, Process};
 
 use super::load::beside_load;
 use super::{Stage, primary};
-use crate::cluster::network::{Condition, Rule};
-use crate::cluster::{Cluster, Knob, Process};
 use crate::history::Member;
 use crate::promise::Promise;
 use crate::report::Summary;

@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use synod_cluster::disk::{self, Damage, Disk};
+use synod_cluster::network::{Condition, Rule};
+use synod_cluster::{Knob, Process};
 
 use super::inject::Injector;
 use super::{Kind, millis};
-use crate::cluster::disk::{self, Damage, Disk};
-use crate::cluster::network::{Condition, Rule};
-use crate::cluster::{Knob, Process};
 
 impl Injector<'_> {
     /// Damage may lie unnoticed in a healthy-looking member. So while it could, victims are swapped for members that

@@ -9,13 +9,12 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use synod_cluster::network::{Condition, Rule};
+use synod_cluster::{Cluster, Knob, Process, wait_until};
 
 use super::{Episode, Fault, Kind, Links, Parts, Plan, Who, millis};
-use crate::cluster::network::{Condition, Rule};
-use crate::cluster::{Cluster, Knob, Process};
 use crate::history::Member;
 use crate::promise::Promise;
-use crate::recorder::wait_until;
 use crate::workload::{Context, WRITE_PATIENCE};
 
 /// Runs each episode in turn, and stops early once the cluster fails to recover.

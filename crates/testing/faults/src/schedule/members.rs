@@ -3,10 +3,10 @@
 use std::process::Command;
 
 use anyhow::Result;
+use synod_cluster::Process;
 
 use super::Kind;
 use super::inject::Injector;
-use crate::cluster::Process;
 use crate::history::Member;
 use crate::promise::Promise;
 use crate::workload::COMMAND_PATIENCE;

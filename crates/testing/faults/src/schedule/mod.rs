@@ -12,10 +12,10 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use synod_cluster::disk::Damage;
+use synod_cluster::network::Condition;
 
 pub use self::inject::execute;
-use crate::cluster::disk::Damage;
-use crate::cluster::network::Condition;
 use crate::history::Member;
 use crate::workload::Mix;
 

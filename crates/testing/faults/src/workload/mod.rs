@@ -19,13 +19,15 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use synod_cluster::command::{Output, finish};
+use synod_cluster::target::Target;
+use synod_cluster::wait_until;
 
 use self::session::{Failure, Session};
 use self::writer::{Manner, Route};
 use crate::history::{Answer, Member, Position, Transaction};
 use crate::promise::Promise;
-use crate::recorder::{Recorder, wait_until};
-use crate::target::{Output, Target, finish};
+use crate::recorder::Recorder;
 
 /// How long a healed cluster gets to take a write. Generous, because this asks whether it does, not how soon.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use mysql::prelude::Queryable;
 use mysql::{Conn, OptsBuilder, Value};
+use synod_cluster::target::Target;
 
 use crate::history::Member;
-use crate::target::Target;
 
 /// Not the primary: not committed.
 pub const NOT_PRIMARY: u16 = 1290;

@@ -12,12 +12,12 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use serde::Deserialize;
 use serde_json::Value;
+use synod_cluster::command::drain;
+use synod_cluster::wait_until;
 
 use super::Context;
 use crate::history::{Change, Entry, Key, Member, Position, Row, Table, Tail};
 use crate::promise::Promise;
-use crate::recorder::wait_until;
-use crate::target::drain;
 
 /// Copies a member's log from `next` on, across its restarts, until `done` is content with the next position due.
 /// What the member has trimmed is skipped.

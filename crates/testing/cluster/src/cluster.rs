@@ -3,12 +3,6 @@
 //! `synod up` lays the cluster out. The harness then runs the processes itself, so that it sees each exit. Every
 //! fault is undone when the value that its method returns is dropped, so faults can overlap freely.
 
-pub mod disk;
-pub mod network;
-mod process;
-mod relay;
-mod shim;
-
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -17,14 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use self::disk::Disk;
-use self::network::{Network, Rule};
-pub use self::process::{Process, Supervisor};
-pub use self::shim::Knob;
-use self::shim::Shim;
-use crate::history::Member;
-use crate::recorder::Recorder;
-use crate::target::{Target, tool};
+use crate::command::tool;
+use crate::disk::Disk;
+use crate::network::{Network, Rule};
+use crate::shim::Shim;
+use crate::target::Target;
+use crate::{Knob, Member, Process, Supervisor, Verdicts, relay};
 
 /// Runs side by side each take a block of these ports, and hold the block by listening on its relay port.
 const PORTS: std::ops::Range<u16> = 12000..13950;
@@ -98,7 +90,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Makes a cluster in `run_dir/cluster`, and starts it. The processes' output goes into `run_dir`.
-    pub fn create(rig: &Rig, run_dir: &Path, recorder: &Arc<Recorder>) -> Result<Cluster> {
+    pub fn create(rig: &Rig, run_dir: &Path, verdicts: Verdicts) -> Result<Cluster> {
         let dir = run_dir.join("cluster");
         let (port, listener) = reserve_ports()?;
         let network = Network { rules: Arc::default(), filtered_from: rig.packets.then_some(port) };
@@ -113,7 +105,7 @@ impl Cluster {
             router: Some((Ipv4Addr::LOCALHOST, port).into()),
             members: Default::default(),
         });
-        let supervisor = Supervisor::start(rig.synod.clone(), dir.clone(), shim.clone(), recorder.clone());
+        let supervisor = Supervisor::start(rig.synod.clone(), dir.clone(), shim.clone(), verdicts);
         let cluster = Cluster { target, supervisor, rig: rig.clone(), dir, port, shim, network };
         cluster.lay_out()?;
         cluster.supervisor.adopt(&[Process::Router]);

@@ -13,8 +13,8 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::Process;
-use crate::target::{TOOL_PATIENCE, finish, tool};
+use crate::Process;
+use crate::command::{TOOL_PATIENCE, finish, tool};
 
 /// Sparse, and several times what a run writes.
 const IMAGE_BYTES: u64 = 2 << 30;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use super::Process;
-use crate::target::tool;
+use crate::Process;
+use crate::command::tool;
 
 /// What is wrong with one direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq)]

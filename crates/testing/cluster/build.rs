@@ -3,7 +3,7 @@
 use std::process::Command;
 
 fn main() {
-    let source = "src/cluster/shim.c";
+    let source = "src/shim.c";
     println!("cargo::rerun-if-changed={source}");
     let library = format!("{}/shim.so", std::env::var("OUT_DIR").expect("cargo sets OUT_DIR"));
     let status = Command::new("cc")

@@ -12,11 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use super::shim::Shim;
-use crate::history::Member;
-use crate::promise::Promise;
-use crate::recorder::{Recorder, wait_until};
-use crate::target::end_with_thread;
+use crate::command::end_with_thread;
+use crate::shim::Shim;
+use crate::{Member, wait_until};
 
 /// The wait before restarting a process that ended by itself, as a service manager would.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -87,6 +85,18 @@ impl fmt::Debug for Process {
     }
 }
 
+/// What a supervisor expects of its processes.
+#[derive(Clone, Copy, Debug)]
+pub enum Check {
+    /// A process ends when it is told to.
+    Stops,
+    /// A process never panics, and ends only when it is told to or has an excuse.
+    NoCrash,
+}
+
+/// Hears of every check that a supervisor makes, and of what was wrong if it failed.
+pub type Verdicts = Box<dyn Fn(Check, Result<(), String>) + Send + Sync>;
+
 #[derive(Default)]
 struct Slot {
     child: Option<Child>,
@@ -103,14 +113,14 @@ pub struct Supervisor {
     synod: PathBuf,
     dir: PathBuf,
     shim: Shim,
-    recorder: Arc<Recorder>,
+    verdicts: Verdicts,
     slots: Mutex<BTreeMap<Process, Slot>>,
 }
 
 impl Supervisor {
     /// Starts supervising nothing yet.
-    pub fn start(synod: PathBuf, dir: PathBuf, shim: Shim, recorder: Arc<Recorder>) -> Arc<Supervisor> {
-        let supervisor = Arc::new(Supervisor { synod, dir, shim, recorder, slots: Mutex::default() });
+    pub(crate) fn start(synod: PathBuf, dir: PathBuf, shim: Shim, verdicts: Verdicts) -> Arc<Supervisor> {
+        let supervisor = Arc::new(Supervisor { synod, dir, shim, verdicts, slots: Mutex::default() });
         let weak: Weak<Supervisor> = Arc::downgrade(&supervisor);
         // One thread starts every process, because a process ends with the thread that started it.
         std::thread::spawn(move || {
@@ -133,10 +143,7 @@ impl Supervisor {
         let gone =
             || self.slots.lock().iter().all(|(p, slot)| !processes.contains(p) || slot.child.is_none());
         let stopped = wait_until(STOP_PATIENCE, Duration::from_millis(1), gone);
-        if !self
-            .recorder
-            .require(Promise::Recovers, stopped, || format!("{processes:?} ignore signal {signal}"))
-        {
+        if !self.require(Check::Stops, stopped, || format!("{processes:?} ignore signal {signal}")) {
             self.signal(processes, libc::SIGKILL);
         }
     }
@@ -188,8 +195,13 @@ impl Supervisor {
             let output = self.output(process);
             let panic =
                 output.find("panicked").map(|at| output[at..].lines().take(2).collect::<Vec<_>>().join(" "));
-            self.recorder.require(Promise::NoCrash, panic.is_none(), || format!("{process:?} {panic:?}"));
+            self.require(Check::NoCrash, panic.is_none(), || format!("{process:?} {panic:?}"));
         }
+    }
+
+    fn require(&self, check: Check, held: bool, failure: impl FnOnce() -> String) -> bool {
+        (self.verdicts)(check, if held { Ok(()) } else { Err(failure()) });
+        held
     }
 
     fn update(&self, processes: &[Process], mut change: impl FnMut(&mut Slot)) {
@@ -213,10 +225,7 @@ impl Supervisor {
                 && slot.not_before.is_none_or(|time| time < Instant::now())
             {
                 slot.not_before = Some(Instant::now() + RESTART_DELAY);
-                slot.child = self
-                    .spawn(process)
-                    .inspect_err(|e| self.recorder.say(&format!("{process:?}: {e:#}")))
-                    .ok();
+                slot.child = self.spawn(process).inspect_err(|e| println!("{process:?}: {e:#}")).ok();
             }
         }
     }
@@ -226,7 +235,7 @@ impl Supervisor {
             && (status.success() || matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM)));
         let excused =
             slot.excuses > 0 && (status.code() == Some(1) || status.signal() == Some(libc::SIGKILL));
-        self.recorder.require(Promise::NoCrash, asked || excused, || {
+        self.require(Check::NoCrash, asked || excused, || {
             format!(
                 "{process:?} ended with {status}: {}",
                 self.output(process).lines().last().unwrap_or_default()
