@@ -26,14 +26,14 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub enum Event {
     /// This database is the primary, and no longer [stands](Reporter::stand).
     Granted(Lease),
-    /// Everything up to a position is committed. Also sent when only `successor` has changed.
+    /// Everything up to a position is committed. Also sent when only `successor_applied` has changed.
     Chosen {
         /// The lease's epoch.
         epoch: Epoch,
         /// The last position chosen.
         through: Position,
         /// What the best successor has applied. Stay within a fraction of a lease period of it.
-        successor: Option<Position>,
+        successor_applied: Option<Position>,
     },
     /// One send added nothing. This is no verdict on its transactions: wait for `Closed`.
     TurnedAway {
@@ -194,7 +194,9 @@ impl Attachment {
                 return Ok(None);
             }
             ToStore::Granted { epoch, tip } => Event::Granted(Lease::new(self.reporter(), epoch, tip)),
-            ToStore::Chosen { epoch, through, successor } => Event::Chosen { epoch, through, successor },
+            ToStore::Chosen { epoch, through, successor_applied } => {
+                Event::Chosen { epoch, through, successor_applied }
+            }
             ToStore::TurnedAway { epoch, after, through, reason } => {
                 Event::TurnedAway { epoch, after, through, reason }
             }

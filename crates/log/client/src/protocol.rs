@@ -81,7 +81,7 @@ pub enum ToStore {
     Attached { attachment: u64, lease: Duration },
     AlreadyAttached,
     Granted { epoch: Epoch, tip: Tip },
-    Chosen { epoch: Epoch, through: Position, successor: Option<Position> },
+    Chosen { epoch: Epoch, through: Position, successor_applied: Option<Position> },
     TurnedAway { epoch: Epoch, after: Position, through: Position, reason: TurnedAway },
     Fence { question: u64, id: TxnId, user: Option<String> },
     HandOver { epoch: Epoch },

@@ -33,20 +33,20 @@ impl Pacer {
         Self { period, marks: VecDeque::new(), horizon: start, successor: None }
     }
 
-    pub fn observe(&mut self, now: Instant, chosen: Position, successor: Option<Position>) {
+    pub fn observe(&mut self, now: Instant, chosen: Position, successor_applied: Option<Position>) {
         let is_due = |&(at, marked): &(Instant, Position)| {
             chosen > marked && now - at >= self.period / MARKS_PER_PERIOD
         };
         if self.marks.back().is_none_or(is_due) {
             self.marks.push_back((now, chosen));
         }
-        if self.successor.map(|(applied, _)| applied) != successor {
-            self.successor = successor.map(|applied| (applied, now));
+        if self.successor.map(|(applied, _)| applied) != successor_applied {
+            self.successor = successor_applied.map(|applied| (applied, now));
         }
         while let Some(&(at, marked)) = self.marks.front() {
             if now - at > self.period {
                 self.horizon = marked;
-            } else if successor.is_none_or(|applied| applied < marked) {
+            } else if successor_applied.is_none_or(|applied| applied < marked) {
                 break;
             }
             self.marks.pop_front();

@@ -213,8 +213,8 @@ impl<'a, E: Engine> Pipeline<'a, E> {
 
     fn handle(&mut self, event: Event) -> Result<Option<Ending>, Interruption> {
         match event {
-            Event::Chosen { epoch, through, successor } if epoch == self.lease.epoch() => {
-                self.handle_chosen(through, successor)?;
+            Event::Chosen { epoch, through, successor_applied } if epoch == self.lease.epoch() => {
+                self.handle_chosen(through, successor_applied)?;
             }
             Event::Fence(fence) => {
                 if let Some(position) = self.term.fence(fence.id(), fence.user()) {
@@ -237,7 +237,11 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         Ok(None)
     }
 
-    fn handle_chosen(&mut self, through: Position, successor: Option<Position>) -> Result<(), Interruption> {
+    fn handle_chosen(
+        &mut self,
+        through: Position,
+        successor_applied: Option<Position>,
+    ) -> Result<(), Interruption> {
         if through > self.chosen {
             self.term.chosen(through)?;
             self.chosen = through;
@@ -248,7 +252,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             self.quickest_round = self.quickest_round.min(now - sent.at);
             self.supervisor.counters.commit_time.observe_durations(now - sent.at, sent.count);
         }
-        self.pacer.observe(now, self.chosen, successor);
+        self.pacer.observe(now, self.chosen, successor_applied);
         self.pace(now);
         Ok(())
     }

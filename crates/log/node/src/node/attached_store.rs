@@ -165,7 +165,11 @@ impl AttachedStore {
             };
             let news = (closed.unwrap_or(core.base().tip.position), core.successor_applied(now));
             if news != told
-                && self.send_unless_backlogged(&ToStore::Chosen { epoch, through: news.0, successor: news.1 })
+                && self.send_unless_backlogged(&ToStore::Chosen {
+                    epoch,
+                    through: news.0,
+                    successor_applied: news.1,
+                })
             {
                 self.term.iter_mut().for_each(|term| term.told = news);
             }
