@@ -29,7 +29,7 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let server = synod_sql_server::Server::bind(&config).unwrap();
     let address = server.address().unwrap();
     tokio::spawn(async {
-        server.serve(FIXTURE.replica.clone(), &Metrics::new(), std::future::pending()).await
+        server.serve(FIXTURE.runtime.clone(), &Metrics::new(), std::future::pending()).await
     });
     address
 });
@@ -37,7 +37,7 @@ static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
 fuzz_target!(|input: &[u8]| {
     let Some((&help, rest)) = input.split_first() else { return };
     decode_as_answer(rest);
-    FIXTURE.runtime.block_on(async {
+    FIXTURE.tokio_runtime.block_on(async {
         FIXTURE.tidy().await;
         let mut socket = TcpStream::connect(*SERVER).await.unwrap();
         let (mut from_server, mut to_server) = socket.split();

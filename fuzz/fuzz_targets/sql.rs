@@ -13,7 +13,7 @@ use synod_sql::{Session, Value};
 const PATIENCE: Duration = Duration::from_millis(100);
 
 fuzz_target!(|input: &[u8]| {
-    FIXTURE.runtime.block_on(async {
+    FIXTURE.tokio_runtime.block_on(async {
         FIXTURE.tidy().await;
         let mut session = FIXTURE.session();
         let script = async {

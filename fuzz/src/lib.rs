@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use synod_rowstore::Replica;
+use synod_rowstore::RowRuntime;
 use synod_sql::{
     Column, ColumnType, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value,
 };
@@ -21,8 +21,8 @@ const SCHEMA: &str = "CREATE DATABASE d; USE d;
 /// A primary whose commits are chosen at once.
 pub struct Fixture {
     /// One thread, so that an input does the same each time.
-    pub runtime: Runtime,
-    pub replica: Replica,
+    pub tokio_runtime: Runtime,
+    pub runtime: RowRuntime,
     pub store: Store,
     sessions: Sessions,
     /// The position at which the store last held just [`SCHEMA`].
@@ -30,16 +30,16 @@ pub struct Fixture {
 }
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let tokio_runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let store = Store::open(&tempfile::tempdir().unwrap().keep(), Options::default()).unwrap();
-    let replica = runtime.block_on(async { Replica::solo(store.clone()) });
+    let runtime = tokio_runtime.block_on(async { RowRuntime::solo(store.clone()) });
     let sessions = Sessions::new(Limits::default(), &Metrics::new());
-    Fixture { runtime, replica, store, sessions, tidy_at: Mutex::default() }
+    Fixture { tokio_runtime, runtime, store, sessions, tidy_at: Mutex::default() }
 });
 
 impl Fixture {
     pub fn session(&self) -> Session {
-        Session::open(self.replica.clone(), self.replica.admit().unwrap(), Login::default(), &self.sessions)
+        Session::open(self.runtime.clone(), self.runtime.admit().unwrap(), Login::default(), &self.sessions)
     }
 
     /// Undoes whatever the last input committed. That this works shows that it left no lock behind.

@@ -87,7 +87,7 @@ pub async fn run(
 
 async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> Option<Connection> {
     let mut link = new_link(socket);
-    let Ok(admission) = shared.replica.admit() else {
+    let Ok(admission) = shared.runtime.admit() else {
         link.outbox.packet(|out| errors::recovering().encode(out));
         return link.close(End::Answered).await;
     };

@@ -89,7 +89,7 @@ impl Client {
         let (user, host) = (login.user.into(), self.host.to_string());
         let who = synod_sql::Login { user, access, host, connection_id: self.id };
         let mut session =
-            Session::open(self.shared.replica.clone(), self.admission.clone(), who, &self.shared.sessions);
+            Session::open(self.shared.runtime.clone(), self.admission.clone(), who, &self.shared.sessions);
         link.attach(&session);
         if let Some(database) = &login.database {
             session.use_database(database.as_bytes()).await.map_err(|error| errors::from_sql(&error))?;

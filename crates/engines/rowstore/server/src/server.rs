@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use synod_config::{Config, Descriptors, StoreConfig, User};
 use synod_mysql_protocol::ClientListener;
-use synod_rowstore::Replica;
+use synod_rowstore::RowRuntime;
 use synod_sql::{Limits, Sessions};
 use synod_telemetry::Metrics;
 use tokio::sync::Semaphore;
@@ -41,7 +41,7 @@ pub struct Server {
 }
 
 pub(crate) struct Shared {
-    pub replica: Replica,
+    pub runtime: RowRuntime,
     pub tls: Option<tls::Handshaker>,
     pub require_tls: bool,
     /// Who may log in. If the list is empty anyone may, which the configuration allows only on loopback.
@@ -74,10 +74,10 @@ impl Server {
         self.listener.address()
     }
 
-    /// Serves clients until `shutdown`, which should come after the replica has ended its sessions.
-    pub async fn serve(self, replica: Replica, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
+    /// Serves clients until `shutdown`, which should come after the runtime has ended its sessions.
+    pub async fn serve(self, runtime: RowRuntime, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
         let Self { listener, config } = self;
-        let tls = replica.credentials().and_then(|it| it.server_certificate()).map(tls::Handshaker::start);
+        let tls = runtime.credentials().and_then(|it| it.server_certificate()).map(tls::Handshaker::start);
         let descriptors = Descriptors::of_this_process();
         let mut listener = listener.with_max_pending(descriptors.logins);
         let limit = config.store.max_connections.min(descriptors.sessions).min(u32::MAX as usize);
@@ -93,7 +93,7 @@ impl Server {
             (limit - free.available_permits()) as f64
         });
         let shared = Arc::new(Shared {
-            replica,
+            runtime,
             tls,
             require_tls: config.store.require_tls,
             users: config.users,

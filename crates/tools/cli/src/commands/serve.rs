@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use synod_config::{Config, ConfigFile, RouterConfig};
-use synod_rowstore::Replica;
+use synod_rowstore::RowRuntime;
 use synod_telemetry::{Metrics, logging};
 
 use crate::layout::PidFile;
@@ -59,16 +59,16 @@ pub fn store(args: Args) -> Result<()> {
     system::run(config.store.thread_count(), async {
         let (terminated, metrics) = (system::termination()?, Metrics::new());
         let server = synod_sql_server::Server::bind(&config)?;
-        let replica = Replica::start(&config, metrics.clone()).await?;
+        let runtime = RowRuntime::start(&config, metrics.clone()).await?;
         let mut retired = Ok(());
         // Sessions stay open until the lease is handed over, so that every commit in flight is answered.
         let retire = async {
             terminated.await;
-            retired = replica.shut_down().await;
+            retired = runtime.shut_down().await;
         };
         tokio::select! {
-            () = server.serve(replica.clone(), &metrics, retire) => Ok(retired?),
-            failure = replica.failed() => Err(failure.into()),
+            () = server.serve(runtime.clone(), &metrics, retire) => Ok(retired?),
+            failure = runtime.failed() => Err(failure.into()),
         }
     })
 }

@@ -43,7 +43,7 @@ impl Session {
         if wanted == Position(0) || self.admission.engine().position() >= wanted {
             return Ok(());
         }
-        let reached = self.replica.wait_position(wanted, self.variables.wait);
+        let reached = self.runtime.wait_position(wanted, self.variables.wait);
         self.while_in_role(reached, || {
             format!("this member is at position {}, not yet {wanted}", self.admission.engine().position())
         })
@@ -57,7 +57,7 @@ impl Session {
 
     async fn wait_latest(&self) -> Result<()> {
         let least = if self.admission.primary().is_some() { PRIMARY_ROUND } else { Duration::ZERO };
-        let confirmed = self.replica.wait_latest(self.variables.wait.max(least));
+        let confirmed = self.runtime.wait_latest(self.variables.wait.max(least));
         self.while_in_role(confirmed, || "no majority has confirmed that this member is up to date".into())
             .await
     }

@@ -69,7 +69,7 @@ impl Session {
         let id = quote(&id.text())
             .parse()
             .map_err(|why| Error::bad_arguments(&format!("synod_txn_status: {why}")))?;
-        Ok(self.replica.outcome(id, self.login().confined_to(), self.variables.wait).await.to_string().into())
+        Ok(self.runtime.outcome(id, self.login().confined_to(), self.variables.wait).await.to_string().into())
     }
 
     /// Applies all the settings or none. Returns the position of the commit, if it caused one.

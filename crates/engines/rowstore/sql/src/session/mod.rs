@@ -17,7 +17,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use synod_config::Access;
-use synod_rowstore::{Admission, Replica};
+use synod_rowstore::{Admission, RowRuntime};
 use synod_transactions::{Catalog, Reservation};
 use synod_types::Position;
 
@@ -68,7 +68,7 @@ impl Login {
 ///
 /// Let each call run to its end, or else drop the session.
 pub struct Session {
-    replica: Replica,
+    runtime: RowRuntime,
     admission: Admission,
     /// The store's catalog as last seen. Without this copy, all sessions would share a lock for every
     /// statement.
@@ -99,11 +99,11 @@ struct Call<'c, S> {
 
 impl Session {
     /// Starts a session in the role that `admission` was admitted to.
-    pub fn open(replica: Replica, admission: Admission, login: Login, sessions: &Sessions) -> Self {
+    pub fn open(runtime: RowRuntime, admission: Admission, login: Login, sessions: &Sessions) -> Self {
         Self {
             variables: Variables::new(admission.primary().is_some()),
             catalog: admission.engine().catalog(),
-            replica,
+            runtime,
             admission,
             registration: sessions.register(login),
             database: None,
@@ -274,7 +274,7 @@ impl Session {
         let progress = std::mem::take(&mut self.progress);
         let Err(mut error) = result else { return };
         if error.code == Error::NOT_PRIMARY {
-            let primary = self.replica.primary().filter(|primary| primary.member != self.replica.member());
+            let primary = self.runtime.primary().filter(|primary| primary.member != self.runtime.member());
             if let Some(primary) = primary {
                 error = Error::not_primary(&format!(
                     "the primary is member {} at {}",

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use synod_rowstore::Replica;
+use synod_rowstore::RowRuntime;
 use synod_sql::{Column, Disconnected, Done, Error, Limits, Login, Session, Sessions, Sink, Status, Value};
 use synod_telemetry::Metrics;
 use synod_transactions::{Options, Store};
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 
 pub struct Server {
-    pub replica: Replica,
+    pub runtime: RowRuntime,
     pub sessions: Sessions,
     ids: AtomicU32,
     store: Store,
@@ -30,9 +30,9 @@ impl Server {
     pub async fn with(limits: Limits) -> Self {
         let (folder, (gate, open)) = (TempDir::new().unwrap(), watch::channel(true));
         let store = Store::open(folder.path(), Options::default()).unwrap();
-        let replica = Replica::solo_with_gate(store.clone(), open);
+        let runtime = RowRuntime::solo_with_gate(store.clone(), open);
         let sessions = Sessions::new(limits, &Metrics::new());
-        let server = Self { replica, sessions, ids: AtomicU32::new(1), store, gate, _folder: folder };
+        let server = Self { runtime, sessions, ids: AtomicU32::new(1), store, gate, _folder: folder };
         let schema = "CREATE DATABASE bank; USE bank; CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL)";
         server
             .login()
@@ -43,8 +43,8 @@ impl Server {
 
     fn login(&self) -> Client {
         let session = Session::open(
-            self.replica.clone(),
-            self.replica.admit().unwrap(),
+            self.runtime.clone(),
+            self.runtime.admit().unwrap(),
             Login { connection_id: self.ids.fetch_add(1, Relaxed), ..Login::default() },
             &self.sessions,
         );
@@ -68,7 +68,7 @@ impl Server {
 
     /// Refuses whatever is not chosen.
     pub async fn depose(&self) {
-        self.replica.shut_down().await.unwrap();
+        self.runtime.shut_down().await.unwrap();
     }
 }
 
