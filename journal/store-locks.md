@@ -38,7 +38,7 @@ no update is lost. The check is made at the write, not at the lock, so `FOR UPDA
 sequencer can refuse a commit to a table that has been dropped. Metadata locks were the alternative (not built): one
 idle transaction would then block a `DROP`, and every payment queued behind it.
 
-**No timer per commit.** A commit's patience starts only when its primary is deposed, which the lease bounds.
+**No timer per commit.** A commit's timeout starts only when its primary is deposed, which the lease bounds.
 
 **How we know that the tests can fail.** At 41a662a ten lines were broken by hand, one at a time: evicting unwritten
 rows, taking a snapshot without waiting, missing a delete, publishing a whole batch when half was chosen, and so on. Each

@@ -20,7 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 /// An input may ask to wait for a position that never comes.
-const PATIENCE: Duration = Duration::from_millis(200);
+const TIMEOUT: Duration = Duration::from_millis(200);
 
 static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let mut config = Config::local(ClusterId(1), MemberId::new(1), 1, Ports(4400));
@@ -44,7 +44,7 @@ fuzz_target!(|input: &[u8]| {
         let send =
             async { to_server.write_all(&conversation(help, rest)).await.and(to_server.shutdown().await) };
         let receive = async { tokio::io::copy(&mut from_server, &mut tokio::io::sink()).await };
-        tokio::time::timeout(PATIENCE, async { tokio::join!(send, receive) }).await.ok();
+        tokio::time::timeout(TIMEOUT, async { tokio::join!(send, receive) }).await.ok();
     });
 });
 

@@ -10,7 +10,7 @@ use synod_fuzz::{Answers, FIXTURE};
 use synod_sql::{Session, Value};
 
 /// An input may ask to wait for a position that never comes.
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 
 fuzz_target!(|input: &[u8]| {
     FIXTURE.tokio_runtime.block_on(async {
@@ -23,7 +23,7 @@ fuzz_target!(|input: &[u8]| {
                 run(&mut session, line).await;
             }
         };
-        tokio::time::timeout(PATIENCE, script).await.ok();
+        tokio::time::timeout(TIMEOUT, script).await.ok();
     });
 });
 

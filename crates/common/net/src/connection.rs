@@ -54,7 +54,7 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
 }
 
-/// Makes the kernel end the connection once sent bytes have gone unacknowledged for `patience`.
-pub(crate) fn set_patience(socket: &TcpStream, patience: Duration) -> io::Result<()> {
-    SockRef::from(socket).set_tcp_user_timeout(Some(patience))
+/// Makes the kernel end the connection once sent bytes have gone unacknowledged for `user_timeout`.
+pub(crate) fn set_user_timeout(socket: &TcpStream, user_timeout: Duration) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_user_timeout(Some(user_timeout))
 }

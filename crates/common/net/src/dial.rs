@@ -1,7 +1,7 @@
 //! Calling another process.
 //!
 //! TCP backs off exponentially, so after a long partition it would leave a link dead for about as
-//! long again. Two things prevent that: a connection can be given a *patience*, after which it
+//! long again. Two things prevent that: a connection can be given a TCP *user timeout*, after which it
 //! fails and is dialled anew, and a dial sends fresh connection attempts at a steady pace instead
 //! of waiting for the kernel to repeat the first.
 
@@ -20,20 +20,20 @@ const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
 
 /// Calls `address` (`host:port`), where `member`, or else any member, must be listening.
 ///
-/// With `patience`, the connection fails once sent bytes have waited that long to be taken; leave
+/// With `user_timeout`, the connection fails once sent bytes have waited that long to be taken; leave
 /// it out where the other end may rightly stop reading. Gives up after five seconds.
 pub async fn dial<P: Purpose>(
     credentials: &Credentials,
     address: &str,
     member: Option<MemberId>,
     purpose: &P,
-    patience: Option<Duration>,
+    user_timeout: Option<Duration>,
 ) -> Result<Connection, Error> {
     let call = async {
         let socket = connect(&resolve(credentials, address).await?).await?;
         connection::tune(&socket)?;
-        if let Some(patience) = patience {
-            connection::set_patience(&socket, patience)?;
+        if let Some(user_timeout) = user_timeout {
+            connection::set_user_timeout(&socket, user_timeout)?;
         }
         handshake::call(socket, credentials, purpose).await
     };

@@ -18,7 +18,7 @@ use tracing::level_filters::LevelFilter;
 /// A failover takes a few lines, so this covers a long stall in about 200 KiB.
 const QUEUED_LINES: usize = 1024;
 /// How long a process that is ending waits for a reader that may never come.
-const FLUSH_PATIENCE: Duration = Duration::from_millis(200);
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Names the file that standard error is appended to, where no service manager keeps that small.
 pub const ROTATE_VARIABLE: &str = "SYNOD_LOG_ROTATE";
@@ -40,7 +40,7 @@ pub fn init() {
 
 /// Waits briefly for queued lines to be written. Call it before the process exits or aborts.
 pub fn flush() {
-    let deadline = Instant::now() + FLUSH_PATIENCE;
+    let deadline = Instant::now() + FLUSH_TIMEOUT;
     while QUEUE.get().is_some_and(|queue| queue.counts.unwritten.load(Relaxed) > 0)
         && Instant::now() < deadline
     {

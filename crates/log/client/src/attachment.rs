@@ -15,7 +15,7 @@ const MAX_CONTROL_BACKLOG: usize = 64 << 10;
 
 /// The timeout of the control connection. The log node is near and always reads it, so this need only
 /// leave room for lost packets.
-const PATIENCE: Duration = Duration::from_secs(2);
+const USER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the log node tells its database.
 ///
@@ -120,7 +120,7 @@ pub struct Reporter(pub(crate) Weak<Links>);
 impl Client {
     /// Attaches as this log node's database. That takes the credentials of the node's own member.
     pub async fn attach(&self) -> Result<Attachment, Error> {
-        let mut control = self.0.endpoint.dial(Call::Attach, Some(PATIENCE)).await?;
+        let mut control = self.0.endpoint.dial(Call::Attach, Some(USER_TIMEOUT)).await?;
         let (attachment, period) = match control.receiver.recv().await? {
             ToStore::Attached { attachment, lease } => (attachment, lease),
             ToStore::AlreadyAttached => return Err(Error::AlreadyAttached),

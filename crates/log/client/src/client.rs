@@ -39,8 +39,12 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub async fn dial(&self, call: Call, patience: Option<Duration>) -> Result<Connection, synod_net::Error> {
-        synod_net::dial(&self.credentials, &self.address, self.member, &call, patience).await
+    pub async fn dial(
+        &self,
+        call: Call,
+        user_timeout: Option<Duration>,
+    ) -> Result<Connection, synod_net::Error> {
+        synod_net::dial(&self.credentials, &self.address, self.member, &call, user_timeout).await
     }
 }
 

@@ -13,7 +13,7 @@ use crate::client::Endpoint;
 use crate::protocol::{Answer, Call, Question, Refusal};
 
 /// A log node always reads questions, so one left unacknowledged this long means a dead link.
-const PATIENCE: Duration = Duration::from_secs(1);
+const USER_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Reply = Result<Answer, Refusal>;
 
@@ -52,7 +52,7 @@ impl Queries {
         if let Some(line) = current.as_ref().filter(|line| line.open.lock().ended.is_none()) {
             return Ok(line.clone());
         }
-        let Connection { receiver, sender, .. } = endpoint.dial(Call::Ask, Some(PATIENCE)).await?;
+        let Connection { receiver, sender, .. } = endpoint.dial(Call::Ask, Some(USER_TIMEOUT)).await?;
         let open = Arc::<Mutex<Open>>::default();
         tokio::spawn(hand_out_replies(receiver, open.clone()));
         Ok(current.insert(Arc::new(Line { sender, open })).clone())

@@ -10,7 +10,7 @@ use crate::host::timeout;
 use crate::{Host, Link, Request, Response, Shared};
 
 /// How long to wait for a peer's answer before trying the next peer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The wait doubles at each timeout, up to about two minutes, in case it is the link that is slow.
 const MAX_DOUBLINGS: u32 = 6;
@@ -24,7 +24,7 @@ pub struct Peer<H: Host> {
 
 impl<H: Host> Peer<H> {
     pub async fn dial(shared: &Arc<Shared<H>>, (member, address): &(MemberId, String)) -> Option<Self> {
-        let link = timeout(&shared.host, PATIENCE, shared.host.dial(*member, address)).await.flatten();
+        let link = timeout(&shared.host, ANSWER_TIMEOUT, shared.host.dial(*member, address)).await.flatten();
         let mut silent = shared.silent.lock();
         match link {
             Some(_) => silent.remove(member),
@@ -35,8 +35,8 @@ impl<H: Host> Peer<H> {
 
     pub async fn ask(&mut self, request: Request) -> Option<Response> {
         let timeouts = &self.shared.timeouts;
-        let patience = PATIENCE * (1 << timeouts.load(Relaxed).min(MAX_DOUBLINGS));
-        let answer = timeout(&self.shared.host, patience, self.link.ask(request)).await;
+        let limit = ANSWER_TIMEOUT * (1 << timeouts.load(Relaxed).min(MAX_DOUBLINGS));
+        let answer = timeout(&self.shared.host, limit, self.link.ask(request)).await;
         if answer.is_none() {
             timeouts.fetch_add(1, Relaxed);
         }

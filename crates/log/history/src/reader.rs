@@ -17,7 +17,7 @@ use crate::{Host, READ_BYTES, Request, Response, Shared, TICK};
 const WRITE_DELAY: Duration = Duration::from_millis(5);
 
 /// How long a silent peer is waited for, when the others lack the entries and a checkpoint has them.
-const SILENT_PEER_PATIENCE: Duration = Duration::from_secs(3);
+const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// No log node can supply the entries asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ impl<H: Host> Reader<H> {
                 (Fetched::Entries(entries), _) => return Ok(entries),
                 (Fetched::Nowhere, Some(hole)) => return Err(Trimmed { oldest: Position(hole.through.key) }),
                 (Fetched::Unlikely, Some(hole))
-                    if self.shared.host.now() - started >= SILENT_PEER_PATIENCE =>
+                    if self.shared.host.now() - started >= SILENT_PEER_TIMEOUT =>
                 {
                     return Err(Trimmed { oldest: Position(hole.through.key) });
                 }

@@ -29,7 +29,7 @@ const MAX_BACKLOG: [usize; 2] = [256 << 10, 16 << 20];
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
 /// The shortest timeout of a link. However short the lease, it leaves TCP time to retransmit twice.
-const LEAST_PATIENCE: Duration = Duration::from_millis(700);
+const MIN_USER_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// What comes back from the links.
 pub trait Inbox: Clone + 'static {
@@ -139,11 +139,12 @@ struct Dialer {
 impl Dialer {
     async fn run(self, inbox: impl Inbox) {
         let Self { member, address, .. } = &self;
-        let (call, patience) = (Call::Peer { bulk: self.bulk }, self.lease.max(LEAST_PATIENCE));
+        let (call, user_timeout) = (Call::Peer { bulk: self.bulk }, self.lease.max(MIN_USER_TIMEOUT));
         let (mut pause, mut complaint) = (FIRST_PAUSE, None);
         loop {
             let error =
-                match synod_net::dial(&self.credentials, address, Some(*member), &call, Some(patience)).await
+                match synod_net::dial(&self.credentials, address, Some(*member), &call, Some(user_timeout))
+                    .await
                 {
                     Ok(Connection { receiver, sender, .. }) => {
                         if complaint.take().is_some() {

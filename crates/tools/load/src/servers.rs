@@ -17,10 +17,10 @@ use crate::{Args, Target, block_on};
 const OWN_DATABASE: &str = "synod_load";
 
 /// How long a wrong address takes to be reported.
-const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long making or checking the tables waits for a cluster that is in trouble.
-const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -58,7 +58,7 @@ impl Servers {
         let login = Options { tls, ..Options::new("", &target.user, &target.password) };
         let mut servers =
             Self { addresses: target.addresses.clone(), login, first: 0, timeout: args.timeout };
-        let (first, connection) = servers.primary(FIRST_PATIENCE).await.with_context(|| {
+        let (first, connection) = servers.primary(FIRST_CONNECT_TIMEOUT).await.with_context(|| {
             let addresses = target.addresses.borrow().join(" or ");
             format!("cannot write at {addresses}; is the cluster up, and the login right?")
         })?;
@@ -92,8 +92,8 @@ impl Servers {
     }
 
     /// Tries all at once, so that a frozen server delays nothing.
-    async fn primary(&self, patience: Duration) -> anyhow::Result<(usize, Connection)> {
-        let (deadline, mut attempts) = (Instant::now() + patience, JoinSet::new());
+    async fn primary(&self, limit: Duration) -> anyhow::Result<(usize, Connection)> {
+        let (deadline, mut attempts) = (Instant::now() + limit, JoinSet::new());
         let attempt = |index| {
             let servers = self.clone();
             async move {
@@ -156,13 +156,13 @@ impl<'a> RetryingClient<'a> {
     }
 
     pub async fn query(&mut self, sql: &str) -> anyhow::Result<Reply> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
-                None => self.servers.primary(PATIENCE).await?.1,
+                None => self.servers.primary(RETRY_TIMEOUT).await?.1,
             };
-            match within(PATIENCE, connection.query(sql)).await {
+            match within(RETRY_TIMEOUT, connection.query(sql)).await {
                 Ok(reply) => {
                     self.connection = Some(connection);
                     return Ok(reply);

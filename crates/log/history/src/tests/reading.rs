@@ -70,7 +70,7 @@ fn the_leader_is_asked_late_and_a_silent_peer_last() {
 }
 
 #[test]
-fn patience_grows_until_a_slow_link_gets_through_and_then_starts_afresh() {
+fn the_timeout_grows_until_a_slow_link_gets_through_and_then_starts_afresh() {
     let mut cluster = Cluster::new(Log::of(2));
     let (a, _b) = (cluster.add(A, HOLED), cluster.add(B, WHOLE));
     cluster.world.lock().latency = 7 * SECOND;

@@ -23,7 +23,7 @@ use crate::{Args, LoadReport, Second, block_on};
 const POLL_EVERY: Duration = Duration::from_millis(10);
 
 /// How long all the connections may take to open.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What the threads of a run share. Times count from its start.
 pub struct Run {
@@ -88,7 +88,7 @@ impl Run {
     fn start_when_connected(&self, stop: &AtomicBool) -> anyhow::Result<()> {
         let (began, wanted) = (Instant::now(), u64::from(self.args.connections));
         while self.connected.load(Relaxed) < wanted
-            && began.elapsed() < CONNECT_PATIENCE
+            && began.elapsed() < CONNECT_TIMEOUT
             && !stop.load(Relaxed)
         {
             sleep(POLL_EVERY);

@@ -25,7 +25,7 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 const BACKLOG_GRACE: Duration = Duration::from_secs(1);
 
 /// How long after that the payments in flight are tried, before they are left unknown.
-const SETTLE_PATIENCE: Duration = Duration::from_secs(30);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// When nothing has been acknowledged for this long, the other servers are asked if they take writes.
 const SUSPICIOUS: Duration = Duration::from_millis(30);
@@ -86,7 +86,7 @@ pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Outcomes, u64)> {
         None => worker.release_freely().await,
     };
     // Whatever is still in flight after this stays unknown in the ledger.
-    let _ = timeout(SETTLE_PATIENCE, payers.join_all()).await;
+    let _ = timeout(SETTLE_TIMEOUT, payers.join_all()).await;
     Ok((worker.outcomes.take(), unsent))
 }
 

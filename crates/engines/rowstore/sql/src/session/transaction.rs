@@ -49,7 +49,7 @@ impl Session {
             State::Doomed(_) => unreachable!("no statement is admitted to a doomed transaction"),
         };
         open.txn.set_lock_timeout(self.variables.lock_wait());
-        open.txn.set_patience(self.variables.wait);
+        open.txn.set_outcome_timeout(self.variables.wait);
         open
     }
 
@@ -122,7 +122,7 @@ impl Session {
 
     pub(super) async fn commit_open(&mut self, mut open: Open) -> Result<Position> {
         let snapshot = open.txn.snapshot_position().filter(|_| !open.locked);
-        open.txn.set_patience(self.variables.wait);
+        open.txn.set_outcome_timeout(self.variables.wait);
         self.met_contention = open.txn.has_waited();
         self.control().begin_commit().inspect_err(|_| self.spend_id())?;
         let commit = open.txn.commit(&mut self.reservation).await;

@@ -107,14 +107,14 @@ impl Primary {
     /// Waits until this epoch's `position` is chosen and visible.
     ///
     /// Fails with [`Error::NotPrimary`] if it is refused, and with [`Error::Unknown`] if the
-    /// primary is deposed and does not learn which within `patience`. Until it is deposed there is
+    /// primary is deposed and does not learn which within `outcome_timeout`. Until it is deposed there is
     /// no timer: a primary that makes no progress loses its lease.
-    pub async fn wait_chosen(&self, position: Position, patience: Duration) -> Result<()> {
+    pub async fn wait_chosen(&self, position: Position, outcome_timeout: Duration) -> Result<()> {
         if self.0.chosen.reach(position).await {
             return Ok(());
         }
         // The future is boxed, to keep a timer that is rarely needed out of every session's future.
-        match Box::pin(timeout(patience, self.0.outcomes.reach(position))).await {
+        match Box::pin(timeout(outcome_timeout, self.0.outcomes.reach(position))).await {
             Ok(true) => Ok(()),
             Ok(false) if self.0.settled.load(SeqCst) => Err(Error::NotPrimary),
             Ok(false) | Err(_) => Err(Error::Unknown(None)),

@@ -95,8 +95,8 @@ impl RowTable {
         }
     }
 
-    /// Locks a row that `waiter` does not hold, waiting for at most `patience`.
-    pub async fn lock<'a>(&'a self, key: &'a Key, waiter: Waiter, patience: Duration) -> Result<Claim<'a>> {
+    /// Locks a row that `waiter` does not hold, waiting for at most `timeout`.
+    pub async fn lock<'a>(&'a self, key: &'a Key, waiter: Waiter, timeout: Duration) -> Result<Claim<'a>> {
         let mut claim = Claim { table: self, key, owner: waiter.owner, version: None, waited: true };
         claim.version = match self.attempt(key, waiter, false)? {
             Attempt::Granted { version, spun } => {
@@ -106,7 +106,7 @@ impl RowTable {
             Attempt::Asleep(woken) => {
                 // The future is boxed, to keep a timer that is rarely needed out of every session's
                 // future.
-                let granted = Box::pin(tokio::time::timeout(patience, self.sleep(key, waiter, woken)));
+                let granted = Box::pin(tokio::time::timeout(timeout, self.sleep(key, waiter, woken)));
                 granted.await.map_err(|_| Error::LockTimeout)??
             }
         };

@@ -14,7 +14,7 @@ use crate::{Error, Primary, Reservation, Result, SchemaChange};
 
 /// How long a commit waits for the backlog to shrink before it is refused. A healthy log and disk
 /// empty the whole backlog in less.
-const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+const ROOM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A transaction that has ended, but may not be acknowledged before [`chosen`](Self::chosen).
 #[must_use = "a commit counts only once it is chosen"]
@@ -25,14 +25,14 @@ pub struct Commit {
     pub position: Position,
     /// `None` if there is nothing to wait for.
     primary: Option<Primary>,
-    patience: Duration,
+    outcome_timeout: Duration,
 }
 
 impl Commit {
     /// Waits until it is chosen and visible. [`Error::NotPrimary`] means that it never will be.
     pub async fn chosen(&self) -> Result<()> {
         let Some(primary) = &self.primary else { return Ok(()) };
-        match (primary.wait_chosen(self.position, self.patience).await, self.id) {
+        match (primary.wait_chosen(self.position, self.outcome_timeout).await, self.id) {
             (Err(Error::Unknown(_)), None) => Err(Error::NotPrimary),
             (Err(Error::Unknown(_)), id) => Err(Error::Unknown(id)),
             (outcome, _) => outcome,
@@ -97,7 +97,7 @@ impl Transaction {
                     id: Some(id),
                     position,
                     primary: Some(held.primary().clone()),
-                    patience: self.patience,
+                    outcome_timeout: self.outcome_timeout,
                 })
             }
             Err(
@@ -119,7 +119,7 @@ impl Transaction {
     fn without_record(&self) -> Commit {
         let seen = self.snapshot_position().unwrap_or_else(|| self.store().position());
         let primary = self.held().map(|held| held.primary().clone());
-        Commit { id: None, position: seen.max(self.rests_on), primary, patience: self.patience }
+        Commit { id: None, position: seen.max(self.rests_on), primary, outcome_timeout: self.outcome_timeout }
     }
 }
 
@@ -134,7 +134,7 @@ async fn with_sequencer<T>(
             return sequence(sequencer);
         }
         // The future is boxed, to keep a timer that is rarely needed out of every session's future.
-        Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_PATIENCE)))
+        Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_TIMEOUT)))
             .await?;
     }
 }

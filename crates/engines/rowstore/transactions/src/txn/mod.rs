@@ -32,7 +32,7 @@ pub struct Transaction {
     catalog: Option<Arc<Catalog>>,
     rests_on: Position,
     lock_timeout: Duration,
-    patience: Duration,
+    outcome_timeout: Duration,
 }
 
 /// All rows as of one sequenced position, chosen or not.
@@ -65,7 +65,7 @@ impl Transaction {
     fn new(role: Role) -> Self {
         let wait = Duration::from_secs(5);
         let rests_on = Position(0);
-        Self { role, snapshot: None, catalog: None, rests_on, lock_timeout: wait, patience: wait }
+        Self { role, snapshot: None, catalog: None, rests_on, lock_timeout: wait, outcome_timeout: wait }
     }
 
     /// Sets how long to wait for each row lock. The default is 5 s.
@@ -74,8 +74,8 @@ impl Transaction {
     }
 
     /// Sets how long to wait for a commit's outcome once the primary is deposed. The default is 5 s.
-    pub fn set_patience(&mut self, patience: Duration) {
-        self.patience = patience;
+    pub fn set_outcome_timeout(&mut self, outcome_timeout: Duration) {
+        self.outcome_timeout = outcome_timeout;
     }
 
     /// The highest position, chosen or not, whose effects it may have seen through a lock.
@@ -88,9 +88,11 @@ impl Transaction {
         match &self.role {
             Role::Reader(_) => Ok(()),
             // Whether or not the transactions that it saw were chosen, this one is not committed.
-            Role::Writer(held) => {
-                held.primary().wait_chosen(self.rests_on, self.patience).await.map_err(|_| Error::NotPrimary)
-            }
+            Role::Writer(held) => held
+                .primary()
+                .wait_chosen(self.rests_on, self.outcome_timeout)
+                .await
+                .map_err(|_| Error::NotPrimary),
         }
     }
 

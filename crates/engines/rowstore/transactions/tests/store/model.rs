@@ -65,7 +65,7 @@ impl Client {
     async fn transact(&mut self, primary: &Primary, story: &mut Story) -> Result<()> {
         let mut txn = primary.begin();
         txn.set_lock_timeout(Duration::from_secs(60));
-        txn.set_patience(Duration::from_secs(60));
+        txn.set_outcome_timeout(Duration::from_secs(60));
         let mut reservation =
             self.random.random_bool(0.3).then(|| primary.reserve("app".into())).transpose()?;
         for _ in 0..self.random.random_range(1..6) {

@@ -33,7 +33,7 @@ async fn an_epoch_that_ends_inside_a_batch_commits_the_head_and_refuses_the_rest
 async fn a_later_epoch_reusing_a_position_does_not_commit_its_former_owner() {
     let bank = Bank::open().await;
     let mut txn = bank.begin();
-    txn.set_patience(Duration::from_millis(1));
+    txn.set_outcome_timeout(Duration::from_millis(1));
     bank.set(&mut txn, 1, 666).await.unwrap();
     let lost = txn.commit(&mut None).await.unwrap();
     bank.term().depose();
