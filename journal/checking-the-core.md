@@ -13,7 +13,7 @@ such a description and the code. The simulator also runs the **real segment file
 sectors. That paid for itself: three of the four bugs that needed more than 4,000 seeds were in recovery, not in Paxos.
 
 Each seed leaves out about half the kinds of fault, shrinks the core's limits so that skipping and back-pressure happen
-in a short run, and may *ambush* a node right after it promises, opens an epoch or cuts its log.
+in a short run, and may aim a fault at a node right after it promises, opens an epoch or cuts its log.
 
 ## The million seeds
 

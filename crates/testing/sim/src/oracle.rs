@@ -32,14 +32,14 @@ pub struct Oracle {
     led: BTreeSet<Epoch>,
     /// For each unanswered read, what had been chosen when it began.
     reads: BTreeMap<(MemberId, Ticket), Position>,
-    forced: Option<Forced>,
+    forced: Option<ForcedRecovery>,
     /// Members that were given up by force, and have not yet joined a leader since.
     stale: BTreeSet<MemberId>,
 }
 
 /// The promises that an operator has taken back.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Forced {
+struct ForcedRecovery {
     /// No epoch above this had been opened.
     after: Epoch,
     voters: BTreeSet<NodeId>,
@@ -89,7 +89,7 @@ impl Oracle {
         self.base = Base::founding(self.founders.clone());
         self.entries.iter().for_each(|entry| self.base.advance(entry));
         self.reads.values_mut().for_each(|owed| *owed = self.base.tip.position.min(*owed));
-        self.forced = Some(Forced {
+        self.forced = Some(ForcedRecovery {
             after: self.led.last().copied().unwrap_or_default(),
             voters: recovery.keep.iter().copied().collect(),
             lost,
@@ -224,7 +224,7 @@ impl Oracle {
                 for txn in batch.txns() {
                     ensure!(self.ids.insert(txn.id), "transaction {} is in the log twice", txn.id);
                     let is_unannounced =
-                        |it: &Forced| txn.id.epoch <= it.after && !it.in_doubt.contains(&txn.id);
+                        |it: &ForcedRecovery| txn.id.epoch <= it.after && !it.in_doubt.contains(&txn.id);
                     ensure!(!self.forced.iter().any(is_unannounced), "force commits {} unannounced", txn.id);
                     tip = tip.then(txn.id, txn.payload);
                 }

@@ -18,7 +18,7 @@ use crate::{Oracle, Verdict};
 
 /// What is on one log node's disk. It outlives the process, as the disk does.
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct DiskContents {
     /// The stretches of positions in the files, when they were last looked at.
     stretches: Vec<(Position, Position)>,
     /// The saved base. All up to here is chosen.
@@ -30,7 +30,7 @@ pub(super) struct Ledger {
     pub lost_through: Option<Position>,
 }
 
-impl Ledger {
+impl DiskContents {
     pub fn recover(&mut self, Recovered { durable, entries, .. }: &Recovered) {
         self.base = durable.base.slot;
         self.tail = entries.iter().map(|entry| (entry.epoch, entry.position)).collect();
@@ -72,18 +72,18 @@ impl Ledger {
 
 impl World {
     /// Looks at that member's files again, after something may have changed them.
-    pub(super) fn take_stock(&mut self, member: MemberId) {
+    pub(super) fn refresh_contents(&mut self, member: MemberId) {
         let machine = &mut self.machines[usize::from(member.get() - 1)];
         let Some(process) = &machine.process else { return };
-        machine.ledger.stretches = process.upkeep.history.positions(Position(u64::MAX));
+        machine.contents.stretches = process.upkeep.history.positions(Position(u64::MAX));
     }
 
     /// That member's log or store is about to lose data.
     pub(super) fn note_loss(&mut self, member: MemberId) {
         let chosen = self.oracle.base().tip.position;
-        let ledger = &mut self.machine(member).ledger;
-        let accepted = ledger.tail.last().map(|&(_, position)| position);
-        ledger.lost_through = ledger.lost_through.max(accepted).max(Some(chosen));
+        let contents = &mut self.machine(member).contents;
+        let accepted = contents.tail.last().map(|&(_, position)| position);
+        contents.lost_through = contents.lost_through.max(accepted).max(Some(chosen));
         self.counts.disks_lost += 1;
     }
 
@@ -94,7 +94,7 @@ impl World {
 
     pub(super) fn has_lost_data(&self, member: MemberId) -> bool {
         let machine = &self.machines[usize::from(member.get() - 1)];
-        machine.ledger.lost_through.is_some_and(|lost| machine.store.flushed < lost)
+        machine.contents.lost_through.is_some_and(|lost| machine.store.flushed < lost)
     }
 
     /// Whether that member alone could rebuild everything through `position`.
@@ -127,7 +127,7 @@ impl World {
         let describe = |machine: &Machine| {
             let (member, store) = (machine.options.member, &machine.store);
             let log: Vec<_> =
-                machine.ledger.held(&self.oracle).map(|(after, through)| (after.0, through.0)).collect();
+                machine.contents.held(&self.oracle).map(|(after, through)| (after.0, through.0)).collect();
             format!(
                 "{member} has applied {} and flushed {}; its log holds {log:?}\n",
                 store.applied, store.flushed
@@ -141,7 +141,7 @@ impl World {
         let machines = members.map(|member| &self.machines[usize::from(member.get() - 1)]);
         let mut reached = machines.clone().map(|machine| machine.store.flushed).max().unwrap_or_default();
         loop {
-            let stretches = machines.clone().flat_map(|machine| machine.ledger.held(&self.oracle));
+            let stretches = machines.clone().flat_map(|machine| machine.contents.held(&self.oracle));
             match stretches.filter(|&(after, _)| after <= reached).map(|(_, through)| through).max() {
                 Some(through) if through > reached => reached = through,
                 _ => return reached,

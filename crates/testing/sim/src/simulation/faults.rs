@@ -9,7 +9,7 @@ use synod_segments::SimDisk;
 use synod_storage::Error;
 use synod_types::MemberId;
 
-use super::plan::{Kind, LEASE, Plan, around, pick};
+use super::plan::{FaultKind, LEASE, Plan, around, pick};
 use super::world::{Input, Step, World};
 use crate::Verdict;
 use crate::oracle::ensure;
@@ -239,44 +239,47 @@ impl World {
         self.schedule(self.now + gap, Step::Strike);
         let leader = self.oracle.base().epoch().proposer();
         let is_for_leader =
-            matches!(kind, Kind::Switchover | Kind::ChangeMembers) || self.random.random_bool(0.4);
+            matches!(kind, FaultKind::Switchover | FaultKind::ChangeMembers) || self.random.random_bool(0.4);
         let anyone = self.draw_member();
         self.strike(leader.filter(|_| is_for_leader).unwrap_or(anyone), kind)
     }
 
     /// A fault on a node that has just done something that matters.
-    pub(super) fn ambush(&mut self, member: MemberId) -> Verdict {
+    pub(super) fn inject_targeted_fault(&mut self, member: MemberId) -> Verdict {
         let Some(&kind) = self.plan.kinds.choose(&mut self.random) else { return Ok(()) };
         self.strike(member, kind)
     }
 
-    fn strike(&mut self, member: MemberId, kind: Kind) -> Verdict {
+    fn strike(&mut self, member: MemberId, kind: FaultKind) -> Verdict {
         let (time, other) = (self.draw_duration(), self.draw_member());
         let fault = match kind {
-            Kind::PowerCut => Fault::PowerCut(time),
-            Kind::Kill => Fault::Kill(time),
-            Kind::FailMidWrite => Fault::FailMidWrite(self.random.random_range(0..12)),
-            Kind::Pause => Fault::Pause(time, self.random.random()),
-            Kind::ClockJump => Fault::ClockJump(time),
-            Kind::Isolate => Fault::Isolate(time),
-            Kind::SlowDisk => Fault::SlowDisk(time),
-            Kind::KillDatabase => Fault::KillDatabase(time),
-            Kind::FreezeDatabase => Fault::FreezeDatabase(time),
-            Kind::Switchover => Fault::Switchover(other),
-            Kind::ChangeMembers => Fault::Toggle(other),
-            Kind::LoseDisk if self.plan.only_rollbacks && self.random.random() => {
+            FaultKind::PowerCut => Fault::PowerCut(time),
+            FaultKind::Kill => Fault::Kill(time),
+            FaultKind::FailMidWrite => Fault::FailMidWrite(self.random.random_range(0..12)),
+            FaultKind::Pause => Fault::Pause(time, self.random.random()),
+            FaultKind::ClockJump => Fault::ClockJump(time),
+            FaultKind::Isolate => Fault::Isolate(time),
+            FaultKind::SlowDisk => Fault::SlowDisk(time),
+            FaultKind::KillDatabase => Fault::KillDatabase(time),
+            FaultKind::FreezeDatabase => Fault::FreezeDatabase(time),
+            FaultKind::Switchover => Fault::Switchover(other),
+            FaultKind::ChangeMembers => Fault::Toggle(other),
+            FaultKind::LoseDisk if self.plan.only_rollbacks && self.random.random() => {
                 return self.back_up_unseen(member);
             }
-            Kind::LoseDisk if self.machine(member).backup.is_none() => self.draw_backup(time),
-            Kind::LoseDisk if self.may_lose_a_disk() => return self.lose_disk(member),
-            Kind::LoseDisk => {
+            FaultKind::LoseDisk if self.machine(member).backup.is_none() => self.draw_backup(time),
+            FaultKind::LoseDisk if self.may_lose_a_disk() => return self.lose_disk(member),
+            FaultKind::LoseDisk => {
                 self.schedule(self.now + LEASE / 5, Step::LoseDisk(member));
                 self.draw_backup(time)
             }
-            Kind::PowerCutEverywhere => {
-                return self.members().into_iter().try_for_each(|member| self.strike(member, Kind::PowerCut));
+            FaultKind::PowerCutEverywhere => {
+                return self
+                    .members()
+                    .into_iter()
+                    .try_for_each(|member| self.strike(member, FaultKind::PowerCut));
             }
-            Kind::CutLinks => {
+            FaultKind::CutLinks => {
                 for peer in self.members() {
                     for (from, to) in [(member, peer), (peer, member)] {
                         if self.random.random() {
@@ -293,7 +296,7 @@ impl World {
     /// Loses that member's log disk, its store's, or both. If that is more than the cluster promises
     /// to survive just now, it happens as soon as it is not.
     pub(super) fn lose_disk(&mut self, member: MemberId) -> Verdict {
-        if !self.plan.kinds.contains(&Kind::LoseDisk) || self.machine(member).backup.is_none() {
+        if !self.plan.kinds.contains(&FaultKind::LoseDisk) || self.machine(member).backup.is_none() {
             return Ok(());
         }
         if !self.may_lose_a_disk() {

@@ -15,7 +15,7 @@ use synod_types::{ForceRefused, MemberId, Recovery, Slot, StoreState, Survivor};
 use super::faults::{DiskFault, Fault};
 use super::plan::{LEASE, Plan, around};
 use super::world::{Step, World};
-use super::{PATIENCE, demand_progress};
+use super::{RECOVERY_PERIODS, demand_progress};
 use crate::Verdict;
 use crate::oracle::ensure;
 
@@ -26,10 +26,10 @@ const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
 const BEGAN: Duration = Duration::from_secs(1_800_000_000);
 
 impl World {
-    /// Brings `weather` back for a while, takes a majority away, and forces. Returns whether the
+    /// Brings `fault_plan` back for a while, takes a majority away, and forces. Returns whether the
     /// cluster goes on.
-    pub(super) fn lose_majority_and_force(&mut self, weather: Plan) -> Result<bool, String> {
-        let up = self.lose_majority(weather)?;
+    pub(super) fn lose_majority_and_force(&mut self, fault_plan: Plan) -> Result<bool, String> {
+        let up = self.lose_majority(fault_plan)?;
         let survivors: Vec<_> = up.iter().filter_map(|&member| self.survivor(member)).collect();
         let recovery = match Recovery::plan(&survivors) {
             Ok(recovery) => recovery,
@@ -56,7 +56,7 @@ impl World {
         self.accept_the_loss(&recovery, source, &kept)?;
         self.force(&recovery, &kept)?;
         self.plan.loses_majority_of_disks = false;
-        demand_progress(self, &kept, self.now + PATIENCE * LEASE)?;
+        demand_progress(self, &kept, self.now + RECOVERY_PERIODS * LEASE)?;
 
         let mut up = kept;
         for &member in &recovery.give_up {
@@ -68,13 +68,13 @@ impl World {
     }
 
     /// Returns the members that still run.
-    fn lose_majority(&mut self, weather: Plan) -> Result<Vec<MemberId>, String> {
+    fn lose_majority(&mut self, fault_plan: Plan) -> Result<Vec<MemberId>, String> {
         let mut voters: Vec<_> = self.oracle.base().membership.voters().map(|voter| voter.member).collect();
         voters.shuffle(&mut self.random);
         let (spared, victims) = voters.split_at((voters.len() - 1) / 2);
 
         // Those that are spared are often behind, or have only just begun to catch up.
-        self.plan = weather;
+        self.plan = fault_plan;
         self.schedule(self.now, Step::Strike);
         let time = LEASE + around(&mut self.random, 2 * LEASE);
         for &member in spared {
@@ -135,7 +135,7 @@ impl World {
                 ensure!(is_named || !kept.contains(&member), "force counts on member {member}'s lost rows");
                 machine.lose_store();
             }
-            machine.ledger.lost_through = Some(source.log.tip.position);
+            machine.contents.lost_through = Some(source.log.tip.position);
         }
         let held = self.rebuilt_by(kept.iter().copied());
         ensure!(held >= safe, "force calls position {safe} safe, and the kept members hold only {held}");
@@ -144,7 +144,7 @@ impl World {
 
     /// Gives the order until it has been carried out. A kept member may crash in the middle of that.
     fn force(&mut self, recovery: &Recovery, kept: &[MemberId]) -> Verdict {
-        let (before, end) = (self.oracle.base().epoch(), self.now + PATIENCE * LEASE);
+        let (before, end) = (self.oracle.base().epoch(), self.now + RECOVERY_PERIODS * LEASE);
         let mut crash = kept.choose(&mut self.random).copied().filter(|_| self.random.random_bool(0.3));
         while !self.oracle.base().epoch().is_forced_since(before) {
             ensure!(self.now < end, "no progress: the kept members cannot be forced");
@@ -189,13 +189,15 @@ impl World {
         let has_lost_commits = self.survivor(member).is_some_and(|it| self.oracle.has_lost(it.log.tip.id));
 
         let set_aside = self.counts.logs_set_aside;
-        self.run_until("a member to rejoin", PATIENCE * LEASE, |world| !world.oracle.is_stale(member))?;
+        self.run_until("a member to rejoin", RECOVERY_PERIODS * LEASE, |world| {
+            !world.oracle.is_stale(member)
+        })?;
         ensure!(
             !has_lost_commits || self.counts.logs_set_aside > set_aside,
             "member {member} has cut commits that force gave up, and may have had the only copy"
         );
         self.machine(member).database_stopped_until = Duration::ZERO;
-        self.run_until("a member to get its vote back", PATIENCE * LEASE, |world| {
+        self.run_until("a member to get its vote back", RECOVERY_PERIODS * LEASE, |world| {
             world.core(member).is_some_and(|core| world.oracle.base().membership.is_voter(core.node()))
         })
     }

@@ -103,7 +103,7 @@ impl World {
         }
         self.counts.trims += u64::from(has_trimmed);
         self.counts.bytes_filled += bytes;
-        self.take_stock(member);
+        self.refresh_contents(member);
         read.map_or(Ok(()), |read| self.apply_read(member, read))
     }
 
@@ -133,10 +133,10 @@ impl World {
         let mut connection = call.connection.lock();
         call.reply = Some(match (call.request, &mut connection.session) {
             (None, session) => {
-                *session = Some((machine.life, process.upkeep.history.session()));
+                *session = Some((machine.generation, process.upkeep.history.session()));
                 Reply::Connected
             }
-            (Some(request), Some((life, session))) if *life == machine.life => {
+            (Some(request), Some((generation, session))) if *generation == machine.generation => {
                 session.answer(request).map_or(Reply::Reset, Reply::Answer)
             }
             (Some(_), _) => Reply::Reset,

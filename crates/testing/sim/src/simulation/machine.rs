@@ -11,7 +11,7 @@ use synod_storage::{Error, Options, Storage};
 use synod_types::{ClusterId, Incarnation, MemberId, Write};
 
 use super::Plan;
-use super::copies::Ledger;
+use super::copies::DiskContents;
 use super::database::Database;
 use super::history::Upkeep;
 use super::store::Store;
@@ -74,9 +74,9 @@ pub(super) struct Machine {
     pub is_verified: bool,
     pub process: Option<Process>,
     pub store: Store,
-    pub ledger: Ledger,
+    pub contents: DiskContents,
     /// Counts starts, so that events meant for a dead process are dropped.
-    pub life: u64,
+    pub generation: u64,
     pub down_until: Duration,
     pub paused_until: Duration,
     pub disk_slow_until: Duration,
@@ -99,8 +99,8 @@ impl Machine {
             is_verified: true,
             process: None,
             store: Store::default(),
-            ledger: Ledger::default(),
-            life: 0,
+            contents: DiskContents::default(),
+            generation: 0,
             down_until: Duration::ZERO,
             paused_until: Duration::ZERO,
             disk_slow_until: Duration::ZERO,
@@ -112,8 +112,8 @@ impl Machine {
     pub fn start(&mut self, now: Duration, plan: &Plan, random: &mut SmallRng) -> Result<bool, Error> {
         let opened = Storage::open(Arc::new(self.disk.clone()), &self.options, Incarnation(random.random()))?;
         let upkeep = Upkeep::start(plan, &opened, self.clock.read(now))?;
-        self.ledger.recover(&opened.recovered);
-        self.life += 1;
+        self.contents.recover(&opened.recovered);
+        self.generation += 1;
         self.process = Some(Process {
             core: Core::new(plan.config.clone(), opened.recovered, random.random(), self.clock.read(now)),
             storage: opened.storage,

@@ -42,7 +42,7 @@ pub use self::world::{Counts, World};
 use crate::Verdict;
 
 /// How long a healed cluster gets. Elections back off to four periods under slow disks.
-const PATIENCE: u32 = 30;
+const RECOVERY_PERIODS: u32 = 30;
 
 /// Runs one seed, and says what happened in it or what broke.
 pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {
@@ -60,7 +60,7 @@ pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {
 }
 
 fn play(world: &mut World) -> Verdict {
-    let weather = world.plan.clone();
+    let fault_plan = world.plan.clone();
     world.run_for(world.plan.chaos)?;
     if world.plan.loses_majority_of_disks {
         // Such a cluster may rightly wait for ever, but must still never be wrong.
@@ -71,7 +71,7 @@ fn play(world: &mut World) -> Verdict {
         let mut majority = world.members();
         majority.shuffle(&mut world.random);
         majority.truncate(majority.len() / 2 + 1);
-        let deadline = world.now + PATIENCE * LEASE;
+        let deadline = world.now + RECOVERY_PERIODS * LEASE;
         // After a reboot a member must hear from more than a bare majority, once.
         let is_verified =
             |world: &World, member: MemberId| world.machines[usize::from(member.get() - 1)].is_verified;
@@ -81,14 +81,18 @@ fn play(world: &mut World) -> Verdict {
             world.heal(&world.members());
             world.heal(&majority);
             world.network.spares_surveys = true;
-            world.run_until("rebooted members to finish their surveys", PATIENCE * LEASE, may_vote)?;
+            world.run_until(
+                "rebooted members to finish their surveys",
+                RECOVERY_PERIODS * LEASE,
+                may_vote,
+            )?;
             world.network.spares_surveys = false;
         }
         world.heal(&majority);
         demand_progress(world, &majority, deadline)?;
     }
     heal_and_audit(world)?;
-    if weather.forces() && world.lose_majority_and_force(weather)? {
+    if fault_plan.forces() && world.lose_majority_and_force(fault_plan)? {
         heal_and_audit(world)?;
     }
     Ok(())
@@ -96,15 +100,15 @@ fn play(world: &mut World) -> Verdict {
 
 fn heal_and_audit(world: &mut World) -> Verdict {
     world.heal(&world.members());
-    world.run_until("every member to vote", PATIENCE * LEASE, World::everyone_votes)?;
+    world.run_until("every member to vote", RECOVERY_PERIODS * LEASE, World::everyone_votes)?;
     let members: Vec<_> = world.oracle.base().membership.members().iter().map(|member| member.id).collect();
-    demand_progress(world, &members, world.now + PATIENCE * LEASE)?;
+    demand_progress(world, &members, world.now + RECOVERY_PERIODS * LEASE)?;
     let chosen = world.oracle.base().tip.position;
-    world.run_until("every member to hold a copy", PATIENCE * LEASE, |world| {
+    world.run_until("every member to hold a copy", RECOVERY_PERIODS * LEASE, |world| {
         world.every_loss_is_repaired() && members.iter().all(|&member| world.holds_a_copy(member, chosen))
     })?;
     members.iter().try_for_each(|&member| world.audit_disk(member, chosen))?;
-    world.audit_outcomes(&members, PATIENCE * LEASE)
+    world.audit_outcomes(&members, RECOVERY_PERIODS * LEASE)
 }
 
 /// A new transaction must commit by `deadline`, and each of `members` must learn of it, apply it and
@@ -115,7 +119,7 @@ fn demand_progress(world: &mut World, members: &[MemberId], deadline: Duration) 
     world.run_until("a commit", time_left, |world| world.counts.acknowledged > before)?;
     let (chosen, position) = (world.oracle.base().slot, world.oracle.base().tip.position);
     members.iter().try_for_each(|&member| world.read(member))?;
-    world.run_until("everyone to learn, to apply and to confirm a read", PATIENCE * LEASE, |world| {
+    world.run_until("everyone to learn, to apply and to confirm a read", RECOVERY_PERIODS * LEASE, |world| {
         members.iter().all(|&member| {
             world.core(member).is_some_and(|core| core.base().slot >= chosen)
                 && world.applied(member) >= position

@@ -42,11 +42,11 @@ impl World {
     }
 
     /// Each of `members` must come to a final answer about IDs whose fate the log has settled.
-    pub(super) fn audit_outcomes(&mut self, members: &[MemberId], patience: Duration) -> Verdict {
+    pub(super) fn audit_outcomes(&mut self, members: &[MemberId], limit: Duration) -> Verdict {
         let mut ids: Vec<_> = (0..AUDITED).filter_map(|_| self.draw_id()).collect();
         ids.retain(|&id| self.oracle.is_committed(id) || id.epoch < self.oracle.base().epoch());
         ids.extend(self.oracle.fates_changed().choose_multiple(&mut self.random, AUDITED));
-        let end = self.now + patience;
+        let end = self.now + limit;
         for (&member, &id) in members.iter().flat_map(|member| ids.iter().map(move |id| (member, id))) {
             while self.look_up(member, id)? == Outcome::Pending {
                 ensure!(self.now < end, "no progress: member {member} never settles transaction {id}");

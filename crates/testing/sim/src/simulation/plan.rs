@@ -18,7 +18,7 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A kind of fault; the details are drawn when it strikes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kind {
+pub(super) enum FaultKind {
     PowerCut,
     Kill,
     FailMidWrite,
@@ -35,7 +35,7 @@ pub(super) enum Kind {
     ChangeMembers,
 }
 
-/// One run's cluster, and the weather it will meet.
+/// One run's cluster, and the faults that it will meet.
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub(super) seed: u64,
@@ -53,11 +53,11 @@ pub struct Plan {
     /// The mean time that it takes to copy a checkpoint.
     pub rebuild: Duration,
     pub(super) chaos: Duration,
-    pub(super) kinds: Vec<Kind>,
+    pub(super) kinds: Vec<FaultKind>,
     /// The mean time between faults.
     pub(super) gap: Duration,
     /// The chance of a fault right after a step that matters, such as a promise or a choice.
-    pub(super) ambush: f64,
+    pub(super) targeting: f64,
     pub(super) loses_majority_of_disks: bool,
     /// Every disk that is lost is rolled back, so that such faults meet each other.
     pub(super) only_rollbacks: bool,
@@ -94,7 +94,7 @@ impl Plan {
             chaos: Duration::ZERO,
             kinds: Vec::new(),
             gap: LEASE,
-            ambush: 0.0,
+            targeting: 0.0,
             loses_majority_of_disks: false,
             only_rollbacks: false,
             loss: 0.0,
@@ -114,7 +114,7 @@ impl Plan {
 
     /// The plan of a seed.
     pub fn draw(seed: u64) -> Self {
-        use Kind::*;
+        use FaultKind::*;
         let random = &mut SmallRng::seed_from_u64(!seed);
         let all = [
             PowerCut,
@@ -152,7 +152,7 @@ impl Plan {
             segment_bytes: pick(random, &[2 << 10, 16 << 10]),
             chaos: LEASE * random.random_range(3..10),
             gap: millis(pick(random, &[80, 300, 1000])),
-            ambush: pick(random, &[0.0, 0.1, 0.4]),
+            targeting: pick(random, &[0.0, 0.1, 0.4]),
             loses_majority_of_disks: kinds.contains(&LoseDisk) && random.random_bool(0.2),
             only_rollbacks,
             kinds,
@@ -188,12 +188,12 @@ impl Plan {
     /// How far the cluster may shrink. With fewer than three voters it survives the loss of no disk,
     /// and a sole voter that force has given up would go on by itself when it came back.
     pub(super) fn fewest_voters(&self) -> usize {
-        if self.kinds.contains(&Kind::LoseDisk) { 3 } else { 1 + usize::from(self.forces()) }
+        if self.kinds.contains(&FaultKind::LoseDisk) { 3 } else { 1 + usize::from(self.forces()) }
     }
 
     /// Whether any majority of the founders is sure to be a quorum when the chaos ends.
     pub(super) fn a_majority_suffices(&self) -> bool {
-        !self.kinds.iter().any(|kind| matches!(kind, Kind::LoseDisk | Kind::ChangeMembers))
+        !self.kinds.iter().any(|kind| matches!(kind, FaultKind::LoseDisk | FaultKind::ChangeMembers))
     }
 }
 

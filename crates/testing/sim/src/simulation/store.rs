@@ -21,7 +21,7 @@ use crate::oracle::ensure;
 pub(super) struct Store {
     pub applied: Position,
     pub flushed: Position,
-    /// It has been level with its log node since it started, so it may stand, and lend checkpoints.
+    /// It has been level with its log node since it started, so it may stand, and be a donor.
     has_caught_up: bool,
     rebuild: Option<Rebuild>,
 }
@@ -29,7 +29,7 @@ pub(super) struct Store {
 /// A checkpoint on its way.
 #[derive(Clone, Copy)]
 struct Rebuild {
-    lender: MemberId,
+    donor: MemberId,
     position: Position,
     done_at: Duration,
 }
@@ -109,24 +109,24 @@ impl World {
     }
 
     fn begin_rebuild(&mut self, member: MemberId, oldest: Position) {
-        let lenders: Vec<_> =
-            self.members().into_iter().filter(|&lender| self.can_lend(lender, member, oldest)).collect();
-        let Some(lender) = lenders.into_iter().choose(&mut self.random) else { return };
+        let donors: Vec<_> =
+            self.members().into_iter().filter(|&donor| self.can_donate(donor, member, oldest)).collect();
+        let Some(donor) = donors.into_iter().choose(&mut self.random) else { return };
         let done_at = self.now + around(&mut self.random, self.plan.rebuild);
-        // Making a checkpoint flushes the lender.
-        let lent = &mut self.machine(lender).store;
-        lent.flushed = lent.applied;
-        let position = lent.flushed;
-        self.note(|| format!("{member} copies a checkpoint at {position} from {lender}"));
+        // Making a checkpoint flushes the donor.
+        let source = &mut self.machine(donor).store;
+        source.flushed = source.applied;
+        let position = source.flushed;
+        self.note(|| format!("{member} copies a checkpoint at {position} from {donor}"));
         let store = &mut self.machine(member).store;
-        (store.rebuild, store.has_caught_up) = (Some(Rebuild { lender, position, done_at }), false);
+        (store.rebuild, store.has_caught_up) = (Some(Rebuild { donor, position, done_at }), false);
     }
 
     fn finish_rebuild(&mut self, member: MemberId) {
         let now = self.now;
         let rebuild = self.machine(member).store.rebuild.take_if(|rebuild| now >= rebuild.done_at);
-        if let Some(Rebuild { lender, position, .. }) = rebuild
-            && self.can_lend(lender, member, position)
+        if let Some(Rebuild { donor, position, .. }) = rebuild
+            && self.can_donate(donor, member, position)
         {
             let store = &mut self.machine(member).store;
             (store.applied, store.flushed) = (position, position);
@@ -134,13 +134,13 @@ impl World {
         }
     }
 
-    fn can_lend(&self, lender: MemberId, borrower: MemberId, at_least: Position) -> bool {
-        let machine = &self.machines[usize::from(lender.get() - 1)];
-        let is_peer = self.core(borrower).is_some_and(|core| core.base().membership.get(lender).is_some());
+    fn can_donate(&self, donor: MemberId, recipient: MemberId, at_least: Position) -> bool {
+        let machine = &self.machines[usize::from(donor.get() - 1)];
+        let is_peer = self.core(recipient).is_some_and(|core| core.base().membership.get(donor).is_some());
         is_peer
             && machine.store.has_caught_up
             && machine.store.applied >= at_least
             && self.now >= machine.database_stopped_until
-            && self.network.is_open(self.now, lender, borrower)
+            && self.network.is_open(self.now, donor, recipient)
     }
 }

@@ -83,7 +83,7 @@ pub(super) enum Input {
 }
 
 pub(super) enum Step {
-    /// For whichever process is running, or (`Some`) for that life alone.
+    /// For whichever process is running, or (`Some`) for that generation alone.
     Input(MemberId, Option<u64>, Input),
     Start(MemberId),
     Strike,
@@ -205,8 +205,8 @@ impl World {
     }
 
     pub(super) fn input_in(&mut self, delay: Duration, member: MemberId, input: Input) {
-        let life = self.machine(member).life;
-        self.schedule(self.now + delay, Step::Input(member, Some(life), input));
+        let generation = self.machine(member).generation;
+        self.schedule(self.now + delay, Step::Input(member, Some(generation), input));
     }
 
     pub(super) fn note(&self, what: impl FnOnce() -> String) {
@@ -225,13 +225,15 @@ impl World {
             Step::Strike => self.strike_at_random(),
             Step::Start(member) => self.start(member),
             Step::Call(call) => self.carry_call(call),
-            Step::Input(member, life, input) => {
+            Step::Input(member, generation, input) => {
                 let machine = self.machine(member);
                 let paused_until = machine.paused_until;
-                if machine.process.is_none() || life.is_some_and(|life| life != machine.life) {
+                if machine.process.is_none()
+                    || generation.is_some_and(|generation| generation != machine.generation)
+                {
                     Ok(())
                 } else if now < paused_until {
-                    self.schedule(paused_until, Step::Input(member, life, input));
+                    self.schedule(paused_until, Step::Input(member, generation, input));
                     Ok(())
                 } else {
                     self.handle(member, input)
@@ -257,7 +259,7 @@ impl World {
         self.note(|| format!("{member} starts"));
         self.input_in(Duration::ZERO, member, Input::Report);
         self.input_in(Duration::ZERO, member, Input::Work);
-        self.take_stock(member);
+        self.refresh_contents(member);
         self.poll(member)
     }
 
@@ -287,7 +289,7 @@ impl World {
                 *is_syncing = false;
                 machine.is_verified = storage.is_verified();
                 core.handle_synced(now, id);
-                machine.ledger.sync();
+                machine.contents.sync();
             }
             Input::Upkeep => return self.run_upkeep(member),
             Input::Report => {
@@ -348,11 +350,15 @@ impl World {
         }
         let timeout = machine.clock.reaches(timeout);
         self.wake_at(member, timeout);
-        let suspense = outputs.iter().map(suspense).fold(0.0, f64::max);
+        let criticality = outputs.iter().map(criticality).fold(0.0, f64::max);
         outputs.into_iter().try_for_each(|output| self.carry_out(member, output))?;
         self.drive_disk(member)?;
         self.exchange_with_history(member)?;
-        if self.random.random_bool(self.plan.ambush * suspense) { self.ambush(member) } else { Ok(()) }
+        if self.random.random_bool(self.plan.targeting * criticality) {
+            self.inject_targeted_fault(member)
+        } else {
+            Ok(())
+        }
     }
 
     fn carry_out(&mut self, member: MemberId, output: Output) -> Verdict {
@@ -398,20 +404,20 @@ impl World {
             if let Err(error) = process.storage.write(&write) {
                 return self.handle_disk_error(member, &error);
             }
-            machine.ledger.write(&write);
+            machine.contents.write(&write);
         }
         process.is_syncing = true;
         process.storage.mark_chosen(process.core.base().slot);
         let fsync = if self.now < machine.disk_slow_until { LEASE / 3 } else { self.plan.fsync };
         let delay = around(&mut self.random, fsync);
         self.input_in(delay, member, Input::Synced(last));
-        self.take_stock(member);
+        self.refresh_contents(member);
         Ok(())
     }
 }
 
 /// How likely, from 0 to 1, a fault right after this output is to matter.
-fn suspense(output: &Output) -> f64 {
+fn criticality(output: &Output) -> f64 {
     match output {
         Output::Event(
             Event::Leading { .. } | Event::Cut { .. } | Event::VoteGiven { .. } | Event::VoteTaken { .. },

@@ -22,12 +22,12 @@ impl Folder for SimDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut state = self.0.lock();
         state.operate()?;
-        Ok(Arc::new(SimFile { disk: self.clone(), number: state.create(name), life: state.life }))
+        Ok(Arc::new(SimFile { disk: self.clone(), number: state.create(name), restarts: state.restarts }))
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
         let state = self.0.lock();
-        let open = |&number| Arc::new(SimFile { disk: self.clone(), number, life: state.life }) as _;
+        let open = |&number| Arc::new(SimFile { disk: self.clone(), number, restarts: state.restarts }) as _;
         Ok(state.names.get(name).map(open))
     }
 
@@ -92,12 +92,12 @@ impl Memory for SimDisk {
 struct SimFile {
     disk: SimDisk,
     number: u64,
-    life: u64,
+    restarts: u64,
 }
 
 impl SimFile {
     fn inode<'a>(&self, state: &'a mut State) -> io::Result<&'a mut Inode> {
-        let inode = state.inodes.get_mut(&self.number).filter(|_| state.life == self.life);
+        let inode = state.inodes.get_mut(&self.number).filter(|_| state.restarts == self.restarts);
         inode.ok_or_else(|| io::Error::other("the file was opened before the crash"))
     }
 

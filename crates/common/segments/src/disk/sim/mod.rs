@@ -31,7 +31,7 @@ struct State {
     /// Ticks for every new file, and serves as both the time and the next inode number.
     clock: u64,
     /// Files opened before the last crash or kill are dead.
-    life: u64,
+    restarts: u64,
     lock: Weak<()>,
     operations: u64,
     bytes_read: u64,
@@ -51,7 +51,7 @@ impl SimDisk {
             durable_names: BTreeMap::new(),
             unsynced_names: Vec::new(),
             clock: 0,
-            life: 0,
+            restarts: 0,
             lock: Weak::new(),
             operations: 0,
             bytes_read: 0,
@@ -96,7 +96,7 @@ impl SimDisk {
     /// Open files die, the lock is released and a failure set by `fail_after` is over.
     pub fn kill(&self) {
         let mut state = self.0.lock();
-        state.life += 1;
+        state.restarts += 1;
         state.lock = Weak::new();
         state.fail_from = None;
     }
