@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::memory::Account;
-use super::sessions::Common;
+use super::memory::MemoryAccount;
+use super::sessions::SharedLimits;
 use super::work;
 use crate::Login;
 use crate::error::{Error, Result};
@@ -71,8 +71,8 @@ impl Interrupt {
 
 pub struct Control {
     pub login: Login,
-    pub(super) common: Arc<Common>,
-    pub(super) account: Account,
+    pub(super) shared: Arc<SharedLimits>,
+    pub(super) account: MemoryAccount,
     activity: Mutex<Activity>,
 }
 
@@ -127,19 +127,19 @@ impl Activity {
 }
 
 impl Control {
-    pub(super) fn new(login: Login, common: Arc<Common>) -> Self {
+    pub(super) fn new(login: Login, shared: Arc<SharedLimits>) -> Self {
         let now = Instant::now();
         let activity = Activity {
             phase: Phase::Executing,
             since: now,
-            deadline: now + common.limits.statement_timeout,
+            deadline: now + shared.limits.statement_timeout,
             request: Vec::new(),
             database: None,
             interrupt: None,
             waker: None,
             peer: None,
         };
-        Self { login, common, account: Account::default(), activity: Mutex::new(activity) }
+        Self { login, shared, account: MemoryAccount::default(), activity: Mutex::new(activity) }
     }
 
     pub(super) fn current() -> Option<Arc<Self>> {
@@ -158,7 +158,7 @@ impl Control {
     ) -> impl Future<Output = F::Output> {
         let (now, mut activity) = (Instant::now(), self.activity.lock());
         (activity.phase, activity.since) = (Phase::Executing, now);
-        activity.deadline = now + self.common.limits.statement_timeout;
+        activity.deadline = now + self.shared.limits.statement_timeout;
         activity.interrupt.take_if(|interrupt| !interrupt.ends_session());
         activity.request.clear();
         activity.request.extend_from_slice(&sql[..sql.len().min(SHOWN_BYTES)]);
@@ -182,7 +182,7 @@ impl Control {
         {
             let mut activity = self.activity.lock();
             activity.phase = Phase::Executing;
-            activity.deadline = Instant::now() + timeout.min(self.common.limits.statement_timeout);
+            activity.deadline = Instant::now() + timeout.min(self.shared.limits.statement_timeout);
             activity.interrupt.take_if(|interrupt| *interrupt == Interrupt::Deadline);
             activity.check()?;
         }
@@ -222,7 +222,7 @@ impl Control {
     /// The session now waits for its client, for at most `timeout`.
     pub fn rest(&self, in_transaction: bool, mut timeout: Duration, database: &Option<String>) {
         if in_transaction {
-            timeout = timeout.min(self.common.limits.idle_transaction_timeout);
+            timeout = timeout.min(self.shared.limits.idle_transaction_timeout);
         }
         let (now, mut activity) = (Instant::now(), self.activity.lock());
         activity.phase = if in_transaction { Phase::IdleInTransaction } else { Phase::Idle };
@@ -255,7 +255,7 @@ impl Control {
             return;
         }
         activity.interrupt = Some(why);
-        self.common.note_interrupt(&self.login, why);
+        self.shared.note_interrupt(&self.login, why);
         if let Some(peer) = activity.peer.as_ref().filter(|_| why.ends_session()) {
             peer.disconnect();
         }

@@ -19,9 +19,9 @@ pub(super) const SMALL_BYTES: usize = 8 << 10;
 
 /// What one session holds. Only that session changes it.
 #[derive(Default)]
-pub(super) struct Account(AtomicUsize);
+pub(super) struct MemoryAccount(AtomicUsize);
 
-impl Account {
+impl MemoryAccount {
     pub fn bytes(&self) -> usize {
         self.0.load(Relaxed)
     }
@@ -75,16 +75,16 @@ impl Charge {
             self.session = Control::current();
         }
         if let Some(session) = self.session.as_ref().filter(|_| bytes != self.counted) {
-            let (common, before) = (&session.common, session.account.bytes());
+            let (shared, before) = (&session.shared, session.account.bytes());
             let after = before - self.counted + bytes;
             let [drawn, wanted] = [before, after].map(|held| held.saturating_sub(FREE_BYTES));
             if wanted != drawn {
                 let draw = |total: usize| {
                     let total = total - drawn + wanted;
-                    (is_forced || wanted < drawn || total <= common.limits.memory_bytes).then_some(total)
+                    (is_forced || wanted < drawn || total <= shared.limits.memory_bytes).then_some(total)
                 };
-                if common.drawn_bytes.fetch_update(Relaxed, Relaxed, draw).is_err() {
-                    common.memory_refusals.inc();
+                if shared.drawn_bytes.fetch_update(Relaxed, Relaxed, draw).is_err() {
+                    shared.memory_refusals.inc();
                     return Err(Error::out_of_memory());
                 }
             }

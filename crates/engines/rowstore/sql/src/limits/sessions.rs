@@ -25,7 +25,7 @@ const LONG_STEP_THREADS: usize = 64;
 pub struct Sessions(Arc<Registry>);
 
 struct Registry {
-    common: Arc<Common>,
+    shared: Arc<SharedLimits>,
     /// By order of arrival.
     open: Mutex<BTreeMap<u64, Arc<Control>>>,
     arrivals: AtomicU64,
@@ -34,7 +34,7 @@ struct Registry {
 }
 
 /// What sessions share.
-pub(super) struct Common {
+pub(super) struct SharedLimits {
     pub limits: Limits,
     /// How much of the budget is in use.
     pub drawn_bytes: AtomicUsize,
@@ -45,7 +45,7 @@ pub(super) struct Common {
     interrupts: [Counter; Interrupt::ALL.len()],
 }
 
-impl Common {
+impl SharedLimits {
     pub fn note_interrupt(&self, Login { connection_id, user, host, .. }: &Login, why: Interrupt) {
         self.interrupts[why as usize].inc();
         tracing::info!("interrupting session {connection_id} of {user:?} from {host}: {}", why.name());
@@ -72,7 +72,7 @@ impl Sessions {
             let help = "Statements and sessions that were told to stop";
             metrics.labelled("cause", why.name()).counter("synod_sql_interrupts_total", help)
         };
-        let common = Arc::new(Common {
+        let shared = Arc::new(SharedLimits {
             drawn_bytes: AtomicUsize::new(0),
             memory_refusals: metrics
                 .counter("synod_sql_memory_refusals_total", "Requests refused for want of session memory"),
@@ -83,12 +83,12 @@ impl Sessions {
             interrupts: Interrupt::ALL.map(interrupts),
             limits,
         });
-        let measured = common.clone();
+        let measured = shared.clone();
         metrics.computed("synod_sql_memory_bytes", "Bytes in use of store.session_memory", move || {
             measured.drawn_bytes.load(Relaxed) as f64
         });
         let (open, arrivals, arrived) = Default::default();
-        Self(Arc::new(Registry { common, open, arrivals, arrived }))
+        Self(Arc::new(Registry { shared, open, arrivals, arrived }))
     }
 
     /// Interrupts the sessions that are overdue or have lost their clients. Never returns.
@@ -104,7 +104,7 @@ impl Sessions {
     }
 
     pub(crate) fn register(&self, login: Login) -> Registration {
-        let control = Arc::new(Control::new(login, self.0.common.clone()));
+        let control = Arc::new(Control::new(login, self.0.shared.clone()));
         let number = self.0.arrivals.fetch_add(1, Relaxed);
         self.0.open.lock().insert(number, control.clone());
         self.0.arrived.notify_one();

@@ -106,7 +106,7 @@ impl Long {
     fn pause(&mut self, allocated: usize) -> Result<()> {
         // The semaphore is fair, so this goes to the back of the queue.
         if self.core.take().is_some() {
-            let cores = self.session.common.long_step_cores.clone();
+            let cores = self.session.shared.long_step_cores.clone();
             self.core = Handle::current().block_on(cores.acquire_owned()).ok();
         }
         self.session.check()?;
@@ -155,16 +155,16 @@ fn attempt<T>(mode: Mode, work: &mut impl FnMut() -> Result<T>) -> Option<(Resul
 
 #[cold]
 fn panicked() -> Error {
-    Control::current().inspect(|session| session.common.panics.inc());
+    Control::current().inspect(|session| session.shared.panics.inc());
     Error::internal("the statement met a bug, which the store's log describes")
 }
 
 async fn build_on_own_thread<T>(mut work: impl FnMut() -> Result<T>) -> Result<(T, Charge)> {
     let session = Control::current().expect("steps are run only for a request");
-    let _thread = session.common.long_step_threads.acquire().await;
+    let _thread = session.shared.long_step_threads.acquire().await;
     // A runtime with a single thread, as in a test, cannot spare it.
     let has_threads = Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
-    let core = session.common.long_step_cores.clone().acquire_owned().await.ok().filter(|_| has_threads);
+    let core = session.shared.long_step_cores.clone().acquire_owned().await.ok().filter(|_| has_threads);
     let run = || {
         let charge = Charge::to(session.clone());
         LONG.set(Some(Long { session: session.clone(), core, charge, stopped: None }));

@@ -15,8 +15,8 @@ use crate::{ColumnType, Value};
 
 /// A value that a statement works out once, and that its expressions then refer to by index.
 #[derive(Debug)]
-pub enum Slot<'q> {
-    /// Filled by the session before any row is read. The argument uses earlier slots only.
+pub enum Register<'q> {
+    /// Filled by the session before any row is read. The argument uses earlier registers only.
     Call(Function, Option<Expr<'q>>),
     /// Filled after the last row.
     Aggregate(Aggregate, Option<Expr<'q>>),
@@ -33,13 +33,21 @@ pub struct Binder<'c, 'q> {
     pub saw_plain_column: bool,
     /// How many of a row's leading columns the statement needs.
     pub width: usize,
-    pub slots: Vec<Slot<'q>>,
+    pub registers: Vec<Register<'q>>,
 }
 
 impl<'c, 'q> Binder<'c, 'q> {
     pub fn new(context: &'c Context<'c, 'q>, source: Option<(&'c Table, Option<&'q str>)>) -> Self {
-        let (clause, slots) = ("field list", Vec::new());
-        Self { context, source, clause, allows_aggregates: false, saw_plain_column: false, width: 0, slots }
+        let (clause, registers) = ("field list", Vec::new());
+        Self {
+            context,
+            source,
+            clause,
+            allows_aggregates: false,
+            saw_plain_column: false,
+            width: 0,
+            registers,
+        }
     }
 
     pub fn bind(&mut self, expr: &'q ast::Expr<'q>) -> Result<Typed<'q>> {
@@ -128,7 +136,7 @@ impl<'c, 'q> Binder<'c, 'q> {
             Function::ConnectionId | Function::Position | Function::LastCommit => ColumnType::BigInt,
             _ => ColumnType::VarChar(128),
         };
-        Ok(self.slot(Slot::Call(function, argument), kind))
+        Ok(self.register(Register::Call(function, argument), kind))
     }
 
     fn aggregate(&mut self, aggregate: Aggregate, argument: Option<&'q ast::Expr<'q>>) -> Result<Typed<'q>> {
@@ -143,12 +151,12 @@ impl<'c, 'q> Binder<'c, 'q> {
                 ColumnType::computed(typed.kind.numeric()?.class().max(Class::Decimal), typed.kind.scale())
             }
         };
-        Ok(self.slot(Slot::Aggregate(aggregate, argument.map(|typed| typed.expr)), kind))
+        Ok(self.register(Register::Aggregate(aggregate, argument.map(|typed| typed.expr)), kind))
     }
 
-    fn slot(&mut self, slot: Slot<'q>, kind: ColumnType) -> Typed<'q> {
-        self.slots.push(slot);
-        Typed { expr: Expr::Slot(self.slots.len() - 1), kind }
+    fn register(&mut self, register: Register<'q>, kind: ColumnType) -> Typed<'q> {
+        self.registers.push(register);
+        Typed { expr: Expr::Register(self.registers.len() - 1), kind }
     }
 }
 

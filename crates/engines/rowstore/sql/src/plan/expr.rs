@@ -16,8 +16,8 @@ pub enum Expr<'q> {
     Constant(Value<'q>),
     /// A column of the current row.
     Column(usize),
-    /// A function's or an aggregate's value; see [`Slot`](super::Slot).
-    Slot(usize),
+    /// A function's or an aggregate's value; see [`Register`](super::Register).
+    Register(usize),
     Unary(Unary, Box<Expr<'q>>),
     /// With its text, for errors.
     Arithmetic(Arithmetic, Box<[Expr<'q>; 2]>, &'q [u8]),
@@ -35,13 +35,13 @@ pub enum Expr<'q> {
 #[derive(Clone, Copy)]
 pub struct Scope<'v> {
     pub row: &'v [Stored],
-    pub slots: &'v [Value<'static>],
+    pub registers: &'v [Value<'static>],
     pub strictness: Strictness,
 }
 
 impl<'v> Scope<'v> {
-    pub fn new(slots: &'v [Value<'static>], strictness: Strictness) -> Self {
-        Self { row: &[], slots, strictness }
+    pub fn new(registers: &'v [Value<'static>], strictness: Strictness) -> Self {
+        Self { row: &[], registers, strictness }
     }
 
     pub fn at(self, row: &'v [Stored]) -> Self {
@@ -66,7 +66,7 @@ impl Expr<'_> {
         match self {
             Self::Constant(value) => Ok(value.borrowed()),
             Self::Column(index) => Ok((&scope.row[*index]).into()),
-            Self::Slot(index) => Ok(scope.slots[*index].borrowed()),
+            Self::Register(index) => Ok(scope.registers[*index].borrowed()),
             Self::Unary(operator, operand) => unary(*operator, &operand.evaluate(scope)?, scope.strictness),
             Self::Arithmetic(operator, pair, text) => calculate(
                 *operator,
@@ -116,7 +116,7 @@ impl Expr<'_> {
     /// Whether it is the same for every row.
     pub fn is_constant(&self) -> bool {
         match self {
-            Self::Constant(_) | Self::Slot(_) => true,
+            Self::Constant(_) | Self::Register(_) => true,
             Self::Column(_) => false,
             Self::Unary(_, operand)
             | Self::Among(operand, _)

@@ -14,11 +14,11 @@ use std::sync::Arc;
 
 use synod_transactions::{Catalog, Table};
 
-pub use bind::Slot;
+pub use bind::Register;
 pub use define::{check_database_name, schema};
 pub use expr::{Expr, Scope, order_of_like};
 pub use rows::{Change, RowSelection, Select, Write, change, constant, select};
-pub use seek::{Seek, Span};
+pub use seek::{KeySpan, SeekPlan};
 pub use types::table_column;
 
 use crate::Value;

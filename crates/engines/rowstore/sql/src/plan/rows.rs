@@ -6,7 +6,7 @@ use synod_transactions::Table;
 
 use super::bind::Binder;
 use super::types::Typed;
-use super::{Context, Expr, NAME_COMPARISON, Slot, same_column, table_column};
+use super::{Context, Expr, NAME_COMPARISON, Register, same_column, table_column};
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
 use crate::syntax::ast::{self, Action, Aggregate, Count, ExprKind, Item, Selection, Source};
@@ -30,7 +30,7 @@ pub struct Select<'q> {
     pub rows: RowSelection<'q>,
     pub columns: Vec<Column>,
     pub outputs: Vec<Expr<'q>>,
-    pub slots: Vec<Slot<'q>>,
+    pub registers: Vec<Register<'q>>,
     /// How many of a row's leading columns are worth decoding.
     pub width: usize,
     /// One row sums up all that match. `rows.order` is then only a hint: see [`extreme`].
@@ -40,7 +40,7 @@ pub struct Select<'q> {
 pub struct Change<'q> {
     pub table: Arc<Table>,
     pub write: Write<'q>,
-    pub slots: Vec<Slot<'q>>,
+    pub registers: Vec<Register<'q>>,
 }
 
 /// A value of `None` is the column's default.
@@ -77,7 +77,7 @@ pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Res
         }
     }
     let mixed = binder.saw_plain_column;
-    let aggregated = binder.slots.iter().any(|slot| matches!(slot, Slot::Aggregate(..)));
+    let aggregated = binder.registers.iter().any(|register| matches!(register, Register::Aggregate(..)));
     binder.allows_aggregates = false;
     let mut rows = rows(&mut binder, &select.selection, &columns, &outputs)?;
     if aggregated {
@@ -86,19 +86,19 @@ pub fn select<'q>(context: &Context<'_, 'q>, select: &'q ast::Select<'q>) -> Res
         }
         // Only the key can give an order without a sort, and a locking read visits every row anyway.
         let is_free = |(column, _): &_| !select.for_update && table.is_some_and(|it| it.key.contains(column));
-        rows.order = extreme(&binder.slots).filter(is_free).into_iter().collect();
+        rows.order = extreme(&binder.registers).filter(is_free).into_iter().collect();
     }
-    let Binder { slots, width, .. } = binder;
-    Ok(Select { table: table.cloned(), rows, columns, outputs, slots, width, aggregated })
+    let Binder { registers, width, .. } = binder;
+    Ok(Select { table: table.cloned(), rows, columns, outputs, registers, width, aggregated })
 }
 
 /// The order, if there is one, in which the first row alone decides every aggregate.
-fn extreme(slots: &[Slot<'_>]) -> Option<(usize, bool)> {
-    let mut orders = slots.iter().filter_map(|slot| match slot {
-        Slot::Call(..) => None,
-        Slot::Aggregate(Aggregate::Min, Some(Expr::Column(column))) => Some(Some((*column, false))),
-        Slot::Aggregate(Aggregate::Max, Some(Expr::Column(column))) => Some(Some((*column, true))),
-        Slot::Aggregate(..) => Some(None),
+fn extreme(registers: &[Register<'_>]) -> Option<(usize, bool)> {
+    let mut orders = registers.iter().filter_map(|register| match register {
+        Register::Call(..) => None,
+        Register::Aggregate(Aggregate::Min, Some(Expr::Column(column))) => Some(Some((*column, false))),
+        Register::Aggregate(Aggregate::Max, Some(Expr::Column(column))) => Some(Some((*column, true))),
+        Register::Aggregate(..) => Some(None),
     });
     let first = orders.next()?;
     first.filter(|_| orders.all(|order| order == first))
@@ -207,7 +207,7 @@ pub fn change<'q>(context: &Context<'_, 'q>, change: &'q ast::Change<'q>) -> Res
         }
         Action::Delete { selection } => Write::Delete { rows: rows(&mut binder, selection, &[], &[])? },
     };
-    Ok(Change { table: table.clone(), write, slots: binder.slots })
+    Ok(Change { table: table.clone(), write, registers: binder.registers })
 }
 
 fn insert<'q>(
@@ -255,7 +255,10 @@ fn assigned<'q>(
 }
 
 /// An expression outside any table, as in `SET`.
-pub fn constant<'q>(context: &Context<'_, 'q>, expr: &'q ast::Expr<'q>) -> Result<(Expr<'q>, Vec<Slot<'q>>)> {
+pub fn constant<'q>(
+    context: &Context<'_, 'q>,
+    expr: &'q ast::Expr<'q>,
+) -> Result<(Expr<'q>, Vec<Register<'q>>)> {
     let mut binder = Binder::new(context, None);
-    binder.bind(expr).map(Typed::shown).map(|expr| (expr, binder.slots))
+    binder.bind(expr).map(Typed::shown).map(|expr| (expr, binder.registers))
 }

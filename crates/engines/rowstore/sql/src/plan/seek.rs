@@ -23,21 +23,21 @@ const MAX_SPANS: usize = 100_000;
 const EXACT_DOUBLES: f64 = (1u64 << 53) as f64;
 
 #[derive(Debug)]
-pub enum Span {
+pub enum KeySpan {
     Point(Key),
     Range(KeyRange),
 }
 
 #[derive(Debug)]
-pub struct Seek {
+pub struct SeekPlan {
     /// In the order in which to read them.
-    pub spans: Vec<Span>,
+    pub spans: Vec<KeySpan>,
     pub direction: Direction,
     /// Whether that is also the order that the statement asked for.
     pub ordered: bool,
 }
 
-impl Seek {
+impl SeekPlan {
     pub fn new(table: &Table, rows: &RowSelection<'_>, scope: Scope<'_>) -> Result<Self> {
         let narrowed = table.key.iter().map(|&index| match &rows.filter {
             Some(filter) => Narrower { index, column: &table.columns[index], scope }.narrow(filter),
@@ -87,15 +87,15 @@ fn add_spans(
     table: &Table,
     narrowed: &[Vec<Interval>],
     prefix: &mut Vec<Stored>,
-    spans: &mut Vec<Span>,
+    spans: &mut Vec<KeySpan>,
 ) -> Result<()> {
     let prefix_bytes = prefix.iter().map(|part| work::NODE + Value::from(part).string_bytes()).sum::<usize>();
-    let span_bytes = size_of::<Span>() + 2 * prefix_bytes;
+    let span_bytes = size_of::<KeySpan>() + 2 * prefix_bytes;
     let Some(intervals) = narrowed.get(prefix.len()) else {
         work::allocate(span_bytes)?;
         // A key that is too long to store has no row.
         spans.extend(match prefix.len() == table.key.len() {
-            true => table.key(prefix).ok().map(Span::Point),
+            true => table.key(prefix).ok().map(KeySpan::Point),
             false => Some(range(table, prefix, &EVERYTHING)),
         });
         return Ok(());
@@ -119,26 +119,26 @@ fn add_spans(
     Ok(())
 }
 
-fn range(table: &Table, prefix: &[Stored], Interval(low, high): &Interval) -> Span {
+fn range(table: &Table, prefix: &[Stored], Interval(low, high): &Interval) -> KeySpan {
     let column = &table.columns[table.key[prefix.len()]];
-    let bound = |cut: &Cut, including: Side| match cut {
-        Cut::At(part, side) if *side == including => Bound::Included(part.stored(column)),
-        Cut::At(part, _) => Bound::Excluded(part.stored(column)),
-        Cut::Lowest | Cut::Highest => Bound::Unbounded,
+    let bound = |cut: &Boundary, including: Side| match cut {
+        Boundary::At(part, side) if *side == including => Bound::Included(part.stored(column)),
+        Boundary::At(part, _) => Bound::Excluded(part.stored(column)),
+        Boundary::Lowest | Boundary::Highest => Bound::Unbounded,
     };
     let range = table.range(prefix, bound(low, Side::Before).as_ref(), bound(high, Side::After).as_ref());
-    Span::Range(range.expect("the bounds have the types of their columns"))
+    KeySpan::Range(range.expect("the bounds have the types of their columns"))
 }
 
 /// A value of one key column, ordered as the key is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Part {
+enum KeyPart {
     /// In units of the column's last digit.
     Number(i128),
     Bytes(Bytes),
 }
 
-impl Part {
+impl KeyPart {
     fn stored(&self, column: &Column) -> Stored {
         match (self, column.kind) {
             (Self::Bytes(bytes), _) => Stored::Bytes(bytes.clone()),
@@ -158,31 +158,34 @@ enum Side {
 
 /// A place between values. With cuts for ends, open and closed intervals need no separate cases.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Cut {
+enum Boundary {
     Lowest,
-    At(Part, Side),
+    At(KeyPart, Side),
     Highest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Interval(Cut, Cut);
+struct Interval(Boundary, Boundary);
 
-const EVERYTHING: Interval = Interval(Cut::Lowest, Cut::Highest);
+const EVERYTHING: Interval = Interval(Boundary::Lowest, Boundary::Highest);
 
 impl Interval {
-    fn around(part: Part) -> Self {
-        Self(Cut::At(part.clone(), Side::Before), Cut::At(part, Side::After))
+    fn around(part: KeyPart) -> Self {
+        Self(Boundary::At(part.clone(), Side::Before), Boundary::At(part, Side::After))
     }
 
     /// The memory that it takes, and so what it may cost to compare.
     fn bytes(&self) -> usize {
-        let string = |cut: &Cut| if let Cut::At(Part::Bytes(bytes), _) = cut { bytes.len() } else { 0 };
+        let string =
+            |cut: &Boundary| if let Boundary::At(KeyPart::Bytes(bytes), _) = cut { bytes.len() } else { 0 };
         size_of::<Self>() + string(&self.0) + string(&self.1)
     }
 
-    fn point(&self) -> Option<&Part> {
+    fn point(&self) -> Option<&KeyPart> {
         match self {
-            Self(Cut::At(low, Side::Before), Cut::At(high, Side::After)) if low == high => Some(low),
+            Self(Boundary::At(low, Side::Before), Boundary::At(high, Side::After)) if low == high => {
+                Some(low)
+            }
             _ => None,
         }
     }
@@ -203,15 +206,15 @@ fn union(mut intervals: Vec<Interval>) -> Vec<Interval> {
 }
 
 fn intersection(mut left: &[Interval], mut right: &[Interval]) -> Vec<Interval> {
-    let mut common = Vec::new();
+    let mut shared = Vec::new();
     while let ([a, rest_of_left @ ..], [b, rest_of_right @ ..]) = (left, right) {
         let (low, high) = ((&a.0).max(&b.0), (&a.1).min(&b.1));
         if low < high {
-            common.push(Interval(low.clone(), high.clone()));
+            shared.push(Interval(low.clone(), high.clone()));
         }
         if a.1 < b.1 { left = rest_of_left } else { right = rest_of_right }
     }
-    common
+    shared
 }
 
 /// Finds the values of one column for which a filter can be true.
@@ -277,10 +280,10 @@ impl Narrower<'_> {
         Ok(Some(match comparison {
             Comparison::Equal | Comparison::NullSafeEqual => Interval(below, above),
             Comparison::NotEqual => EVERYTHING,
-            Comparison::Less => Interval(Cut::Lowest, below),
-            Comparison::LessOrEqual => Interval(Cut::Lowest, above),
-            Comparison::Greater => Interval(above, Cut::Highest),
-            Comparison::GreaterOrEqual => Interval(below, Cut::Highest),
+            Comparison::Less => Interval(Boundary::Lowest, below),
+            Comparison::LessOrEqual => Interval(Boundary::Lowest, above),
+            Comparison::Greater => Interval(above, Boundary::Highest),
+            Comparison::GreaterOrEqual => Interval(below, Boundary::Highest),
         }))
     }
 
@@ -290,12 +293,12 @@ impl Narrower<'_> {
         work::allocate(size_of::<Interval>() + value.string_bytes())?;
         let scale = match (self.column.kind, value) {
             (ColumnType::Int | ColumnType::BigInt, &Value::Int(int)) => {
-                return Ok(Some(Interval::around(Part::Number(int.into()))));
+                return Ok(Some(Interval::around(KeyPart::Number(int.into()))));
             }
             (ColumnType::Int | ColumnType::BigInt, _) => None,
             (ColumnType::Decimal { scale, .. }, _) => Some(scale),
             (_, Value::Bytes(bytes)) => {
-                return Ok(Some(Interval::around(Part::Bytes(Bytes::copy_from_slice(bytes)))));
+                return Ok(Some(Interval::around(KeyPart::Bytes(Bytes::copy_from_slice(bytes)))));
             }
             _ => return Ok(None),
         };
@@ -309,10 +312,12 @@ impl Narrower<'_> {
             .and_then(|floor| floor.units())
             .filter(|&units| scale.is_some() || i64::try_from(units).is_ok());
         let cut = match units {
-            Some(units) if floor == Some(number) => return Ok(Some(Interval::around(Part::Number(units)))),
-            Some(units) => Cut::At(Part::Number(units), Side::After),
-            None if number.is_negative() => Cut::Lowest,
-            None => Cut::Highest,
+            Some(units) if floor == Some(number) => {
+                return Ok(Some(Interval::around(KeyPart::Number(units))));
+            }
+            Some(units) => Boundary::At(KeyPart::Number(units), Side::After),
+            None if number.is_negative() => Boundary::Lowest,
+            None => Boundary::Highest,
         };
         Ok(Some(Interval(cut.clone(), cut)))
     }

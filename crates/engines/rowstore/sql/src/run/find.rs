@@ -9,7 +9,7 @@ use tokio::task::coop::consume_budget;
 use super::Output;
 use crate::error::{Error, Result};
 use crate::limits::{Charge, work};
-use crate::plan::{RowSelection, Scope, Seek, Select, Span, order_of_like};
+use crate::plan::{KeySpan, RowSelection, Scope, SeekPlan, Select, order_of_like};
 use crate::{Sink, Value};
 
 /// Orders other than the key's own are sorted in memory, in one go. This keeps that to some tens
@@ -24,7 +24,7 @@ pub async fn read_rows(
     scope: Scope<'_>,
     output: &mut Output<'_, impl Sink>,
 ) -> Result<()> {
-    let (seek, _charge) = work::build(|| Seek::new(table, &select.rows, scope)).await?;
+    let (seek, _charge) = work::build(|| SeekPlan::new(table, &select.rows, scope)).await?;
     let mut sorter = (!seek.ordered && !select.aggregated).then(|| Sorter::new(&select.rows));
     let first_decides = select.aggregated && seek.ordered && !select.rows.order.is_empty();
     let (mut cursor, mut values) = (Cursor::new(table, seek), Vec::new());
@@ -53,7 +53,7 @@ pub async fn read_rows(
 /// Walks the spans of a seek in the transaction's snapshot, under its own writes.
 pub(super) struct Cursor<'c> {
     table: &'c Table,
-    spans: std::vec::IntoIter<Span>,
+    spans: std::vec::IntoIter<KeySpan>,
     direction: Direction,
     scan: Option<Scan>,
     /// For the rows that it has read. They are kept for as long as the client takes over its answer.
@@ -61,7 +61,7 @@ pub(super) struct Cursor<'c> {
 }
 
 impl<'c> Cursor<'c> {
-    pub fn new(table: &'c Table, seek: Seek) -> Self {
+    pub fn new(table: &'c Table, seek: SeekPlan) -> Self {
         let (spans, charge) = (seek.spans.into_iter(), Charge::default());
         Self { table, spans, direction: seek.direction, scan: None, charge }
     }
@@ -76,10 +76,10 @@ impl<'c> Cursor<'c> {
                 }
             }
             match self.spans.next() {
-                Some(Span::Range(range)) => {
+                Some(KeySpan::Range(range)) => {
                     self.scan = Some(txn.scan(self.table, range, self.direction).await?)
                 }
-                Some(Span::Point(key)) => {
+                Some(KeySpan::Point(key)) => {
                     if let Some(row) = txn.get(self.table, &key).await? {
                         return self.charge.hold(row.as_bytes().len()).map(|()| Some(row));
                     }

@@ -8,7 +8,7 @@ use tokio::task::coop::consume_budget;
 use super::find::{Sorter, matches};
 use crate::error::Result;
 use crate::limits::{Charge, work};
-use crate::plan::{RowSelection, Scope, Seek, Span};
+use crate::plan::{KeySpan, RowSelection, Scope, SeekPlan};
 
 /// The most passes that a search makes before it fails with error 1020. Rows that one pass has locked
 /// cannot change under the next, so even a third is rare.
@@ -32,7 +32,7 @@ pub async fn lock_rows(
     wanted: u64,
     scope: Scope<'_>,
 ) -> Result<Locked> {
-    let (seek, _charge) = work::build(|| Seek::new(table, rows, scope)).await?;
+    let (seek, _charge) = work::build(|| SeekPlan::new(table, rows, scope)).await?;
     let mut search = Search { table, rows, scope, seek: &seek, wanted, values: Vec::new(), first_pass: true };
     let mut locked = search.run(txn).await?;
     if !seek.ordered {
@@ -54,7 +54,7 @@ struct Search<'s> {
     table: &'s Arc<Table>,
     rows: &'s RowSelection<'s>,
     scope: Scope<'s>,
-    seek: &'s Seek,
+    seek: &'s SeekPlan,
     wanted: u64,
     values: Vec<Stored>,
     first_pass: bool,
@@ -62,11 +62,11 @@ struct Search<'s> {
 
 impl Search<'_> {
     async fn run(&mut self, txn: &mut Transaction) -> Result<Locked> {
-        if self.seek.spans.iter().any(|span| matches!(span, Span::Range(_))) {
+        if self.seek.spans.iter().any(|span| matches!(span, KeySpan::Range(_))) {
             // Keys that are named in full are locked first, so that their rows cannot be newer than what
             // the scans see.
             for span in &self.seek.spans {
-                if let Span::Point(key) = span {
+                if let KeySpan::Point(key) = span {
                     consume_budget().await;
                     txn.lock(self.table, key.clone()).await?;
                 }
@@ -90,12 +90,12 @@ impl Search<'_> {
             }
             consume_budget().await;
             match span {
-                Span::Point(key) => {
+                KeySpan::Point(key) => {
                     let lock = txn.lock(self.table, key.clone()).await?;
                     let is_match = self.is_match(txn.row(lock)).await?;
                     if is_match { locked.matching.push(lock) } else { locked.missed.push(lock) }
                 }
-                Span::Range(range) => {
+                KeySpan::Range(range) => {
                     let newest = match &newest {
                         Some(newest) => newest,
                         None => newest.insert(txn.newest(self.table)?),

@@ -6,7 +6,7 @@ use tokio::task::coop::consume_budget;
 
 use crate::error::{Error, Result};
 use crate::limits::{Charge, work};
-use crate::plan::{Expr, Scope, Select, Slot};
+use crate::plan::{Expr, Register, Scope, Select};
 use crate::syntax::ast::{Aggregate, Arithmetic};
 use crate::value::{Decimal, calculate};
 use crate::{MAX_PACKET_BYTES, Sink, Status, Value};
@@ -21,7 +21,7 @@ pub struct Output<'o, S> {
     heading: Option<Status>,
     skip: u64,
     left: u64,
-    /// The statement's slots, with each aggregate's value so far.
+    /// The statement's registers, with each aggregate's value so far.
     totals: Vec<Value<'static>>,
     /// The length of the strings among them, which is charged for.
     total_bytes: usize,
@@ -29,13 +29,21 @@ pub struct Output<'o, S> {
 }
 
 impl<'o, S: Sink> Output<'o, S> {
-    pub fn new(select: &'o Select<'o>, slots: &[Value<'static>], status: Status, sink: &'o mut S) -> Self {
-        let start = |(slot, value): (&Slot<'_>, &Value<'static>)| match slot {
-            Slot::Aggregate(Aggregate::Count, _) => Value::Int(0),
+    pub fn new(
+        select: &'o Select<'o>,
+        registers: &[Value<'static>],
+        status: Status,
+        sink: &'o mut S,
+    ) -> Self {
+        let start = |(register, value): (&Register<'_>, &Value<'static>)| match register {
+            Register::Aggregate(Aggregate::Count, _) => Value::Int(0),
             _ => value.clone(),
         };
-        let totals =
-            if select.aggregated { select.slots.iter().zip(slots).map(start).collect() } else { Vec::new() };
+        let totals = if select.aggregated {
+            select.registers.iter().zip(registers).map(start).collect()
+        } else {
+            Vec::new()
+        };
         Self {
             select,
             sink,
@@ -95,8 +103,8 @@ impl<'o, S: Sink> Output<'o, S> {
     }
 
     async fn accumulate(&mut self, scope: Scope<'_>) -> Result<()> {
-        for (slot, total) in self.select.slots.iter().zip(&mut self.totals) {
-            let Slot::Aggregate(aggregate, argument) = slot else { continue };
+        for (register, total) in self.select.registers.iter().zip(&mut self.totals) {
+            let Register::Aggregate(aggregate, argument) = register else { continue };
             if let Some(next) = work::step(|| next_total(*aggregate, argument.as_ref(), total, scope)).await?
             {
                 self.total_bytes = self.total_bytes - total.string_bytes() + next.string_bytes();

@@ -10,7 +10,7 @@ use super::{lock_rows, values_of};
 use crate::Value;
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
-use crate::plan::{Change, Expr, RowSelection, Scope, Seek, Span, Write};
+use crate::plan::{Change, Expr, KeySpan, RowSelection, Scope, SeekPlan, Write};
 use crate::value::{Strictness, cast};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,8 +25,12 @@ impl Counts {
     }
 }
 
-pub async fn write(txn: &mut Transaction, change: &Change<'_>, slots: &[Value<'static>]) -> Result<Counts> {
-    let (table, scope) = (&change.table, Scope::new(slots, Strictness::Strict));
+pub async fn write(
+    txn: &mut Transaction,
+    change: &Change<'_>,
+    registers: &[Value<'static>],
+) -> Result<Counts> {
+    let (table, scope) = (&change.table, Scope::new(registers, Strictness::Strict));
     match &change.write {
         Write::Insert { columns, values, rows } => {
             let mut row = blank_row(table, columns)?;
@@ -68,7 +72,7 @@ pub async fn write(txn: &mut Transaction, change: &Change<'_>, slots: &[Value<'s
 pub fn known_keys(change: &Change<'_>, most: usize) -> Result<Vec<Key>> {
     let (table, scope) = (&change.table, Scope::new(&[], Strictness::Strict));
     match &change.write {
-        _ if !change.slots.is_empty() => Ok(Vec::new()),
+        _ if !change.registers.is_empty() => Ok(Vec::new()),
         Write::Insert { columns, values, rows } => {
             let key = |row: usize| {
                 let part = |&column: &usize| {
@@ -81,8 +85,8 @@ pub fn known_keys(change: &Change<'_>, most: usize) -> Result<Vec<Key>> {
             (0..*rows).take(most).map(key).collect()
         }
         Write::Update { rows, .. } | Write::Delete { rows } => {
-            let point = |span| if let Span::Point(key) = span { Some(key) } else { None };
-            Ok(Seek::new(table, rows, scope)?.spans.into_iter().filter_map(point).take(most).collect())
+            let point = |span| if let KeySpan::Point(key) = span { Some(key) } else { None };
+            Ok(SeekPlan::new(table, rows, scope)?.spans.into_iter().filter_map(point).take(most).collect())
         }
     }
 }
@@ -114,9 +118,9 @@ async fn ensure_same_in_snapshot(
     scope: Scope<'_>,
     targets: &[Lock],
 ) -> Result<()> {
-    let (seek, _charge) = work::build(|| Seek::new(table, rows, scope)).await?;
+    let (seek, _charge) = work::build(|| SeekPlan::new(table, rows, scope)).await?;
     // Keys that are named in full are locked even without a matching row, and so are checked already.
-    if seek.spans.iter().all(|span| matches!(span, Span::Point(_))) {
+    if seek.spans.iter().all(|span| matches!(span, KeySpan::Point(_))) {
         return Ok(());
     }
     // One row more than the targets is enough to tell that there is a difference.

@@ -6,7 +6,7 @@ use synod_transactions::{Error as StoreError, SchemaChange};
 use synod_types::Position;
 
 use super::transaction::{Open, State};
-use super::{Call, Session};
+use super::{Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::work;
 use crate::run::{self, Counts};
@@ -17,7 +17,11 @@ use crate::{Done, Sink, Value, plan};
 const MAX_AHEAD: usize = 16;
 
 impl Session {
-    pub(super) async fn change(&mut self, change: &ast::Change<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+    pub(super) async fn change(
+        &mut self,
+        change: &ast::Change<'_>,
+        call: StatementCall<'_, impl Sink>,
+    ) -> Result<()> {
         self.check_writable()?;
         let mut open = self.enter();
         let result = self.write(&mut open, change, call.parameters).await;
@@ -71,8 +75,8 @@ impl Session {
         let result = async {
             let context = self.context(&self.catalog, Some(parameters));
             let (plan, _charge) = work::build(|| plan::change(&context, change)).await?;
-            let slots = self.call_functions(&plan.slots, None).await?;
-            run::write(&mut open.txn, &plan, &slots).await
+            let registers = self.call_functions(&plan.registers, None).await?;
+            run::write(&mut open.txn, &plan, &registers).await
         };
         match result.await {
             // This answer can be sent at once. It promises nothing until the commit, which waits until

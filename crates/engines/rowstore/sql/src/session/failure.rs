@@ -18,7 +18,7 @@ use crate::syntax::ast::Statement;
 /// What a failure could cost. It is noted before a statement runs, so it stays true even if the
 /// statement is cancelled and takes its transaction with it.
 #[derive(Clone, Copy)]
-pub(super) enum Stake {
+pub(super) enum AtRisk {
     /// No transaction is open, or the statement ends it in any case.
     Nothing,
     /// A write that is a transaction of its own.
@@ -73,50 +73,50 @@ impl Error {
 }
 
 impl Session {
-    /// What is at stake between statements.
-    pub(super) fn stake(&self) -> Stake {
+    /// What is at risk between statements.
+    pub(super) fn at_risk(&self) -> AtRisk {
         match &self.state {
             // With autocommit off there is no `BEGIN`: the very first statement is part of a transaction.
-            State::Idle if !self.variables.autocommit => Stake::Snapshot,
-            State::Idle | State::Doomed(_) => Stake::Nothing,
-            State::Open(open) if open.locked => Stake::Locks,
-            State::Open(_) => Stake::Snapshot,
+            State::Idle if !self.variables.autocommit => AtRisk::Snapshot,
+            State::Idle | State::Doomed(_) => AtRisk::Nothing,
+            State::Open(open) if open.locked => AtRisk::Locks,
+            State::Open(_) => AtRisk::Snapshot,
         }
     }
 
-    /// What is at stake while `statement` runs. If `more_follow` in its request, they are skipped
+    /// What is at risk while `statement` runs. If `more_follow` in its request, they are skipped
     /// when it fails, and any of them may be half of a payment.
-    pub(super) fn stake_in(&self, statement: &Statement<'_>, more_follow: bool) -> Stake {
+    pub(super) fn at_risk_in(&self, statement: &Statement<'_>, more_follow: bool) -> AtRisk {
         let locks = match statement {
-            Statement::Begin { .. } => return Stake::Begin,
-            Statement::Commit | Statement::Define(_) => return Stake::Nothing,
+            Statement::Begin { .. } => return AtRisk::Begin,
+            Statement::Commit | Statement::Define(_) => return AtRisk::Nothing,
             Statement::Change(_) => true,
             Statement::Select(select) => select.locks(),
             _ => false,
         };
-        match (self.stake(), &self.state, statement) {
-            (stake, ..) if self.admission.primary().is_none() => stake,
-            (Stake::Snapshot, ..) if locks || more_follow => Stake::Locks,
-            (_, State::Idle, Statement::Change(_)) => Stake::Autocommit,
-            (stake, ..) => stake,
+        match (self.at_risk(), &self.state, statement) {
+            (at_risk, ..) if self.admission.primary().is_none() => at_risk,
+            (AtRisk::Snapshot, ..) if locks || more_follow => AtRisk::Locks,
+            (_, State::Idle, Statement::Change(_)) => AtRisk::Autocommit,
+            (at_risk, ..) => at_risk,
         }
     }
 
     /// Applies the consequences of `error`.
-    pub(super) fn fail(&mut self, error: &Error, stake: Stake) {
-        match stake {
+    pub(super) fn fail(&mut self, error: &Error, at_risk: AtRisk) {
+        match at_risk {
             _ if error.ends_session() => (self.killed, self.state) = (Some(error.clone()), State::Idle),
-            Stake::Autocommit => self.spend_id(),
+            AtRisk::Autocommit => self.spend_id(),
             // Any failure of `BEGIN` dooms the transaction, or the statements sent behind it would each
             // commit alone.
-            Stake::Begin => self.doom(error),
+            AtRisk::Begin => self.doom(error),
             // The transaction has written nothing, so no part of it can be lost, and its snapshot is
             // still valid.
-            Stake::Snapshot if error.is_unavailability() => {}
-            Stake::Snapshot | Stake::Locks if error.ends_transaction() => self.doom(error),
+            AtRisk::Snapshot if error.is_unavailability() => {}
+            AtRisk::Snapshot | AtRisk::Locks if error.ends_transaction() => self.doom(error),
             // The statement was stopped before it could end the transaction.
-            Stake::Nothing if matches!(self.state, State::Open(_)) => self.fail(error, self.stake()),
-            Stake::Nothing | Stake::Snapshot | Stake::Locks => {}
+            AtRisk::Nothing if matches!(self.state, State::Open(_)) => self.fail(error, self.at_risk()),
+            AtRisk::Nothing | AtRisk::Snapshot | AtRisk::Locks => {}
         }
     }
 

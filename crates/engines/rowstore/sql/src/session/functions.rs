@@ -8,29 +8,29 @@ use super::Session;
 use super::transaction::State;
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
-use crate::plan::{self, Scope, Slot};
+use crate::plan::{self, Register, Scope};
 use crate::syntax::ast::{ExprKind, Function, Setting};
 use crate::value::Strictness;
 use crate::{SERVER_VERSION, Value};
 
 impl Session {
-    /// A value for each slot; `NULL` for those of aggregates.
+    /// A value for each register; `NULL` for those of aggregates.
     pub(super) async fn call_functions(
         &mut self,
-        slots: &[Slot<'_>],
+        registers: &[Register<'_>],
         snapshot: Option<Position>,
     ) -> Result<Vec<Value<'static>>> {
-        let mut values = Vec::with_capacity(slots.len());
-        for slot in slots {
+        let mut values = Vec::with_capacity(registers.len());
+        for register in registers {
             consume_budget().await;
-            let value = match slot {
-                Slot::Aggregate(..) => Value::Null,
-                Slot::Call(_, Some(id)) => {
+            let value = match register {
+                Register::Aggregate(..) => Value::Null,
+                Register::Call(_, Some(id)) => {
                     let scope = Scope::new(&values, Strictness::Lenient);
                     let (id, _charge) = work::build(|| id.evaluate(scope)).await?;
                     Box::pin(self.txn_status(&id)).await?
                 }
-                Slot::Call(function, None) => self.function(*function, snapshot)?,
+                Register::Call(function, None) => self.function(*function, snapshot)?,
             };
             values.push(value);
         }
@@ -88,9 +88,10 @@ impl Session {
                 Setting::Variable { name, value } => {
                     let catalog = self.admission.engine().catalog();
                     let context = self.context(&catalog, Some(parameters));
-                    let ((expr, slots), _charge) = work::build(|| plan::constant(&context, value)).await?;
-                    let slots = self.call_functions(&slots, None).await?;
-                    let scope = Scope::new(&slots, Strictness::Strict);
+                    let ((expr, registers), _charge) =
+                        work::build(|| plan::constant(&context, value)).await?;
+                    let registers = self.call_functions(&registers, None).await?;
+                    let scope = Scope::new(&registers, Strictness::Strict);
                     work::step(|| variables.set(name, &expr.evaluate(scope)?)).await?;
                 }
                 Setting::Names { charset, collation } => {

@@ -21,7 +21,7 @@ use synod_rowstore::{Admission, RowRuntime};
 use synod_transactions::{Catalog, Reservation};
 use synod_types::Position;
 
-use failure::{RequestProgress, Stake};
+use failure::{AtRisk, RequestProgress};
 pub use prepared::Prepared;
 use transaction::State;
 use variables::Variables;
@@ -90,7 +90,7 @@ pub struct Session {
 }
 
 /// One statement's surroundings.
-struct Call<'c, S> {
+struct StatementCall<'c, S> {
     parameters: &'c [Value<'c>],
     sink: &'c mut S,
     /// Whether another statement follows in the same query.
@@ -174,7 +174,7 @@ impl Session {
 
     /// Applies the consequences of an error that kept `parser`'s next statement from being parsed.
     fn fail_unparsed(&mut self, error: &Error, parser: &Parser<'_>) {
-        self.fail(error, if parser.is_at_begin() { Stake::Begin } else { self.stake() });
+        self.fail(error, if parser.is_at_begin() { AtRisk::Begin } else { self.at_risk() });
     }
 
     async fn run_each(
@@ -187,14 +187,14 @@ impl Session {
         while let Some(statement) = statements.next() {
             let more_results = more_follow || statements.len() > 0;
             let statement = statement?;
-            self.run(&statement, Call { parameters: &[], sink, more_results }).await?;
+            self.run(&statement, StatementCall { parameters: &[], sink, more_results }).await?;
             self.progress.statements += 1;
             if self.met_contention && matches!(statement, Statement::Begin { .. }) {
                 Box::pin(self.read_ahead(statements.as_slice())).await;
             }
             if sink.is_full() && sink.flush().await.is_err() {
                 let error = Error::disconnected();
-                self.fail(&error, self.stake());
+                self.fail(&error, self.at_risk());
                 return Err(error);
             }
             tokio::task::coop::consume_budget().await;
@@ -202,11 +202,11 @@ impl Session {
         Ok(())
     }
 
-    async fn run(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
-        let stake = self.stake_in(statement, call.more_results);
+    async fn run(&mut self, statement: &Statement<'_>, call: StatementCall<'_, impl Sink>) -> Result<()> {
+        let at_risk = self.at_risk_in(statement, call.more_results);
         let (control, timeout) = (self.control().clone(), self.variables.statement_timeout());
         let result = control.run(timeout, pin!(self.dispatch(statement, call))).await;
-        result.inspect_err(|error| self.fail(error, stake))
+        result.inspect_err(|error| self.fail(error, at_risk))
     }
 
     /// Serves a request that runs no statement, under the same limits as one that does.
@@ -217,10 +217,14 @@ impl Session {
     ) -> Result<T> {
         let (control, timeout) = (self.control().clone(), self.variables.statement_timeout());
         let result = control.clone().serve(text, pin!(control.run(timeout, pin!(request(self))))).await;
-        result.inspect_err(|error| self.fail(error, self.stake()))
+        result.inspect_err(|error| self.fail(error, self.at_risk()))
     }
 
-    async fn dispatch(&mut self, statement: &Statement<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+    async fn dispatch(
+        &mut self,
+        statement: &Statement<'_>,
+        call: StatementCall<'_, impl Sink>,
+    ) -> Result<()> {
         self.admit(statement)?;
         if !matches!(statement, Statement::Show(Show::Warnings)) {
             self.last_error = None;
@@ -319,7 +323,7 @@ impl Session {
         }
     }
 
-    fn status_in<S>(&self, call: &Call<'_, S>) -> Status {
+    fn status_in<S>(&self, call: &StatementCall<'_, S>) -> Status {
         Status { more_results: call.more_results, ..self.status() }
     }
 

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use super::{Call, Session};
+use super::{Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::{Charge, work};
 use crate::syntax::Parser;
@@ -94,7 +94,7 @@ impl Session {
             let moved = self.database != prepared.database && !matches!(statement, Statement::Use(_));
             let current = moved.then(|| std::mem::replace(&mut self.database, prepared.database.clone()));
             let (text, call) =
-                (prepared.parsed.borrow_owner(), Call { parameters, sink, more_results: false });
+                (prepared.parsed.borrow_owner(), StatementCall { parameters, sink, more_results: false });
             let result = self.control().clone().serve(text, pin!(self.run(statement, call))).await;
             if let Some(current) = current {
                 self.database = current;
@@ -108,7 +108,7 @@ impl Session {
 
     /// Fails an execution whose parameters could not be received, as if the statement itself had failed.
     pub fn refuse(&mut self, prepared: &Prepared, error: Error, sink: &mut impl Sink) {
-        self.fail(&error, self.stake_in(prepared.parsed.borrow_dependent(), false));
+        self.fail(&error, self.at_risk_in(prepared.parsed.borrow_dependent(), false));
         self.end_request(Err(error), sink);
     }
 

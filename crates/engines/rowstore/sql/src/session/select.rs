@@ -3,17 +3,21 @@
 use synod_types::Position;
 
 use super::transaction::Open;
-use super::{Call, Session};
+use super::{Session, StatementCall};
 use crate::error::Result;
 use crate::limits::work;
-use crate::plan::{self, RowSelection, Scope, Select, Slot};
+use crate::plan::{self, Register, RowSelection, Scope, Select};
 use crate::run::{self, Output};
 use crate::syntax::ast::{self, Function};
 use crate::value::Strictness;
 use crate::{Done, Sink, Status, Value};
 
 impl Session {
-    pub(super) async fn select(&mut self, select: &ast::Select<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+    pub(super) async fn select(
+        &mut self,
+        select: &ast::Select<'_>,
+        call: StatementCall<'_, impl Sink>,
+    ) -> Result<()> {
         let locking = select.locks();
         // Wait before resolving names, so that they are as fresh as the rows.
         if locking {
@@ -29,7 +33,7 @@ impl Session {
             plan.rows.limit = self.variables.select_limit;
         }
         let (mut status, mut position) = (self.status_in(&call), None);
-        if plan.table.is_some() || asks_position(&plan.slots) {
+        if plan.table.is_some() || asks_position(&plan.registers) {
             if plan.table.is_none() {
                 self.catch_up_for_snapshot().await?;
             }
@@ -43,8 +47,8 @@ impl Session {
             self.leave(open);
             position = Some(read?);
         } else {
-            let slots = self.call_functions(&plan.slots, None).await?;
-            without_table(&plan, &slots, status, call.sink).await?;
+            let registers = self.call_functions(&plan.registers, None).await?;
+            without_table(&plan, &registers, status, call.sink).await?;
         }
         call.sink.end(&Done { status, position, ..Done::default() });
         Ok(())
@@ -60,12 +64,12 @@ impl Session {
         let position = open.txn.snapshot().await?;
         // The transaction's own writes show through its snapshot, and so does what they rest on.
         open.txn.settle().await?;
-        let slots = self.call_functions(&plan.slots, Some(position)).await?;
+        let registers = self.call_functions(&plan.registers, Some(position)).await?;
         let Some(table) = &plan.table else {
-            return without_table(plan, &slots, status, sink).await.map(|()| position);
+            return without_table(plan, &registers, status, sink).await.map(|()| position);
         };
-        let scope = Scope::new(&slots, Strictness::Lenient);
-        let mut output = Output::new(plan, &slots, status, sink);
+        let scope = Scope::new(&registers, Strictness::Lenient);
+        let mut output = Output::new(plan, &registers, status, sink);
         run::read_rows(&mut open.txn, table, plan, scope, &mut output).await?;
         output.finish(scope).await.map(|()| position)
     }
@@ -80,7 +84,7 @@ impl Session {
         sink: &mut impl Sink,
     ) -> Result<Position> {
         let table = plan.table.as_ref().expect("only a table's rows are locked");
-        let mut slots = self.call_functions(&plan.slots, None).await?;
+        let mut registers = self.call_functions(&plan.registers, None).await?;
         let wanted = match plan.rows.limit {
             0 => 0,
             _ if plan.aggregated => u64::MAX,
@@ -88,19 +92,19 @@ impl Session {
         };
         open.locked = true;
         open.txn.start_statement();
-        let scope = Scope::new(&slots, Strictness::Lenient);
+        let scope = Scope::new(&registers, Strictness::Lenient);
         let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, scope).await {
             Err(error) if error.ends_transaction() => return Err(error),
             locked => self.prove(open).await.and(locked)?,
         };
         let position = self.admission.engine().position();
-        for (slot, value) in plan.slots.iter().zip(&mut slots) {
-            if asks_position(std::slice::from_ref(slot)) {
+        for (register, value) in plan.registers.iter().zip(&mut registers) {
+            if asks_position(std::slice::from_ref(register)) {
                 *value = position.0.into();
             }
         }
-        let scope = Scope::new(&slots, Strictness::Lenient);
-        let mut output = Output::new(plan, &slots, status, sink);
+        let scope = Scope::new(&registers, Strictness::Lenient);
+        let mut output = Output::new(plan, &registers, status, sink);
         for lock in locked.matching {
             output.push(scope.at(&run::values_of(&open.txn, lock))).await?;
         }
@@ -108,18 +112,18 @@ impl Session {
     }
 }
 
-fn asks_position(slots: &[Slot<'_>]) -> bool {
-    slots.iter().any(|slot| matches!(slot, Slot::Call(Function::Position, _)))
+fn asks_position(registers: &[Register<'_>]) -> bool {
+    registers.iter().any(|register| matches!(register, Register::Call(Function::Position, _)))
 }
 
 async fn without_table(
     plan: &Select<'_>,
-    slots: &[Value<'static>],
+    registers: &[Value<'static>],
     status: Status,
     sink: &mut impl Sink,
 ) -> Result<()> {
-    let (scope, RowSelection { filter, .. }) = (Scope::new(slots, Strictness::Lenient), &plan.rows);
-    let mut output = Output::new(plan, slots, status, sink);
+    let (scope, RowSelection { filter, .. }) = (Scope::new(registers, Strictness::Lenient), &plan.rows);
+    let mut output = Output::new(plan, registers, status, sink);
     if work::step(|| filter.as_ref().map_or(Ok(Some(true)), |filter| filter.truth(scope))).await?
         == Some(true)
     {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use synod_transactions::{Catalog, ColumnType as Stored, Table};
 
-use super::{Call, Session};
+use super::{Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::{ProcessListRow, work};
 use crate::syntax::ast::Show;
@@ -13,7 +13,7 @@ use crate::{Column, ColumnType, Done, Sink, Value};
 type Row = Vec<Value<'static>>;
 
 impl Session {
-    pub(super) async fn show(&mut self, show: &Show<'_>, call: Call<'_, impl Sink>) -> Result<()> {
+    pub(super) async fn show(&mut self, show: &Show<'_>, call: StatementCall<'_, impl Sink>) -> Result<()> {
         let mut position = None;
         if matches!(show, Show::Databases { .. } | Show::Tables { .. } | Show::Columns(_)) {
             self.catch_up().await?;

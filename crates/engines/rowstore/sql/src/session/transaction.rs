@@ -169,7 +169,7 @@ impl Session {
     /// be on their way, and must not commit under another ID.
     pub(super) fn notice_fence(&mut self) {
         if self.reservation.as_ref().is_some_and(Reservation::is_fenced) {
-            self.fail(&Error::fenced(), self.stake());
+            self.fail(&Error::fenced(), self.at_risk());
         }
     }
 }

@@ -29,7 +29,7 @@ const IDLE_MODES: &str = "TRADITIONAL,NO_ZERO_DATE,NO_ZERO_IN_DATE,NO_AUTO_CREAT
 const CHARSETS: [&str; 5] = ["utf8mb4", "utf8mb3", "utf8", "ascii", "binary"];
 
 #[derive(Clone, Copy)]
-enum Kind {
+enum VariableKind {
     Switch(fn(&Variables) -> bool, fn(&mut Variables, bool)),
     Count(fn(&Variables) -> u64, fn(&mut Variables, u64)),
     SynodRead,
@@ -50,16 +50,16 @@ enum Initial {
 }
 
 use Initial::{Number, Text};
-use Kind::{Agreed, Count, Fixed, Kept, OnReplica, Switch, SynodRead};
+use VariableKind::{Agreed, Count, Fixed, Kept, OnReplica, Switch, SynodRead};
 
-const CHARSET: Kind = Agreed("utf8mb4", is_charset);
-const COLLATION: Kind = Agreed("utf8mb4_bin", is_collation);
-const ISOLATION: Kind = Agreed("REPEATABLE-READ", |level| level == "repeatable-read");
-const ACCESS: Kind = Switch(|it| it.read_only, |it, on| it.read_only = on);
-const NEVER: Kind = Kept(Number(MAX_WAIT.as_secs() as i64));
+const CHARSET: VariableKind = Agreed("utf8mb4", is_charset);
+const COLLATION: VariableKind = Agreed("utf8mb4_bin", is_collation);
+const ISOLATION: VariableKind = Agreed("REPEATABLE-READ", |level| level == "repeatable-read");
+const ACCESS: VariableKind = Switch(|it| it.read_only, |it, on| it.read_only = on);
+const NEVER: VariableKind = Kept(Number(MAX_WAIT.as_secs() as i64));
 
 /// In order of name.
-const VARIABLES: &[(&str, Kind)] = &[
+const VARIABLES: &[(&str, VariableKind)] = &[
     ("auto_increment_increment", Kept(Number(1))),
     ("auto_increment_offset", Kept(Number(1))),
     ("autocommit", Switch(|it| it.autocommit, |it, on| it.autocommit = on)),
@@ -152,7 +152,7 @@ fn is_sql_mode(modes: &str) -> bool {
     modes.split(',').all(|mode| mode.is_empty() || known(mode))
 }
 
-fn find(name: &str) -> Result<(&'static str, Kind)> {
+fn find(name: &str) -> Result<(&'static str, VariableKind)> {
     let found = VARIABLES.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
     found.copied().ok_or_else(|| Error::unknown_variable(name))
 }
@@ -214,7 +214,7 @@ impl Variables {
         self.next_read_only.unwrap_or(self.read_only)
     }
 
-    fn get(&self, name: &str, kind: Kind) -> Value<'static> {
+    fn get(&self, name: &str, kind: VariableKind) -> Value<'static> {
         match kind {
             Switch(get, _) => Value::Int(get(self).into()),
             Count(get, _) => get(self).into(),

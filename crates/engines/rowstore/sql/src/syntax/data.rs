@@ -5,7 +5,7 @@ use super::ast::{
     TableName,
 };
 use super::keyword::Keyword::*;
-use super::lexer::Kind;
+use super::lexer::TokenKind;
 use super::parser::Parser;
 use crate::error::{Error, Result};
 
@@ -33,8 +33,8 @@ impl<'a> Parser<'a> {
     }
 
     fn item(&mut self) -> Result<Item<'a>> {
-        const DOT: Kind = Kind::Mark(b'.');
-        const STAR: Kind = Kind::Mark(b'*');
+        const DOT: TokenKind = TokenKind::Mark(b'.');
+        const STAR: TokenKind = TokenKind::Mark(b'*');
         if self.eat_kind(STAR) {
             return Ok(Item::Every(None));
         }
@@ -53,7 +53,7 @@ impl<'a> Parser<'a> {
         let expr = self.expr()?;
         let named = self.eat(AS);
         let alias = match self.token.kind {
-            Kind::String { .. } => Some(self.word_or_string()?),
+            TokenKind::String { .. } => Some(self.word_or_string()?),
             _ => self.alias(named)?,
         };
         Ok(Item::Expr { expr, alias })
@@ -127,7 +127,7 @@ impl<'a> Parser<'a> {
     }
 
     pub(super) fn equals(&mut self) -> Result<()> {
-        if self.eat_kind(Kind::Assign) { Ok(()) } else { self.expect_mark(b'=') }
+        if self.eat_kind(TokenKind::Assign) { Ok(()) } else { self.expect_mark(b'=') }
     }
 
     pub(super) fn delete(&mut self) -> Result<Statement<'a>> {

@@ -4,7 +4,7 @@ use super::ast::{
     Aggregate, Arithmetic, ColumnName, Comparison, Expr, ExprKind, Function, Listed, TableName, Unary,
 };
 use super::keyword::Keyword::*;
-use super::lexer::{self, Kind};
+use super::lexer::{self, TokenKind};
 use super::parser::Parser;
 use crate::Value;
 use crate::error::{Error, Result};
@@ -42,26 +42,28 @@ enum Infix {
     Arithmetic(Arithmetic),
 }
 
-fn infix(kind: Kind) -> Option<(Level, Infix)> {
+fn infix(kind: TokenKind) -> Option<(Level, Infix)> {
     let compare = |comparison| (Level::Comparison, Infix::Compare(comparison));
     Some(match kind {
-        Kind::Keyword(OR) => (Level::Or, Infix::Chain(Listed::Or)),
-        Kind::Keyword(AND) => (Level::And, Infix::Chain(Listed::And)),
-        Kind::Keyword(IS) => (Level::Comparison, Infix::Is),
-        Kind::Mark(b'=') => compare(Comparison::Equal),
-        Kind::Mark(b'<') => compare(Comparison::Less),
-        Kind::Mark(b'>') => compare(Comparison::Greater),
-        Kind::NotEqual => compare(Comparison::NotEqual),
-        Kind::LessOrEqual => compare(Comparison::LessOrEqual),
-        Kind::GreaterOrEqual => compare(Comparison::GreaterOrEqual),
-        Kind::NullSafeEqual => compare(Comparison::NullSafeEqual),
-        Kind::Keyword(NOT | IN | BETWEEN) => (Level::Predicate, Infix::Predicate),
-        Kind::Mark(b'+') => (Level::Sum, Infix::Arithmetic(Arithmetic::Add)),
-        Kind::Mark(b'-') => (Level::Sum, Infix::Arithmetic(Arithmetic::Subtract)),
-        Kind::Mark(b'*') => (Level::Product, Infix::Arithmetic(Arithmetic::Multiply)),
-        Kind::Mark(b'/') => (Level::Product, Infix::Arithmetic(Arithmetic::Divide)),
-        Kind::Keyword(DIV) => (Level::Product, Infix::Arithmetic(Arithmetic::Quotient)),
-        Kind::Mark(b'%') | Kind::Keyword(MOD) => (Level::Product, Infix::Arithmetic(Arithmetic::Remainder)),
+        TokenKind::Keyword(OR) => (Level::Or, Infix::Chain(Listed::Or)),
+        TokenKind::Keyword(AND) => (Level::And, Infix::Chain(Listed::And)),
+        TokenKind::Keyword(IS) => (Level::Comparison, Infix::Is),
+        TokenKind::Mark(b'=') => compare(Comparison::Equal),
+        TokenKind::Mark(b'<') => compare(Comparison::Less),
+        TokenKind::Mark(b'>') => compare(Comparison::Greater),
+        TokenKind::NotEqual => compare(Comparison::NotEqual),
+        TokenKind::LessOrEqual => compare(Comparison::LessOrEqual),
+        TokenKind::GreaterOrEqual => compare(Comparison::GreaterOrEqual),
+        TokenKind::NullSafeEqual => compare(Comparison::NullSafeEqual),
+        TokenKind::Keyword(NOT | IN | BETWEEN) => (Level::Predicate, Infix::Predicate),
+        TokenKind::Mark(b'+') => (Level::Sum, Infix::Arithmetic(Arithmetic::Add)),
+        TokenKind::Mark(b'-') => (Level::Sum, Infix::Arithmetic(Arithmetic::Subtract)),
+        TokenKind::Mark(b'*') => (Level::Product, Infix::Arithmetic(Arithmetic::Multiply)),
+        TokenKind::Mark(b'/') => (Level::Product, Infix::Arithmetic(Arithmetic::Divide)),
+        TokenKind::Keyword(DIV) => (Level::Product, Infix::Arithmetic(Arithmetic::Quotient)),
+        TokenKind::Mark(b'%') | TokenKind::Keyword(MOD) => {
+            (Level::Product, Infix::Arithmetic(Arithmetic::Remainder))
+        }
         _ => return None,
     })
 }
@@ -155,13 +157,13 @@ impl<'a> Parser<'a> {
     fn prefix(&mut self, lowest: Level) -> Result<Expr<'a>> {
         let start = self.token.start;
         let kind = match self.token.kind {
-            Kind::Keyword(NOT) if lowest <= Level::Not => {
+            TokenKind::Keyword(NOT) if lowest <= Level::Not => {
                 ExprKind::Unary(Unary::Not, self.operand(Level::Not)?)
             }
-            Kind::Mark(b'!') => ExprKind::Unary(Unary::Not, self.operand(Level::Sign)?),
-            Kind::Mark(b'-') => ExprKind::Unary(Unary::Negate, self.operand(Level::Sign)?),
-            Kind::Mark(b'+') => self.operand(Level::Sign)?.kind,
-            Kind::Mark(b'(') => {
+            TokenKind::Mark(b'!') => ExprKind::Unary(Unary::Not, self.operand(Level::Sign)?),
+            TokenKind::Mark(b'-') => ExprKind::Unary(Unary::Negate, self.operand(Level::Sign)?),
+            TokenKind::Mark(b'+') => self.operand(Level::Sign)?.kind,
+            TokenKind::Mark(b'(') => {
                 let inner = self.operand(Level::Or)?;
                 if self.at_mark(b',') {
                     return Err(Error::unsupported("row constructors"));
@@ -185,11 +187,11 @@ impl<'a> Parser<'a> {
             return Ok(literal);
         }
         match self.token.kind {
-            Kind::Mark(b'?') => self.parameter().map(ExprKind::Parameter),
-            Kind::SystemVariable => {
+            TokenKind::Mark(b'?') => self.parameter().map(ExprKind::Parameter),
+            TokenKind::SystemVariable => {
                 self.system_variable().map(|(name, global)| ExprKind::Variable { name, global })
             }
-            Kind::Keyword(CURRENT_USER) => {
+            TokenKind::Keyword(CURRENT_USER) => {
                 self.advance();
                 if self.at_mark(b'(') {
                     self.call("user")
@@ -197,7 +199,9 @@ impl<'a> Parser<'a> {
                     Ok(ExprKind::Call(Function::User, Vec::new()))
                 }
             }
-            Kind::Keyword(IF | MOD | REPLACE | CHAR | DEFAULT) if self.ahead() == [Kind::Mark(b'(')] => {
+            TokenKind::Keyword(IF | MOD | REPLACE | CHAR | DEFAULT)
+                if self.ahead() == [TokenKind::Mark(b'(')] =>
+            {
                 Err(self.unsupported())
             }
             _ => {
@@ -213,21 +217,21 @@ impl<'a> Parser<'a> {
 
     pub(super) fn literal(&mut self) -> Result<Option<ExprKind<'a>>> {
         let value = match self.token.kind {
-            Kind::String { .. } => {
+            TokenKind::String { .. } => {
                 return Ok(self.string().map(|string| ExprKind::Literal(Value::Bytes(string))));
             }
-            Kind::Hex => return Ok(Some(ExprKind::Binary(lexer::unhex(self.advance()).into()))),
-            Kind::Word if matches!(self.token_text(), [b'_', ..] | [b'N' | b'n']) => {
+            TokenKind::Hex => return Ok(Some(ExprKind::Binary(lexer::unhex(self.advance()).into()))),
+            TokenKind::Word if matches!(self.token_text(), [b'_', ..] | [b'N' | b'n']) => {
                 return self.introduced_string();
             }
-            Kind::Integer | Kind::Decimal => match self.token_as_unsigned() {
+            TokenKind::Integer | TokenKind::Decimal => match self.token_as_unsigned() {
                 Some(number) => number.into(),
                 None => Value::parse_decimal(self.token_text()).ok_or_else(|| self.unsupported())?,
             },
-            Kind::Float => Value::parse_double(self.token_text())?,
-            Kind::Keyword(NULL) => Value::Null,
-            Kind::Keyword(TRUE) => Value::Int(1),
-            Kind::Keyword(FALSE) => Value::Int(0),
+            TokenKind::Float => Value::parse_double(self.token_text())?,
+            TokenKind::Keyword(NULL) => Value::Null,
+            TokenKind::Keyword(TRUE) => Value::Int(1),
+            TokenKind::Keyword(FALSE) => Value::Int(0),
             _ => return Ok(None),
         };
         self.advance();
@@ -236,7 +240,7 @@ impl<'a> Parser<'a> {
 
     /// `_binary '..'`, `_utf8mb4 '..'` or `N'..'`.
     fn introduced_string(&mut self) -> Result<Option<ExprKind<'a>>> {
-        if !matches!(self.ahead(), [Kind::String { .. } | Kind::Hex]) {
+        if !matches!(self.ahead(), [TokenKind::String { .. } | TokenKind::Hex]) {
             return Ok(None);
         }
         let binary = match &self.token_text().to_ascii_lowercase()[..] {

@@ -1,4 +1,4 @@
-//! Cuts a query into tokens. It never allocates and never fails: bad input is a [`Kind::Invalid`].
+//! Cuts a query into tokens. It never allocates and never fails: bad input is a [`TokenKind::Invalid`].
 
 use std::borrow::Cow;
 
@@ -8,7 +8,7 @@ use super::keyword::Keyword;
 const VERSION: u32 = 80036;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum TokenKind {
     Keyword(Keyword),
     /// A bare word that is no keyword.
     Word,
@@ -44,7 +44,7 @@ pub enum Kind {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Token {
-    pub kind: Kind,
+    pub kind: TokenKind,
     pub start: usize,
     pub end: usize,
 }
@@ -75,10 +75,10 @@ impl<'a> Lexer<'a> {
         }
     }
 
-    fn token_or_comment(&mut self) -> Option<Kind> {
+    fn token_or_comment(&mut self) -> Option<TokenKind> {
         Some(match self.text[self.at..] {
-            [] if self.in_code_comment => Kind::Invalid,
-            [] => Kind::End,
+            [] if self.in_code_comment => TokenKind::Invalid,
+            [] => TokenKind::End,
             [b'x' | b'X', b'\'', ..] => self.quoted_hex(),
             [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => self.number(),
             [first, ..] if is_word(first) => self.word(),
@@ -92,19 +92,19 @@ impl<'a> Lexer<'a> {
                 (self.at, self.in_code_comment) = (self.at + 2, false);
                 return None;
             }
-            [b'<', b'=', b'>', ..] => self.take(3, Kind::NullSafeEqual),
-            [b'<', b'=', ..] => self.take(2, Kind::LessOrEqual),
-            [b'>', b'=', ..] => self.take(2, Kind::GreaterOrEqual),
-            [b'<', b'>', ..] | [b'!', b'=', ..] => self.take(2, Kind::NotEqual),
-            [b':', b'=', ..] => self.take(2, Kind::Assign),
-            [b'@', b'@', ..] => self.take(2, Kind::SystemVariable),
-            [a @ (b'<' | b'>' | b'&' | b'|'), b, ..] if a == b => self.take(2, Kind::OtherOperator),
-            [mark, ..] if mark.is_ascii_punctuation() => self.take(1, Kind::Mark(mark)),
-            [_, ..] => self.take(1, Kind::Invalid),
+            [b'<', b'=', b'>', ..] => self.take(3, TokenKind::NullSafeEqual),
+            [b'<', b'=', ..] => self.take(2, TokenKind::LessOrEqual),
+            [b'>', b'=', ..] => self.take(2, TokenKind::GreaterOrEqual),
+            [b'<', b'>', ..] | [b'!', b'=', ..] => self.take(2, TokenKind::NotEqual),
+            [b':', b'=', ..] => self.take(2, TokenKind::Assign),
+            [b'@', b'@', ..] => self.take(2, TokenKind::SystemVariable),
+            [a @ (b'<' | b'>' | b'&' | b'|'), b, ..] if a == b => self.take(2, TokenKind::OtherOperator),
+            [mark, ..] if mark.is_ascii_punctuation() => self.take(1, TokenKind::Mark(mark)),
+            [_, ..] => self.take(1, TokenKind::Invalid),
         })
     }
 
-    fn take(&mut self, length: usize, kind: Kind) -> Kind {
+    fn take(&mut self, length: usize, kind: TokenKind) -> TokenKind {
         self.at += length;
         kind
     }
@@ -120,63 +120,63 @@ impl<'a> Lexer<'a> {
         &rest[..length]
     }
 
-    fn word(&mut self) -> Kind {
-        Keyword::of(self.skip_while(is_word)).map_or(Kind::Word, Kind::Keyword)
+    fn word(&mut self) -> TokenKind {
+        Keyword::of(self.skip_while(is_word)).map_or(TokenKind::Word, TokenKind::Keyword)
     }
 
-    fn number(&mut self) -> Kind {
-        let (start, mut kind) = (self.at, Kind::Integer);
+    fn number(&mut self) -> TokenKind {
+        let (start, mut kind) = (self.at, TokenKind::Integer);
         self.skip_while(|byte| byte.is_ascii_digit());
         if self.peek() == Some(b'.') {
-            kind = self.take(1, Kind::Decimal);
+            kind = self.take(1, TokenKind::Decimal);
             self.skip_while(|byte| byte.is_ascii_digit());
         }
         if let [b'e' | b'E', b'0'..=b'9', ..] | [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] =
             self.text[self.at..]
         {
-            kind = self.take(2, Kind::Float);
+            kind = self.take(2, TokenKind::Float);
             self.skip_while(|byte| byte.is_ascii_digit());
         }
-        if kind != Kind::Integer || !self.peek().is_some_and(is_word) {
+        if kind != TokenKind::Integer || !self.peek().is_some_and(is_word) {
             return kind;
         }
         // A name may begin with digits.
         self.skip_while(is_word);
         match &self.text[start..self.at] {
             [b'0', b'x', digits @ ..] if !digits.is_empty() && digits.iter().all(u8::is_ascii_hexdigit) => {
-                Kind::Hex
+                TokenKind::Hex
             }
-            _ => Kind::Word,
+            _ => TokenKind::Word,
         }
     }
 
-    fn quoted_hex(&mut self) -> Kind {
+    fn quoted_hex(&mut self) -> TokenKind {
         self.at += 2;
         let digits = self.skip_while(|byte| byte.is_ascii_hexdigit());
         if self.peek() == Some(b'\'') && digits.len().is_multiple_of(2) {
-            self.take(1, Kind::Hex)
+            self.take(1, TokenKind::Hex)
         } else {
-            Kind::Invalid
+            TokenKind::Invalid
         }
     }
 
-    fn quoted(&mut self, quote: u8) -> Kind {
+    fn quoted(&mut self, quote: u8) -> TokenKind {
         let backslash = if quote == b'`' { quote } else { b'\\' };
         let mut escaped = false;
         self.at += 1;
         while let Some(offset) = memchr::memchr2(quote, backslash, &self.text[self.at..]) {
             self.at += offset + 1;
             if self.text[self.at - 1] == quote && self.peek() != Some(quote) {
-                return if quote == b'`' { Kind::Quoted } else { Kind::String { escaped } };
+                return if quote == b'`' { TokenKind::Quoted } else { TokenKind::String { escaped } };
             }
             escaped = true;
             self.at = self.text.len().min(self.at + 1);
         }
         self.at = self.text.len();
-        Kind::Invalid
+        TokenKind::Invalid
     }
 
-    fn comment(&mut self) -> Option<Kind> {
+    fn comment(&mut self) -> Option<TokenKind> {
         self.at += 2;
         if self.peek() == Some(b'!') && !self.in_code_comment {
             self.at += 1;
@@ -190,13 +190,13 @@ impl<'a> Lexer<'a> {
         }
         match memchr::memmem::find(&self.text[self.at..], b"*/") {
             Some(offset) => self.at += offset + 2,
-            None => return Some(self.take(self.text.len() - self.at, Kind::Invalid)),
+            None => return Some(self.take(self.text.len() - self.at, TokenKind::Invalid)),
         }
         None
     }
 }
 
-/// The value of a [`Kind::String`] token.
+/// The value of a [`TokenKind::String`] token.
 pub fn unquote(token: &[u8], escaped: bool) -> Cow<'_, [u8]> {
     let (quote, inner) = (token[0], &token[1..token.len() - 1]);
     if !escaped {
@@ -224,7 +224,7 @@ pub fn unquote(token: &[u8], escaped: bool) -> Cow<'_, [u8]> {
     Cow::Owned(value)
 }
 
-/// The value of a [`Kind::Hex`] token.
+/// The value of a [`TokenKind::Hex`] token.
 pub fn unhex(token: &[u8]) -> Vec<u8> {
     let digits = token[2..].strip_suffix(b"'").unwrap_or(&token[2..]);
     let nibble = |digit: u8| char::from(digit).to_digit(16).unwrap_or(0) as u8;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use super::ast::{Name, Statement, TableName};
 use super::keyword::Keyword::{self, *};
-use super::lexer::{self, Kind, Lexer, Token};
+use super::lexer::{self, Lexer, Token, TokenKind};
 use crate::error::{Error, Result, quote};
 
 /// How much of a query is parsed ahead of running it: any payment, but not a whole dump.
@@ -54,7 +54,7 @@ impl<'a> Parser<'a> {
 
     /// Whether nothing but blanks and comments is left.
     pub fn is_finished(&self) -> bool {
-        self.token.kind == Kind::End
+        self.token.kind == TokenKind::End
     }
 
     /// How many bytes have not been parsed yet.
@@ -99,22 +99,22 @@ impl<'a> Parser<'a> {
 
     fn statement_body(&mut self) -> Result<Statement<'a>> {
         let rule = match self.token.kind {
-            Kind::Keyword(SELECT) => Self::select,
-            Kind::Keyword(INSERT) => Self::insert,
-            Kind::Keyword(UPDATE) => Self::update,
-            Kind::Keyword(DELETE) => Self::delete,
-            Kind::Keyword(BEGIN) => Self::begin,
-            Kind::Keyword(START) => Self::start_transaction,
-            Kind::Keyword(COMMIT) => Self::commit,
-            Kind::Keyword(ROLLBACK) => Self::rollback,
-            Kind::Keyword(CREATE) => Self::create,
-            Kind::Keyword(DROP) => Self::drop,
-            Kind::Keyword(USE) => Self::use_database,
-            Kind::Keyword(SET) => Self::set,
-            Kind::Keyword(KILL) => Self::kill,
-            Kind::Keyword(SHOW) => Self::show,
-            Kind::Keyword(DESCRIBE | DESC) => Self::describe,
-            Kind::Keyword(
+            TokenKind::Keyword(SELECT) => Self::select,
+            TokenKind::Keyword(INSERT) => Self::insert,
+            TokenKind::Keyword(UPDATE) => Self::update,
+            TokenKind::Keyword(DELETE) => Self::delete,
+            TokenKind::Keyword(BEGIN) => Self::begin,
+            TokenKind::Keyword(START) => Self::start_transaction,
+            TokenKind::Keyword(COMMIT) => Self::commit,
+            TokenKind::Keyword(ROLLBACK) => Self::rollback,
+            TokenKind::Keyword(CREATE) => Self::create,
+            TokenKind::Keyword(DROP) => Self::drop,
+            TokenKind::Keyword(USE) => Self::use_database,
+            TokenKind::Keyword(SET) => Self::set,
+            TokenKind::Keyword(KILL) => Self::kill,
+            TokenKind::Keyword(SHOW) => Self::show,
+            TokenKind::Keyword(DESCRIBE | DESC) => Self::describe,
+            TokenKind::Keyword(
                 ALTER | ANALYZE | CALL | CHECK | DEALLOCATE | DO | EXECUTE | EXPLAIN | FLUSH | GRANT | LOAD
                 | LOCK | OPTIMIZE | PREPARE | RELEASE | RENAME | REPLACE | REVOKE | SAVEPOINT | TRUNCATE
                 | UNLOCK | WITH | XA,
@@ -138,28 +138,28 @@ impl<'a> Parser<'a> {
     }
 
     /// The kinds of the tokens after the current one.
-    pub(super) fn ahead<const N: usize>(&self) -> [Kind; N] {
+    pub(super) fn ahead<const N: usize>(&self) -> [TokenKind; N] {
         let mut lexer = self.lexer.clone();
         std::array::from_fn(|_| lexer.next().kind)
     }
 
     pub(super) fn at(&self, keyword: Keyword) -> bool {
-        self.token.kind == Kind::Keyword(keyword)
+        self.token.kind == TokenKind::Keyword(keyword)
     }
 
     pub(super) fn at_mark(&self, mark: u8) -> bool {
-        self.token.kind == Kind::Mark(mark)
+        self.token.kind == TokenKind::Mark(mark)
     }
 
     pub(super) fn at_name(&self) -> bool {
         match self.token.kind {
-            Kind::Word | Kind::Quoted => true,
-            Kind::Keyword(keyword) => !keyword.is_reserved(),
+            TokenKind::Word | TokenKind::Quoted => true,
+            TokenKind::Keyword(keyword) => !keyword.is_reserved(),
             _ => false,
         }
     }
 
-    pub(super) fn eat_kind(&mut self, kind: Kind) -> bool {
+    pub(super) fn eat_kind(&mut self, kind: TokenKind) -> bool {
         let found = self.token.kind == kind;
         if found {
             self.advance();
@@ -168,11 +168,11 @@ impl<'a> Parser<'a> {
     }
 
     pub(super) fn eat(&mut self, keyword: Keyword) -> bool {
-        self.eat_kind(Kind::Keyword(keyword))
+        self.eat_kind(TokenKind::Keyword(keyword))
     }
 
     pub(super) fn eat_mark(&mut self, mark: u8) -> bool {
-        self.eat_kind(Kind::Mark(mark))
+        self.eat_kind(TokenKind::Mark(mark))
     }
 
     /// If the first keyword is there, the others must follow it.
@@ -218,8 +218,8 @@ impl<'a> Parser<'a> {
 
     /// A name in a place where reserved words are allowed too, such as after a dot.
     pub(super) fn any_word(&mut self) -> Result<Name<'a>> {
-        let quoted = self.token.kind == Kind::Quoted;
-        if !quoted && !matches!(self.token.kind, Kind::Word | Kind::Keyword(_)) {
+        let quoted = self.token.kind == TokenKind::Quoted;
+        if !quoted && !matches!(self.token.kind, TokenKind::Word | TokenKind::Keyword(_)) {
             return Err(self.syntax_error());
         }
         let bytes = self.advance();
@@ -253,9 +253,9 @@ impl<'a> Parser<'a> {
 
     /// A string, joined with any that follow it.
     pub(super) fn string(&mut self) -> Option<Cow<'a, [u8]>> {
-        let Kind::String { escaped } = self.token.kind else { return None };
+        let TokenKind::String { escaped } = self.token.kind else { return None };
         let mut string = lexer::unquote(self.advance(), escaped);
-        while let Kind::String { escaped } = self.token.kind {
+        while let TokenKind::String { escaped } = self.token.kind {
             string.to_mut().extend_from_slice(&lexer::unquote(self.advance(), escaped));
         }
         Some(string)
@@ -273,13 +273,13 @@ impl<'a> Parser<'a> {
 
     pub(super) fn token_as_unsigned(&self) -> Option<u64> {
         let push = |sum: u64, digit: &u8| sum.checked_mul(10)?.checked_add(u64::from(digit - b'0'));
-        (self.token.kind == Kind::Integer).then(|| self.token_text().iter().try_fold(0, push))?
+        (self.token.kind == TokenKind::Integer).then(|| self.token_text().iter().try_fold(0, push))?
     }
 
     /// The error for a token that has no place here: 1235 if it begins something that MySQL has.
     pub(super) fn unexpected(&self) -> Error {
         match self.token.kind {
-            Kind::Keyword(
+            TokenKind::Keyword(
                 AUTO_INCREMENT | BINARY | CASE | CHAIN | CHECK | COLLATE | CONVERT | CROSS | DELAYED
                 | DISTINCT | EXCEPT | EXISTS | FORCE | FOREIGN | FULLTEXT | GENERATED | GROUP | HAVING
                 | HIGH_PRIORITY | IGNORE | INDEX | INNER | INTERSECT | INTERVAL | INTO | JOIN | LEFT | LIKE
@@ -287,9 +287,9 @@ impl<'a> Parser<'a> {
                 | RELEASE | RETURNING | RIGHT | RLIKE | SKIP | SPATIAL | STRAIGHT_JOIN | TO | UNION | UNIQUE
                 | UNSIGNED | USE | USING | WAIT | XOR | ZEROFILL,
             )
-            | Kind::Mark(b'&' | b'|' | b'^' | b'~' | b'@')
-            | Kind::OtherOperator => self.unsupported(),
-            Kind::Keyword(SELECT) if self.text[..self.consumed].ends_with(b"(") => self.unsupported(),
+            | TokenKind::Mark(b'&' | b'|' | b'^' | b'~' | b'@')
+            | TokenKind::OtherOperator => self.unsupported(),
+            TokenKind::Keyword(SELECT) if self.text[..self.consumed].ends_with(b"(") => self.unsupported(),
             _ => self.syntax_error(),
         }
     }

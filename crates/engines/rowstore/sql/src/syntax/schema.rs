@@ -2,7 +2,7 @@
 
 use super::ast::{ColumnDefinition, CreateTable, Define, ExprKind, Name, Statement, TypeName};
 use super::keyword::Keyword::*;
-use super::lexer::Kind;
+use super::lexer::TokenKind;
 use super::parser::Parser;
 use crate::Value;
 use crate::error::{Error, Result};
@@ -107,7 +107,7 @@ impl<'a> Parser<'a> {
     }
 
     fn type_name(&mut self) -> Result<TypeName> {
-        let Kind::Keyword(keyword) = self.token.kind else { return Err(self.syntax_error()) };
+        let TokenKind::Keyword(keyword) = self.token.kind else { return Err(self.syntax_error()) };
         let error = match keyword {
             BINARY | BIT | BOOL | BOOLEAN | DATE | DATETIME | DOUBLE | ENUM | FLOAT | JSON | MEDIUMINT
             | REAL | SERIAL | SET | SMALLINT | TIME | TIMESTAMP | TINYINT | YEAR => self.unsupported(),
@@ -164,7 +164,7 @@ impl<'a> Parser<'a> {
             self.eat_mark(b'=');
             return self.expect_string().map(|_| true);
         }
-        if self.at(DEFAULT) && matches!(self.ahead(), [Kind::Keyword(CHARSET | CHARACTER | COLLATE)]) {
+        if self.at(DEFAULT) && matches!(self.ahead(), [TokenKind::Keyword(CHARSET | CHARACTER | COLLATE)]) {
             self.advance();
         }
         let suffixes: &[&str] = if self.eat(CHARSET) || self.eat_phrase(&[CHARACTER, SET])? {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use super::ast::{ExprKind, Name, Setting, Show, Statement};
 use super::keyword::Keyword::*;
-use super::lexer::Kind;
+use super::lexer::TokenKind;
 use super::parser::Parser;
 use crate::Value;
 use crate::error::{Error, Result};
@@ -58,7 +58,8 @@ impl<'a> Parser<'a> {
     }
 
     pub(super) fn set(&mut self) -> Result<Statement<'a>> {
-        let session = (self.at(SESSION) || self.at(LOCAL)) && self.ahead() == [Kind::Keyword(TRANSACTION)];
+        let session =
+            (self.at(SESSION) || self.at(LOCAL)) && self.ahead() == [TokenKind::Keyword(TRANSACTION)];
         if session {
             self.advance();
         }
@@ -94,7 +95,7 @@ impl<'a> Parser<'a> {
             let collation = self.eat(COLLATE).then(|| self.word_or_string()).transpose()?;
             return Ok(Setting::Names { charset, collation });
         }
-        let (name, global) = if self.token.kind == Kind::SystemVariable {
+        let (name, global) = if self.token.kind == TokenKind::SystemVariable {
             self.system_variable()?
         } else {
             let global = self.scope();
@@ -105,11 +106,11 @@ impl<'a> Parser<'a> {
         }
         self.equals()?;
         // A bare word stands for itself here: `SET autocommit = ON`, `SET synod_read = local`.
-        let alone = matches!(self.ahead(), [Kind::End | Kind::Mark(b',' | b';')]);
+        let alone = matches!(self.ahead(), [TokenKind::End | TokenKind::Mark(b',' | b';')]);
         let value = if alone && (self.at_name() || self.at(ON) || self.at(BINARY)) {
             let (start, word) = (self.token.start, self.any_word()?);
             self.node(start, ExprKind::Literal(Value::from(word.into_owned())))?
-        } else if self.at_mark(b'(') && self.ahead() == [Kind::Keyword(SELECT)] {
+        } else if self.at_mark(b'(') && self.ahead() == [TokenKind::Keyword(SELECT)] {
             // `(SELECT expression)` is how sqlx sets `sql_mode`. There are no other subqueries.
             self.advance();
             self.advance();
@@ -133,7 +134,7 @@ impl<'a> Parser<'a> {
     pub(super) fn system_variable(&mut self) -> Result<(Name<'a>, bool)> {
         self.advance();
         let mut global = false;
-        if self.ahead() == [Kind::Mark(b'.')] {
+        if self.ahead() == [TokenKind::Mark(b'.')] {
             global = self.scope();
             self.expect_mark(b'.')?;
         }
@@ -152,11 +153,12 @@ impl<'a> Parser<'a> {
     pub(super) fn show(&mut self) -> Result<Statement<'a>> {
         let show = if self.eat(DATABASES) || self.eat(SCHEMAS) {
             Show::Databases { like: self.like()? }
-        } else if self.at(TABLES) || (self.at(FULL) && self.ahead() == [Kind::Keyword(TABLES)]) {
+        } else if self.at(TABLES) || (self.at(FULL) && self.ahead() == [TokenKind::Keyword(TABLES)]) {
             let full = self.eat(FULL);
             self.advance();
             Show::Tables { full, database: self.in_database()?, like: self.like()? }
-        } else if self.at(PROCESSLIST) || (self.at(FULL) && self.ahead() == [Kind::Keyword(PROCESSLIST)]) {
+        } else if self.at(PROCESSLIST) || (self.at(FULL) && self.ahead() == [TokenKind::Keyword(PROCESSLIST)])
+        {
             self.eat(FULL);
             self.advance();
             Show::Processlist
