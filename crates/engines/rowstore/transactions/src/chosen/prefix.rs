@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use super::snapshot::{Sources, View};
 use super::{Layer, Snapshot};
 use crate::engine::ReadView;
-use crate::record::{Record, malformed};
+use crate::record::{ChangeRecord, malformed};
 use crate::{Catalog, Fault, TableId};
 
 pub(super) struct Prefix {
@@ -112,10 +112,10 @@ impl Prefix {
     fn push(&mut self, layer: Arc<Layer>) -> Result<(), Fault> {
         let (mut catalog, mut dropped) = (self.catalog.clone(), Vec::new());
         for txn in layer.batch().txns() {
-            match Record::decode(txn.payload)? {
-                Record::Rows { changes, .. } if changes.is_whole() => {}
-                Record::Rows { .. } => return Err(malformed()),
-                Record::Schema(change) => {
+            match ChangeRecord::decode(txn.payload)? {
+                ChangeRecord::Rows { changes, .. } if changes.is_whole() => {}
+                ChangeRecord::Rows { .. } => return Err(malformed()),
+                ChangeRecord::Schema(change) => {
                     let next = catalog.with(&change, txn.position).map_err(|error| {
                         Fault::Diverged(format!(
                             "the schema change at position {} fails: {error}",

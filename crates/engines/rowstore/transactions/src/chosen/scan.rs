@@ -140,8 +140,8 @@ struct Merge {
 }
 
 impl Merge {
-    fn run(&self) -> Run {
-        Run { entries: Vec::new(), bytes: 0, max_rows: self.max_rows }
+    fn run(&self) -> SortedRun {
+        SortedRun { entries: Vec::new(), bytes: 0, max_rows: self.max_rows }
     }
 
     fn gather(&mut self, entries: impl Iterator<Item = ScanEntry>) {
@@ -150,7 +150,7 @@ impl Merge {
         self.add(run);
     }
 
-    fn add(&mut self, mut run: Run) {
+    fn add(&mut self, mut run: SortedRun) {
         if let Some((last, _)) = run.entries.last().filter(|_| run.is_full()) {
             self.covered = self.covered.split(last, self.direction).0;
             self.stop = Some(last.clone());
@@ -173,13 +173,13 @@ impl Merge {
 }
 
 /// Consecutive entries of one source.
-struct Run {
+struct SortedRun {
     entries: Vec<ScanEntry>,
     bytes: usize,
     max_rows: usize,
 }
 
-impl Run {
+impl SortedRun {
     fn push(&mut self, entry: ScanEntry) -> ControlFlow<()> {
         self.bytes += entry.1.as_ref().map_or(0, |row| row.as_bytes().len());
         self.entries.push(entry);

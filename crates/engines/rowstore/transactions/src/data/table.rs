@@ -77,7 +77,7 @@ fn misfit(column: &Column, why: BadValue) -> Error {
 
 /// What a reader of the log needs to know of a table to make sense of its rows.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Legend<'a> {
+pub(crate) struct TableMap<'a> {
     pub id: TableId,
     pub database: &'a str,
     pub name: &'a str,
@@ -91,7 +91,7 @@ pub struct Table {
     id: TableId,
     schema: Schema,
     /// Encoded once, because every change record carries it.
-    legend: Vec<u8>,
+    table_map: Vec<u8>,
 }
 
 impl Deref for Table {
@@ -109,15 +109,15 @@ impl Table {
             let default = if let Some(Value::Bytes(default)) = &column.default { default.len() } else { 0 };
             size_of::<Column>() + column.name.len() + default
         };
-        self.legend.len() + self.columns.iter().map(column).sum::<usize>()
+        self.table_map.len() + self.columns.iter().map(column).sum::<usize>()
     }
 
     pub(super) fn new(id: TableId, schema: Schema) -> Self {
         let columns = schema.columns.iter().map(|column| column.name.as_str()).collect();
-        let legend =
-            Legend { id, database: &schema.database, name: &schema.name, columns, key: schema.key.clone() };
-        let legend = postcard::to_stdvec(&legend).expect("plain data encodes");
-        Self { id, schema, legend }
+        let table_map =
+            TableMap { id, database: &schema.database, name: &schema.name, columns, key: schema.key.clone() };
+        let table_map = postcard::to_stdvec(&table_map).expect("plain data encodes");
+        Self { id, schema, table_map }
     }
 
     /// Its ID, which no other table has had or will have.
@@ -125,8 +125,8 @@ impl Table {
         self.id
     }
 
-    pub(crate) fn legend(&self) -> &[u8] {
-        &self.legend
+    pub(crate) fn table_map(&self) -> &[u8] {
+        &self.table_map
     }
 
     /// Encodes one value for each column, if they all fit.

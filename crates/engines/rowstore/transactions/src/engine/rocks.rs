@@ -42,13 +42,13 @@ pub(crate) struct Rocks {
 struct Shared {
     /// Only closing takes this lock for writing. The snapshots are owned here, so that the database can
     /// close while readers still refer to them.
-    open: RwLock<Option<Open>>,
+    open: RwLock<Option<OpenDb>>,
     first_fault: FirstFault,
     latency: ReadLatency,
     gate: ReadGate,
 }
 
-struct Open {
+struct OpenDb {
     /// These borrow `db`, and are declared first so that they are dropped first.
     snapshots: Mutex<HashMap<u64, Arc<Snapshot<'static>>>>,
     cached_only: ReadOptions,
@@ -64,14 +64,14 @@ impl Rocks {
         let gate = ReadGate::new(varint::take(&mut &largest_row[..]).unwrap_or(0) as usize);
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
-        let open = RwLock::new(Some(Open { snapshots: Mutex::default(), cached_only, db }));
+        let open = RwLock::new(Some(OpenDb { snapshots: Mutex::default(), cached_only, db }));
         let shared = Arc::new(Shared { open, first_fault, latency: ReadLatency::default(), gate });
         Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
     }
 }
 
 impl Shared {
-    fn with<T>(&self, work: impl FnOnce(&Open) -> Result<T, Fault>) -> Result<T> {
+    fn with<T>(&self, work: impl FnOnce(&OpenDb) -> Result<T, Fault>) -> Result<T> {
         let open = self.open.read();
         work(open.as_ref().ok_or(Error::Closed)?).map_err(|fault| self.first_fault.report(fault))
     }
@@ -79,7 +79,7 @@ impl Shared {
 
 impl StorageEngine for Rocks {
     fn head(&self) -> Result<(Tip, Catalog)> {
-        self.shared.with(|Open { db, .. }| {
+        self.shared.with(|OpenDb { db, .. }| {
             let tip = match db.get(TIP_KEY).map_err(classify)?.as_deref() {
                 None => Tip::default(),
                 Some([FORMAT, tip @ ..]) => postcard::from_bytes(tip).map_err(|_| unreadable("the tip"))?,
@@ -178,7 +178,7 @@ impl StorageEngine for Rocks {
     }
 }
 
-impl Open {
+impl OpenDb {
     fn read_options(&self, snapshot: Option<u64>) -> ReadOptions {
         let mut options = ReadOptions::default();
         if let Some(name) = snapshot {

@@ -19,7 +19,7 @@ use crate::{Error, Result};
 const MAX_BARRED: usize = 1 << 16;
 
 #[derive(Default)]
-pub(super) struct Ids {
+pub(super) struct IdAllocator {
     last: u64,
     reserved: HashMap<u64, Reserved>,
     barred: BTreeSet<u64>,
@@ -31,7 +31,7 @@ struct Reserved {
     fenced: watch::Sender<bool>,
 }
 
-impl Ids {
+impl IdAllocator {
     pub fn fresh(&mut self) -> u64 {
         self.last += 1;
         while self.barred.remove(&self.last) {

@@ -30,7 +30,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 pub use ids::Reservation;
 pub(crate) use row_table::RowTable;
 use sequencer::Sequencer;
-pub(crate) use shard::Leaving;
+pub(crate) use shard::ReleasedRow;
 pub use term::PrimaryTerm;
 pub(crate) use waits::{Owner, Waiter};
 

@@ -15,7 +15,7 @@ use hashbrown::DefaultHashBuilder;
 use parking_lot::Mutex;
 use synod_types::Position;
 
-use super::shard::{Leaving, Shard};
+use super::shard::{ReleasedRow, Shard};
 use super::waits::{Owner, Waiter, Waits, Wakeup};
 use crate::data::Version;
 use crate::{Error, Key, Result};
@@ -79,7 +79,7 @@ impl Drop for Claim<'_> {
     }
 }
 
-enum Attempt {
+enum LockAttempt {
     Granted { version: Option<Version>, spun: bool },
     Asleep(Wakeup),
 }
@@ -99,11 +99,11 @@ impl RowTable {
     pub async fn lock<'a>(&'a self, key: &'a Key, waiter: Waiter, timeout: Duration) -> Result<Claim<'a>> {
         let mut claim = Claim { table: self, key, owner: waiter.owner, version: None, waited: true };
         claim.version = match self.attempt(key, waiter, false)? {
-            Attempt::Granted { version, spun } => {
+            LockAttempt::Granted { version, spun } => {
                 claim.waited = spun;
                 version
             }
-            Attempt::Asleep(woken) => {
+            LockAttempt::Asleep(woken) => {
                 // The future is boxed, to keep a timer that is rarely needed out of every session's
                 // future.
                 let granted = Box::pin(tokio::time::timeout(timeout, self.sleep(key, waiter, woken)));
@@ -117,13 +117,13 @@ impl RowTable {
         loop {
             woken.await.map_err(|_| Error::NotPrimary)??;
             match self.attempt(key, waiter, true)? {
-                Attempt::Granted { version, .. } => return Ok(version),
-                Attempt::Asleep(again) => woken = again,
+                LockAttempt::Granted { version, .. } => return Ok(version),
+                LockAttempt::Asleep(again) => woken = again,
             }
         }
     }
 
-    fn attempt(&self, key: &Key, waiter: Waiter, has_slept: bool) -> Result<Attempt> {
+    fn attempt(&self, key: &Key, waiter: Waiter, has_slept: bool) -> Result<LockAttempt> {
         let owner = waiter.owner;
         let (hash, stripe) = self.stripe(key);
         let mut spin_until = None;
@@ -131,7 +131,7 @@ impl RowTable {
             let mut shard = stripe.shard.lock();
             let Some(slot) = shard.find(hash, key) else {
                 shard.admit(hash, key.clone(), owner);
-                return Ok(Attempt::Granted { version: None, spun: false });
+                return Ok(LockAttempt::Granted { version: None, spun: false });
             };
             slot.wanted = true;
             let Some(holder) = slot.holder.filter(|holder| *holder != owner) else {
@@ -140,7 +140,10 @@ impl RowTable {
                 if spin_until.is_some() {
                     slot.vain_waits = 0;
                 }
-                return Ok(Attempt::Granted { version: slot.version.clone(), spun: spin_until.is_some() });
+                return Ok(LockAttempt::Granted {
+                    version: slot.version.clone(),
+                    spun: spin_until.is_some(),
+                });
             };
             let now = Instant::now();
             if spin_until.is_none() && count_wait(&mut slot.vain_waits) {
@@ -148,7 +151,7 @@ impl RowTable {
             }
             let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {
                 slot.contended = true;
-                return self.waits.lock().join(key, holder, waiter, has_slept).map(Attempt::Asleep);
+                return self.waits.lock().join(key, holder, waiter, has_slept).map(LockAttempt::Asleep);
             };
             let seen = stripe.releases.load(Relaxed);
             drop(shard);
@@ -160,13 +163,13 @@ impl RowTable {
 
     /// Frees `owner`'s lock, or takes `owner` out of the line for it. The engine holds every
     /// position up to `written`.
-    pub fn release(&self, key: &Key, owner: Owner, leaving: Option<Leaving>, written: Position) {
+    pub fn release(&self, key: &Key, owner: Owner, released: Option<ReleasedRow>, written: Position) {
         let (hash, stripe) = self.stripe(key);
         let mut shard = stripe.shard.lock();
-        let held = leaving.is_some();
+        let held = released.is_some();
         // The slot may be gone, because a deposed primary's table is emptied while its transactions still
         // run.
-        let Some(slot) = shard.vacate(hash, key, owner, leaving) else { return };
+        let Some(slot) = shard.vacate(hash, key, owner, released) else { return };
         let mut next = None;
         if slot.contended {
             let mut waits = self.waits.lock();
@@ -252,7 +255,7 @@ mod tests {
         let found = claim.version.take();
         claim.keep();
         let version = Version { position: Position(position), row: Some(Row::from_bytes(&[0; 100])) };
-        table.release(&key, OWNER, Some(Leaving { version, existed: true }), Position(written));
+        table.release(&key, OWNER, Some(ReleasedRow { version, existed: true }), Position(written));
         found
     }
 

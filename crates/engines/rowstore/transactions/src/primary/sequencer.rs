@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip};
 
-use super::ids::Ids;
+use super::ids::IdAllocator;
 use super::throttle::Throttle;
 use crate::Catalog;
 use crate::chosen::Layer;
@@ -17,7 +17,7 @@ use crate::chosen::Layer;
 const FULL_BATCH_BYTES: usize = 1 << 20;
 
 pub(super) struct Sequencer {
-    pub ids: Ids,
+    pub ids: IdAllocator,
     pub throttle: Throttle,
     /// The catalog after all that is sequenced.
     pub catalog: Arc<Catalog>,
@@ -35,7 +35,7 @@ impl Sequencer {
     pub fn new(epoch: Epoch, after: Tip, catalog: Arc<Catalog>) -> Self {
         Self {
             catalog,
-            ids: Ids::default(),
+            ids: IdAllocator::default(),
             throttle: Throttle::default(),
             awaited: false,
             open: BatchBuilder::new(epoch, after),

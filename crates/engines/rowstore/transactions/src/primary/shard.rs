@@ -46,7 +46,7 @@ pub(super) struct RowSlot {
 }
 
 /// What the last holder of a lock leaves in its row.
-pub(crate) struct Leaving {
+pub(crate) struct ReleasedRow {
     pub version: Version,
     /// Whether the row existed before the holder came.
     pub existed: bool,
@@ -90,13 +90,13 @@ impl Shard {
         hash: u64,
         key: &Key,
         owner: Owner,
-        leaving: Option<Leaving>,
+        released: Option<ReleasedRow>,
     ) -> Option<&mut RowSlot> {
         let slot = self.slots.find_mut(hash, |slot| slot.key == *key)?;
         if slot.holder.take_if(|holder| *holder == owner).is_none() {
             return Some(slot);
         }
-        if let Some(Leaving { version, existed }) = leaving {
+        if let Some(ReleasedRow { version, existed }) = released {
             self.bytes += version.bytes();
             self.bytes -= slot.version.replace(version).as_ref().map_or(0, Version::bytes);
             slot.wanted |= existed;

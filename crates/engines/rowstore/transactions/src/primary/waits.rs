@@ -37,7 +37,7 @@ pub(super) type Wakeup = oneshot::Receiver<Result<()>>;
 
 #[derive(Default)]
 pub(super) struct Waits {
-    queues: HashMap<Key, Queue>,
+    queues: HashMap<Key, WaitQueue>,
     waiting_for: HashMap<Owner, Wait>,
     ended: bool,
 }
@@ -48,7 +48,7 @@ struct Wait {
 }
 
 #[derive(Default)]
-struct Queue {
+struct WaitQueue {
     /// `None` while the lock is free, and a sleeper that has been woken is on its way.
     holder: Option<Owner>,
     /// This is never empty, and the number of sessions bounds its length.

@@ -3,35 +3,36 @@
 use serde_json::{Value as Json, json};
 use synod_types::Txn;
 
-use super::{Change, Record, malformed};
-use crate::data::{Legend, varint};
+use super::{Change, ChangeRecord, malformed};
+use crate::data::{TableMap, varint};
 use crate::{Column, Key, Result, Row, SchemaChange, Value};
 
 /// Describes one transaction of the log: its `position`, its `id`, and either its row `changes`
 /// (each with `op`, `table`, `key`, `before` and `after`) or its `schema` change.
 pub fn to_json(txn: Txn<'_>) -> Result<Json> {
     let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "changes": [] });
-    match Record::decode(txn.payload)? {
-        Record::Schema(change) => json["schema"] = schema_change(&change),
-        Record::Rows { legends, changes } => {
-            let legends = decode_legends(legends).filter(|_| changes.is_whole()).ok_or_else(malformed)?;
-            let changes: Option<Json> = changes.map(|change| row_change(&legends, &change)).collect();
+    match ChangeRecord::decode(txn.payload)? {
+        ChangeRecord::Schema(change) => json["schema"] = schema_change(&change),
+        ChangeRecord::Rows { table_maps, changes } => {
+            let table_maps =
+                decode_table_maps(table_maps).filter(|_| changes.is_whole()).ok_or_else(malformed)?;
+            let changes: Option<Json> = changes.map(|change| row_change(&table_maps, &change)).collect();
             json["changes"] = changes.ok_or_else(malformed)?;
         }
     }
     Ok(json)
 }
 
-fn decode_legends(mut bytes: &[u8]) -> Option<Vec<Legend<'_>>> {
-    let mut legends = Vec::new();
+fn decode_table_maps(mut bytes: &[u8]) -> Option<Vec<TableMap<'_>>> {
+    let mut table_maps = Vec::new();
     while !bytes.is_empty() {
-        legends.push(postcard::from_bytes(varint::take_bytes(&mut bytes)?).ok()?);
+        table_maps.push(postcard::from_bytes(varint::take_bytes(&mut bytes)?).ok()?);
     }
-    Some(legends)
+    Some(table_maps)
 }
 
-fn row_change(legends: &[Legend<'_>], change: &Change<'_>) -> Option<Json> {
-    let table = legends.iter().find(|table| change.key.starts_with(Key::prefix(table.id).as_bytes()))?;
+fn row_change(table_maps: &[TableMap<'_>], change: &Change<'_>) -> Option<Json> {
+    let table = table_maps.iter().find(|table| change.key.starts_with(Key::prefix(table.id).as_bytes()))?;
     let image = |bytes| -> Json {
         let row = Row::from_bytes(bytes);
         table.columns.iter().zip(row.values()).map(|(name, value)| (*name, value.to_json())).collect()

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! record  = version kind (rows | schema)
-//! rows    = bytes(bytes(legend)*) change*      a legend names a table and its columns
+//! rows    = bytes(bytes(map)*) change*         a table map names a table and its columns
 //! change  = bytes(key) image image             the row before, and the row after
 //! image   = bytes(row), or no bytes for no row
 //! schema  = a SchemaChange
@@ -18,24 +18,24 @@ pub use json::to_json;
 use crate::data::varint;
 use crate::{Fault, Row, SchemaChange, Table};
 
-/// The version of this layout, and of those of keys, rows, legends and schema changes.
+/// The version of this layout, and of those of keys, rows, table maps and schema changes.
 const VERSION: u8 = 1;
 const ROWS: u8 = 0;
 const SCHEMA: u8 = 1;
 
-pub(crate) enum Record<'a> {
-    Rows { legends: &'a [u8], changes: Changes<'a> },
+pub(crate) enum ChangeRecord<'a> {
+    Rows { table_maps: &'a [u8], changes: Changes<'a> },
     Schema(SchemaChange),
 }
 
-impl<'a> Record<'a> {
+impl<'a> ChangeRecord<'a> {
     /// Reads the head of a record. [`Changes::is_whole`] checks the rest.
     pub fn decode(payload: &'a [u8]) -> Result<Self, Fault> {
         match payload {
             [VERSION, ROWS, rest @ ..] => {
                 let mut rest = rest;
-                let legends = varint::take_bytes(&mut rest).ok_or_else(malformed)?;
-                Ok(Self::Rows { legends, changes: Changes(rest) })
+                let table_maps = varint::take_bytes(&mut rest).ok_or_else(malformed)?;
+                Ok(Self::Rows { table_maps, changes: Changes(rest) })
             }
             [VERSION, SCHEMA, rest @ ..] => {
                 postcard::from_bytes(rest).map(Self::Schema).map_err(|_| malformed())
@@ -63,8 +63,8 @@ pub(crate) struct Changes<'a>(&'a [u8]);
 impl<'a> Changes<'a> {
     /// The row changes of a record that is known to be well formed; none for a schema change.
     pub fn of(payload: &'a [u8]) -> Self {
-        match Record::decode(payload) {
-            Ok(Record::Rows { changes, .. }) => changes,
+        match ChangeRecord::decode(payload) {
+            Ok(ChangeRecord::Rows { changes, .. }) => changes,
             _ => Self(&[]),
         }
     }
@@ -95,12 +95,12 @@ pub(crate) struct RowsRecord(Vec<u8>);
 impl RowsRecord {
     /// Starts one that may change these tables, with room for `change_bytes` of changes.
     pub fn new<'a>(tables: impl Iterator<Item = &'a Table> + Clone, change_bytes: usize) -> Self {
-        let legends = tables.map(Table::legend);
-        let legend_bytes: usize = legends.clone().map(|legend| prefixed_length(legend.len())).sum();
-        let mut out = Vec::with_capacity(2 + prefixed_length(legend_bytes) + change_bytes);
+        let table_maps = tables.map(Table::table_map);
+        let map_bytes: usize = table_maps.clone().map(|table_map| prefixed_length(table_map.len())).sum();
+        let mut out = Vec::with_capacity(2 + prefixed_length(map_bytes) + change_bytes);
         out.extend_from_slice(&[VERSION, ROWS]);
-        varint::put(&mut out, legend_bytes as u128);
-        legends.for_each(|legend| varint::put_bytes(&mut out, legend));
+        varint::put(&mut out, map_bytes as u128);
+        table_maps.for_each(|table_map| varint::put_bytes(&mut out, table_map));
         Self(out)
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use synod_types::{Position, TxnId};
 use tokio::time::Instant;
 
-use super::{Role, Transaction};
+use super::{Transaction, TxnMode};
 use crate::primary::SequencerGuard;
 use crate::{Error, Primary, Reservation, Result, SchemaChange};
 
@@ -88,7 +88,7 @@ impl Transaction {
         sequenced: Result<(TxnId, Position)>,
         reservation: &mut Option<Reservation>,
     ) -> Result<Commit> {
-        let Role::Writer(held) = &mut self.role else { unreachable!("only a writer sequences") };
+        let TxnMode::Writer(held) = &mut self.mode else { unreachable!("only a writer sequences") };
         held.release(sequenced.as_ref().ok().map(|(_, position)| *position));
         match sequenced {
             Ok((id, position)) => {

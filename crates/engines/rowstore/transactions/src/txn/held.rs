@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use synod_types::Position;
 
 use crate::data::Version;
-use crate::primary::{Leaving, Owner, Waiter};
+use crate::primary::{Owner, ReleasedRow, Waiter};
 use crate::record::RowsRecord;
 use crate::{Error, Key, KeyRange, Primary, Result, Row, Table};
 
@@ -55,27 +55,27 @@ pub struct Lock {
 pub(super) struct Held {
     primary: Primary,
     owner: Owner,
-    rows: Vec<Locked>,
+    rows: Vec<LockedRow>,
     /// Empty until there are more than [`UNINDEXED_ROWS`].
     index: HashMap<Key, usize>,
     /// Every table in which it has locked a row.
     tables: SmallVec<[Arc<Table>; 4]>,
     /// What the current statement's writes replaced.
-    undo: SmallVec<[(usize, Write); 2]>,
+    undo: SmallVec<[(usize, PendingWrite); 2]>,
     read_ahead: Vec<ReadAhead>,
     size: Size,
     pub has_waited: bool,
 }
 
 /// `None` for no write; `Some(None)` for a delete.
-type Write = Option<Option<Row>>;
+type PendingWrite = Option<Option<Row>>;
 
-struct Locked {
+struct LockedRow {
     key: Key,
     table: usize,
     /// What the row was when it was locked.
     version: Version,
-    write: Write,
+    write: PendingWrite,
 }
 
 /// A row that was read from the engine without its lock.
@@ -96,7 +96,7 @@ struct Size {
     charged_bytes: usize,
 }
 
-impl Locked {
+impl LockedRow {
     /// Its new row, if that differs from the old.
     fn change(&self) -> Option<Option<&Row>> {
         self.write.as_ref().filter(|row| **row != self.version.row).map(Option::as_ref)
@@ -170,10 +170,10 @@ impl Held {
             self.tables.push(table.clone());
             self.tables.len() - 1
         });
-        Ok(self.push(Locked { key, table, version, write: None }))
+        Ok(self.push(LockedRow { key, table, version, write: None }))
     }
 
-    fn push(&mut self, locked: Locked) -> Lock {
+    fn push(&mut self, locked: LockedRow) -> Lock {
         self.size.locked_bytes += locked.locked_bytes();
         self.rows.push(locked);
         if self.rows.len() > UNINDEXED_ROWS || !self.index.is_empty() {
@@ -207,7 +207,7 @@ impl Held {
         allowed
     }
 
-    fn replace(&mut self, index: usize, write: Write) -> Write {
+    fn replace(&mut self, index: usize, write: PendingWrite) -> PendingWrite {
         let (locked, size) = (&mut self.rows[index], &mut self.size);
         size.changed_bytes -= locked.changed_bytes();
         size.changed_rows -= usize::from(locked.write.is_some());
@@ -304,14 +304,14 @@ impl Held {
         }
     }
 
-    fn let_go(&self, locked: Locked, sequenced: Option<Position>) {
+    fn let_go(&self, locked: LockedRow, sequenced: Option<Position>) {
         let existed = locked.version.row.is_some();
         let version = match sequenced.filter(|_| locked.change().is_some()) {
             Some(position) => Version { position, row: locked.write.flatten() },
             None => locked.version,
         };
         let written = self.primary.store().written();
-        self.primary.rows().release(&locked.key, self.owner, Some(Leaving { version, existed }), written);
+        self.primary.rows().release(&locked.key, self.owner, Some(ReleasedRow { version, existed }), written);
     }
 
     fn find(&self, key: &Key) -> Option<usize> {

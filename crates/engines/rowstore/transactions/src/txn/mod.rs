@@ -26,7 +26,7 @@ use crate::{Catalog, Direction, Error, Key, KeyRange, Primary, Result, Row, Scan
 /// Before a client is shown anything that the transaction learned through a lock (a row, a count
 /// of zero, an error), call [`settle`](Self::settle).
 pub struct Transaction {
-    role: Role,
+    mode: TxnMode,
     snapshot: Option<Snapshot>,
     /// The primary's catalog as last seen.
     catalog: Option<Arc<Catalog>>,
@@ -42,7 +42,7 @@ pub struct Newest {
 }
 
 #[expect(clippy::large_enum_variant, reason = "boxing would cost every commit an allocation")]
-enum Role {
+enum TxnMode {
     Reader(Store),
     Writer(Held),
 }
@@ -50,22 +50,22 @@ enum Role {
 impl Store {
     /// Begins a transaction that can only read.
     pub fn begin(&self) -> Transaction {
-        Transaction::new(Role::Reader(self.clone()))
+        Transaction::new(TxnMode::Reader(self.clone()))
     }
 }
 
 impl Primary {
     /// Begins a transaction.
     pub fn begin(&self) -> Transaction {
-        Transaction::new(Role::Writer(Held::new(self.clone())))
+        Transaction::new(TxnMode::Writer(Held::new(self.clone())))
     }
 }
 
 impl Transaction {
-    fn new(role: Role) -> Self {
+    fn new(mode: TxnMode) -> Self {
         let wait = Duration::from_secs(5);
         let rests_on = Position(0);
-        Self { role, snapshot: None, catalog: None, rests_on, lock_timeout: wait, outcome_timeout: wait }
+        Self { mode, snapshot: None, catalog: None, rests_on, lock_timeout: wait, outcome_timeout: wait }
     }
 
     /// Sets how long to wait for each row lock. The default is 5 s.
@@ -85,10 +85,10 @@ impl Transaction {
 
     /// Waits until all that it has seen is chosen.
     pub async fn settle(&self) -> Result<()> {
-        match &self.role {
-            Role::Reader(_) => Ok(()),
+        match &self.mode {
+            TxnMode::Reader(_) => Ok(()),
             // Whether or not the transactions that it saw were chosen, this one is not committed.
-            Role::Writer(held) => held
+            TxnMode::Writer(held) => held
                 .primary()
                 .wait_chosen(self.rests_on, self.outcome_timeout)
                 .await
@@ -175,7 +175,7 @@ impl Transaction {
 
     /// Lets go of the last lock taken, if that is `lock` and its row has not been written.
     pub fn unlock(&mut self, lock: Lock) {
-        if let Role::Writer(held) = &mut self.role {
+        if let TxnMode::Writer(held) = &mut self.mode {
             held.unlock(lock);
         }
     }
@@ -206,14 +206,14 @@ impl Transaction {
 
     /// Marks the point that [`undo_statement`](Self::undo_statement) goes back to.
     pub fn start_statement(&mut self) {
-        if let Role::Writer(held) = &mut self.role {
+        if let TxnMode::Writer(held) = &mut self.mode {
             held.start_statement();
         }
     }
 
     /// Undoes the writes since [`start_statement`](Self::start_statement). Their locks stay.
     pub fn undo_statement(&mut self) {
-        if let Role::Writer(held) = &mut self.role {
+        if let TxnMode::Writer(held) = &mut self.mode {
             held.undo_statement();
         }
     }
@@ -232,24 +232,24 @@ impl Transaction {
     }
 
     fn store(&self) -> &Store {
-        match &self.role {
-            Role::Reader(store) => store,
-            Role::Writer(held) => held.primary().store(),
+        match &self.mode {
+            TxnMode::Reader(store) => store,
+            TxnMode::Writer(held) => held.primary().store(),
         }
     }
 
     fn held(&self) -> Option<&Held> {
-        match &self.role {
-            Role::Reader(_) => None,
-            Role::Writer(held) => Some(held),
+        match &self.mode {
+            TxnMode::Reader(_) => None,
+            TxnMode::Writer(held) => Some(held),
         }
     }
 
     fn writer(&mut self) -> Result<&mut Held> {
         self.require_open()?;
-        match &mut self.role {
-            Role::Reader(_) => Err(Error::NotPrimary),
-            Role::Writer(held) => Ok(held),
+        match &mut self.mode {
+            TxnMode::Reader(_) => Err(Error::NotPrimary),
+            TxnMode::Writer(held) => Ok(held),
         }
     }
 
@@ -259,7 +259,7 @@ impl Transaction {
 
     /// Checks that `table` exists after all that is sequenced.
     fn require_table(&mut self, table: &Table) -> Result<()> {
-        let Role::Writer(held) = &self.role else { return Err(Error::NotPrimary) };
+        let TxnMode::Writer(held) = &self.mode else { return Err(Error::NotPrimary) };
         let primary = held.primary();
         self.catalog.take_if(|catalog| catalog.position() != primary.catalog_position());
         let catalog = self.catalog.get_or_insert_with(|| primary.catalog());
