@@ -11,13 +11,13 @@ use crate::protocol::{Answer, Question};
 use crate::{Client, Error};
 
 pub(crate) struct Rounds {
-    counts: Mutex<Counts>,
+    counts: Mutex<RoundCounts>,
     /// The last round that finished, and how.
     finished: watch::Sender<(u64, Result<Position, Error>)>,
 }
 
 #[derive(Default)]
-struct Counts {
+struct RoundCounts {
     begun: u64,
     wanted: u64,
     running: bool,

@@ -21,11 +21,11 @@ pub struct Lease {
     reporter: Reporter,
     epoch: Epoch,
     tip: Tip,
-    order: Arc<Mutex<Order>>,
+    reorder: Arc<Mutex<ReorderBuffer>>,
 }
 
 #[derive(Debug)]
-struct Order {
+struct ReorderBuffer {
     sent: Position,
     /// Batches that overtook another on their way here, by the position that they follow.
     early: BTreeMap<Position, Batch>,
@@ -37,8 +37,8 @@ impl Lease {
     pub const RENEWALS_PER_PERIOD: u32 = 20;
 
     pub(crate) fn new(reporter: Reporter, epoch: Epoch, tip: Tip) -> Self {
-        let order = Order { sent: tip.position, early: BTreeMap::new() };
-        Self { reporter, epoch, tip, order: Arc::new(Mutex::new(order)) }
+        let reorder = ReorderBuffer { sent: tip.position, early: BTreeMap::new() };
+        Self { reporter, epoch, tip, reorder: Arc::new(Mutex::new(reorder)) }
     }
 
     /// The epoch of all its transaction IDs.
@@ -73,16 +73,16 @@ impl Lease {
     /// connection has failed. If the attachment has been dropped, nobody could be told, so this fails.
     pub fn append(&self, batch: Batch) -> Result<(), Detached> {
         let links = self.links()?;
-        let mut order = self.order.lock();
-        if batch.after().position > order.sent {
-            order.hold(batch);
+        let mut reorder = self.reorder.lock();
+        if batch.after().position > reorder.sent {
+            reorder.hold(batch);
             return Ok(());
         }
         let mut next = Some(batch);
         while let Some(batch) = next {
             links.appends.queue(&batch);
-            order.sent = order.sent.max(batch.through().position);
-            next = order.take_due();
+            reorder.sent = reorder.sent.max(batch.through().position);
+            next = reorder.take_due();
         }
         links.appends.flush();
         Ok(())
@@ -107,7 +107,7 @@ impl Lease {
     }
 }
 
-impl Order {
+impl ReorderBuffer {
     fn hold(&mut self, batch: Batch) {
         let after = batch.after().position;
         if self.early.get(&after).is_none_or(|held| held.count() < batch.count()) {

@@ -22,12 +22,12 @@ pub(crate) struct Queries(tokio::sync::Mutex<Option<Arc<Line>>>);
 
 struct Line {
     sender: Sender,
-    open: Arc<Mutex<Open>>,
+    open: Arc<Mutex<OpenQuestions>>,
 }
 
 /// The questions asked and not yet answered. Each has a caller waiting, which bounds them.
 #[derive(Default)]
-struct Open {
+struct OpenQuestions {
     asked: u64,
     waiting: HashMap<u64, oneshot::Sender<Reply>>,
     ended: Option<Error>,
@@ -53,13 +53,13 @@ impl Queries {
             return Ok(line.clone());
         }
         let Connection { receiver, sender, .. } = endpoint.dial(Call::Ask, Some(USER_TIMEOUT)).await?;
-        let open = Arc::<Mutex<Open>>::default();
+        let open = Arc::<Mutex<OpenQuestions>>::default();
         tokio::spawn(hand_out_replies(receiver, open.clone()));
         Ok(current.insert(Arc::new(Line { sender, open })).clone())
     }
 }
 
-impl Open {
+impl OpenQuestions {
     fn register(&mut self, reply: oneshot::Sender<Reply>) -> Result<u64, Error> {
         if let Some(error) = &self.ended {
             return Err(error.clone());
@@ -72,7 +72,7 @@ impl Open {
 
 /// Forgets a question whose caller has given up.
 struct Waiting<'a> {
-    open: &'a Mutex<Open>,
+    open: &'a Mutex<OpenQuestions>,
     number: u64,
 }
 
@@ -82,7 +82,7 @@ impl Drop for Waiting<'_> {
     }
 }
 
-async fn hand_out_replies(mut receiver: Receiver, open: Arc<Mutex<Open>>) {
+async fn hand_out_replies(mut receiver: Receiver, open: Arc<Mutex<OpenQuestions>>) {
     let error = loop {
         match receiver.recv::<(u64, Reply)>().await {
             Ok((number, reply)) => drop(open.lock().waiting.remove(&number).map(|caller| caller.send(reply))),

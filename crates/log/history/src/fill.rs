@@ -13,7 +13,7 @@ use synod_storage::{Filler, Read};
 use synod_types::{Entry, Position, Slot};
 
 use crate::host::blocking_with;
-use crate::peer::Peer;
+use crate::peer::PeerConnection;
 use crate::policy::Policy;
 use crate::{Host, Request, Response, Shared, TICK};
 
@@ -28,11 +28,11 @@ const SYNC_BYTES: usize = 4 << 20;
 
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     let (mut failed_on, mut pause, mut next_attempt) = (Vec::new(), TICK, shared.host.now());
-    let mut facts = shared.facts.subscribe();
+    let mut consensus = shared.consensus.subscribe();
     loop {
         let holes = wanted_holes(shared, &shared.policy());
         if holes.is_empty() || (holes == failed_on && shared.host.now() < next_attempt) {
-            shared.rest(&mut facts).await;
+            shared.rest(&mut consensus).await;
         } else if round(shared).await? {
             failed_on.clear();
         } else {
@@ -55,7 +55,7 @@ fn wanted_holes(shared: &Shared<impl Host>, policy: &Policy) -> Vec<Span> {
 async fn round(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
     let (holes, mut is_answered) = (wanted_holes(shared, &shared.policy()), false);
     for address in shared.peers() {
-        let Some(mut peer) = Peer::dial(shared, &address).await else { continue };
+        let Some(mut peer) = PeerConnection::dial(shared, &address).await else { continue };
         let Some(Response::Inventory(inventory)) = peer.ask(Request::Inventory).await else { continue };
         let (started, mut filled) = (shared.host.now(), None::<Span>);
         while shared.host.now() - started < ROUND
@@ -94,7 +94,7 @@ fn next_piece(shared: &Shared<impl Host>, inventory: &[Span]) -> Option<Span> {
 }
 
 /// Copies as much of `piece` as the peer gives. Returns whether that was anything.
-async fn copy<H: Host>(shared: &Shared<H>, peer: &mut Peer<H>, piece: Span) -> io::Result<bool> {
+async fn copy<H: Host>(shared: &Shared<H>, peer: &mut PeerConnection<H>, piece: Span) -> io::Result<bool> {
     let (first, last) = (Slot(piece.after.index).next(), Slot(piece.through.index));
     let (mut filler, mut next, mut unsynced) = (shared.files.filler(), first, 0);
     while next <= last {

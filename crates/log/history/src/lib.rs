@@ -68,7 +68,7 @@ pub struct Settings {
 
 /// What consensus knows, as of a moment ago.
 #[derive(Clone, Debug, Default, PartialEq)]
-struct Facts {
+struct ConsensusView {
     /// The chosen prefix of the log.
     chosen: Base,
     /// The log node that this one follows.
@@ -94,9 +94,9 @@ pub struct History<H>(Arc<Shared<H>>);
 struct Shared<H> {
     host: H,
     settings: Settings,
-    files: synod_storage::History,
+    files: synod_storage::HistoryFiles,
     outcomes: Arc<Outcomes>,
-    facts: watch::Sender<Facts>,
+    consensus: watch::Sender<ConsensusView>,
     state: watch::Sender<State>,
     /// The holes that the peers had nothing for, when they were last asked.
     unobtainable: Mutex<Vec<Span>>,
@@ -120,13 +120,13 @@ impl<H> Clone for History<H> {
 
 impl<H: Host> History<H> {
     /// Opens the outcomes that lie beside `files`.
-    pub fn open(host: H, settings: Settings, files: synod_storage::History) -> io::Result<Self> {
+    pub fn open(host: H, settings: Settings, files: synod_storage::HistoryFiles) -> io::Result<Self> {
         let shared = Shared {
             host,
             settings,
             outcomes: Arc::new(files.open_outcomes()?),
             files,
-            facts: watch::Sender::default(),
+            consensus: watch::Sender::default(),
             state: watch::Sender::default(),
             unobtainable: Mutex::default(),
             outcomes_are_unobtainable: false.into(),
@@ -156,15 +156,15 @@ impl<H: Host> History<H> {
     pub fn exchange_with(&self, core: &mut Core, peers: Vec<(MemberId, String)>) {
         self.0.has_joined.fetch_or(core.has_joined_leader(), Relaxed);
         core.handle_coverage(self.0.state.borrow().coverage);
-        let facts = Facts {
+        let consensus = ConsensusView {
             chosen: core.base().clone(),
             leader: core.leader(),
             peers,
             retention: core.retention(),
             in_stores: core.in_stores(),
         };
-        if *self.0.facts.borrow() != facts {
-            self.0.facts.send_replace(facts);
+        if *self.0.consensus.borrow() != consensus {
+            self.0.consensus.send_replace(consensus);
         }
     }
 
@@ -214,7 +214,7 @@ impl<H: Host> History<H> {
 
 impl<H: Host> Shared<H> {
     fn policy(&self) -> Policy {
-        let retention = self.facts.borrow().retention;
+        let retention = self.consensus.borrow().retention;
         let disk = self.files.space().ok();
         let disk = disk.map(|disk| DiskSpace::new(disk.total, disk.free, self.settings.disk_reserve));
         Policy::new(&self.settings, retention, self.files.files(), disk)
@@ -222,7 +222,7 @@ impl<H: Host> Shared<H> {
 
     /// Whether stores have flushed `position`, so that the cluster can do without its entry here.
     fn is_flushed(&self, position: Position) -> bool {
-        position <= self.facts.borrow().in_stores
+        position <= self.consensus.borrow().in_stores
     }
 
     /// Whether a hole, or a part of one, should be filled.
@@ -242,32 +242,32 @@ impl<H: Host> Shared<H> {
     /// The other members, in the order in which to ask them. The leader comes late, since it has the
     /// least time to spare. Those that were silent come last, since each costs seconds of waiting.
     fn peers(&self) -> Vec<(MemberId, String)> {
-        let facts = self.facts.borrow();
-        let (mut peers, silent) = (facts.peers.clone(), self.silent.lock());
-        peers.sort_by_key(|(member, _)| (silent.contains(member), Some(*member) == facts.leader));
+        let consensus = self.consensus.borrow();
+        let (mut peers, silent) = (consensus.peers.clone(), self.silent.lock());
+        peers.sort_by_key(|(member, _)| (silent.contains(member), Some(*member) == consensus.leader));
         peers
     }
 
     /// Whether [`peers`](Self::peers) can be taken for all that there are. At the start it is empty,
     /// and without a leader the membership may be an old one.
     fn knows_every_peer(&self) -> bool {
-        let facts = self.facts.borrow();
-        facts.leader.is_some() && facts.peers.len() + 1 >= facts.chosen.membership.members().len()
+        let consensus = self.consensus.borrow();
+        consensus.leader.is_some() && consensus.peers.len() + 1 >= consensus.chosen.membership.members().len()
     }
 
     /// Whether these peers and this node include a majority of the voters. Members without a vote do
     /// not count: after a forced recovery most members may be such, and be gone for good.
     fn is_majority_with(&self, peers: &[MemberId]) -> bool {
-        let voters = self.facts.borrow().chosen.membership.voters().count();
+        let voters = self.consensus.borrow().chosen.membership.voters().count();
         2 * self.voters_besides(peers) < voters
     }
 
     /// How many voters are neither this node nor among `peers`.
     fn voters_besides(&self, peers: &[MemberId]) -> usize {
-        let facts = self.facts.borrow();
+        let consensus = self.consensus.borrow();
         let is_other =
-            |member| facts.peers.iter().any(|(peer, _)| *peer == member) && !peers.contains(&member);
-        facts.chosen.membership.voters().filter(|voter| is_other(voter.member)).count()
+            |member| consensus.peers.iter().any(|(peer, _)| *peer == member) && !peers.contains(&member);
+        consensus.chosen.membership.voters().filter(|voter| is_other(voter.member)).count()
     }
 
     fn publish(&self) {
@@ -293,8 +293,8 @@ impl<H: Host> Shared<H> {
     }
 
     /// Waits until there may be new work.
-    async fn rest(&self, facts: &mut watch::Receiver<Facts>) {
-        if host::timeout(&self.host, IDLE_TICK, facts.changed()).await.is_some() {
+    async fn rest(&self, consensus: &mut watch::Receiver<ConsensusView>) {
+        if host::timeout(&self.host, IDLE_TICK, consensus.changed()).await.is_some() {
             self.host.sleep(TICK).await;
         }
     }

@@ -10,11 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_segments::{Point, Seek, Span};
-use synod_storage::{Adoption, Import, Read};
+use synod_storage::{GapRepair, Import, Read};
 use synod_types::{Base, Epoch, Slot};
 
 use crate::host::blocking_with;
-use crate::peer::Peer;
+use crate::peer::PeerConnection;
 use crate::reader::{Fetched, Reader};
 use crate::{Host, Request, Response, Shared, TICK};
 
@@ -27,13 +27,13 @@ const IDLE_SAVE_EVERY: Duration = Duration::from_secs(60);
 
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     let (mut reader, mut saved_at, mut losses) = (None, shared.host.now(), 0);
-    let mut facts = shared.facts.subscribe();
+    let mut consensus = shared.consensus.subscribe();
     loop {
         let outcomes = &shared.outcomes;
         if outcomes.through().index >= shared.files.chosen().0 {
             reader = None;
             shared.outcomes_are_unobtainable.store(false, Relaxed);
-            shared.rest(&mut facts).await;
+            shared.rest(&mut consensus).await;
         } else if !advance(shared, reader.get_or_insert_with(|| Reader::new(shared.clone()))).await? {
             shared.host.sleep(5 * TICK).await;
         }
@@ -66,7 +66,7 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
         Read::Entries(entries) => entries,
         Read::End => Vec::new(),
         Read::Hole => {
-            let asked = adopt(shared).await?;
+            let asked = import_from_peers(shared).await?;
             if shared.outcomes.through() != before {
                 return Ok(true);
             }
@@ -101,11 +101,11 @@ struct Asked {
 }
 
 /// Takes over the outcomes of the first peer that has got further.
-async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
+async fn import_from_peers(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
     let (before, knows_all, peers) = (shared.outcomes.through(), shared.knows_every_peer(), shared.peers());
     let mut answered = Vec::new();
     for address in &peers {
-        let Some(peer) = Peer::dial(shared, address).await else { continue };
+        let Some(peer) = PeerConnection::dial(shared, address).await else { continue };
         answered.extend(adopt_from(shared, peer).await?.then_some(address.0));
         if shared.outcomes.through() != before {
             tracing::info!("took over the outcomes of member {}", address.0);
@@ -124,16 +124,16 @@ async fn adopt(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
     })
 }
 
-async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Result<bool> {
-    let adoption = shared.outcomes.adoption();
-    let request = Request::Outcomes { after: adoption.after() };
-    let Some(Response::Preface(preface)) = peer.ask(request).await else { return Ok(false) };
+async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: PeerConnection<H>) -> io::Result<bool> {
+    let repair = shared.outcomes.begin_repair();
+    let request = Request::Outcomes { after: repair.after() };
+    let Some(Response::Header(header)) = peer.ask(request).await else { return Ok(false) };
     // Under load a peer is often a moment ahead of this node's files.
     let deadline = shared.host.now() + 5 * TICK;
-    while !adoption.can_import(preface) && shared.host.now() < deadline {
+    while !repair.can_import(header) && shared.host.now() < deadline {
         shared.host.sleep(TICK / 10).await;
     }
-    let Some(mut import) = adoption.import(preface) else { return Ok(false) };
+    let Some(mut import) = repair.import(header) else { return Ok(false) };
     loop {
         match peer.ask(request).await {
             Some(Response::Page(page)) => {
@@ -152,13 +152,13 @@ async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: Peer<H>) -> io::Resul
 
 /// No peer has the entries of `hole`. If none has their outcomes either, they are lost for good.
 async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool> {
-    let (adoption, last) = (shared.outcomes.adoption(), Slot(hole.through.index));
-    let chosen = shared.facts.borrow().chosen.clone();
+    let (repair, last) = (shared.outcomes.begin_repair(), Slot(hole.through.index));
+    let chosen = shared.consensus.borrow().chosen.clone();
     let is_lost = chosen.slot >= last
-        && adopt(shared).await?.is_everyone
-        && shared.outcomes.through() == adoption.after();
+        && import_from_peers(shared).await?.is_everyone
+        && shared.outcomes.through() == repair.after();
     if is_lost && !give_up_to_force(shared, hole) {
-        forget(adoption, &chosen, hole.through);
+        forget(repair, &chosen, hole.through);
     }
     Ok(is_lost)
 }
@@ -167,23 +167,19 @@ async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool
 /// lost with the majority. Waiting for the members that were given up would leave every later ID
 /// unsettled, and in the end forgotten too. Returns whether that is the case.
 fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
-    let (adoption, chosen) = (shared.outcomes.adoption(), shared.facts.borrow().chosen.clone());
-    let next = Slot(adoption.after().index + 1);
+    let (repair, chosen) = (shared.outcomes.begin_repair(), shared.consensus.borrow().chosen.clone());
+    let next = Slot(repair.after().index + 1);
     let Some(forced) = chosen.first_forced_after(next).filter(|_| hole.covers(Seek::Index(next.0))) else {
         return false;
     };
-    forget(
-        adoption,
-        &chosen,
-        hole.through.min(Point { index: forced.slot.previous().0, key: forced.after.0 }),
-    );
+    forget(repair, &chosen, hole.through.min(Point { index: forced.slot.previous().0, key: forced.after.0 }));
     true
 }
 
-fn forget(adoption: Adoption, chosen: &Base, through: Point) {
+fn forget(repair: GapRepair, chosen: &Base, through: Point) {
     // If the table has dropped that slot's epoch, all that it has dropped count as forgotten.
     let last = through.index;
     let epoch = chosen.epoch_at(Slot(last)).unwrap_or_else(|| Epoch(chosen.epochs[0].epoch.0 - 1));
     tracing::warn!("no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten");
-    adoption.give_up(through, epoch);
+    repair.give_up(through, epoch);
 }

@@ -16,13 +16,13 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 6;
 
 /// A connection to a peer. After a request has failed it is of no more use.
-pub struct Peer<H: Host> {
+pub struct PeerConnection<H: Host> {
     pub member: MemberId,
     link: H::Link,
     shared: Arc<Shared<H>>,
 }
 
-impl<H: Host> Peer<H> {
+impl<H: Host> PeerConnection<H> {
     pub async fn dial(shared: &Arc<Shared<H>>, (member, address): &(MemberId, String)) -> Option<Self> {
         let link = timeout(&shared.host, ANSWER_TIMEOUT, shared.host.dial(*member, address)).await.flatten();
         let mut silent = shared.silent.lock();

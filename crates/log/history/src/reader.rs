@@ -9,7 +9,7 @@ use synod_storage::{HistoryReader, Read, span_of};
 use synod_types::{Entry, Position, Slot};
 
 use crate::host::blocking_with;
-use crate::peer::Peer;
+use crate::peer::PeerConnection;
 use crate::{Host, READ_BYTES, Request, Response, Shared, TICK};
 
 /// How long to wait for an entry that is chosen but not yet in the files. It gets there within about
@@ -44,7 +44,7 @@ pub struct Reader<H: Host> {
     /// The readers are taken out of their fields while in use, so that a cancelled read leaves nothing
     /// half done.
     local: Option<HistoryReader>,
-    peer: Option<Peer<H>>,
+    peer: Option<PeerConnection<H>>,
 }
 
 impl<H: Host> Reader<H> {
@@ -102,7 +102,7 @@ impl<H: Host> Reader<H> {
         let (is_everyone, peers, mut lacking) =
             (self.shared.knows_every_peer(), self.shared.peers(), Vec::new());
         for address in &peers {
-            let Some(peer) = Peer::dial(&self.shared, address).await else { continue };
+            let Some(peer) = PeerConnection::dial(&self.shared, address).await else { continue };
             match self.ask(peer, from).await {
                 Read::Entries(entries) => return Fetched::Entries(entries),
                 Read::Hole => lacking.push(address.0),
@@ -117,7 +117,7 @@ impl<H: Host> Reader<H> {
     }
 
     /// Asks one peer for entries. One that does not answer is treated as one that has not got that far.
-    async fn ask(&mut self, mut peer: Peer<H>, from: Seek) -> Read {
+    async fn ask(&mut self, mut peer: PeerConnection<H>, from: Seek) -> Read {
         match peer.ask(Request::Entries { from, last: Slot(u64::MAX) }).await {
             Some(Response::Entries(Read::Entries(mut entries))) => {
                 // The peer may be back from before a forced recovery, with entries that were given up.

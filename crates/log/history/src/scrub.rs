@@ -46,7 +46,7 @@ async fn scrub_entries(shared: &Shared<impl Host>) -> io::Result<()> {
 }
 
 async fn scrub_outcomes(shared: &Shared<impl Host>) -> io::Result<()> {
-    let (mut pages, mut more) = (shared.outcomes.snapshot(Point::default()), true);
+    let (mut pages, mut more) = (shared.outcomes.export(Point::default()), true);
     while more {
         (pages, more) = blocking_with(&shared.host, pages, |pages| Ok(pages.next_page()?.is_some())).await?;
         shared.host.sleep(PACE).await;

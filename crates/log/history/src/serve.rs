@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{Point, Seek, Span};
-use synod_storage::{Completeness, HistoryReader, Outcomes, Page, Preface, Read, Snapshot};
+use synod_storage::{Completeness, Export, ExportHeader, HistoryReader, Outcomes, Page, Read};
 use synod_types::Slot;
 
 use crate::READ_BYTES;
@@ -31,7 +31,7 @@ pub enum Response {
     /// The entries, or why there are none.
     Entries(Read),
     /// The first part of the outcomes.
-    Preface(Preface),
+    Header(ExportHeader),
     /// One page of outcomes.
     Page(Page),
     /// Every page has been sent, and this is how complete they are.
@@ -40,15 +40,15 @@ pub enum Response {
 
 /// Answers one peer's requests from the files, one read at a time.
 pub struct Session {
-    files: synod_storage::History,
+    files: synod_storage::HistoryFiles,
     outcomes: Arc<Outcomes>,
     reader: HistoryReader,
     /// The outcomes that are being sent, and the point that they were asked from.
-    sending: Option<(Point, Snapshot)>,
+    sending: Option<(Point, Export)>,
 }
 
 impl Session {
-    pub(crate) fn new(files: synod_storage::History, outcomes: Arc<Outcomes>) -> Self {
+    pub(crate) fn new(files: synod_storage::HistoryFiles, outcomes: Arc<Outcomes>) -> Self {
         Self { reader: files.reader(), files, outcomes, sending: None }
     }
 
@@ -65,17 +65,17 @@ impl Session {
 
     fn next_part(&mut self, after: Point) -> io::Result<Response> {
         let begun = self.sending.take().filter(|(from, _)| *from == after);
-        let Some((_, mut snapshot)) = begun else {
-            let (_, snapshot) = self.sending.insert((after, self.outcomes.snapshot(after)));
-            return Ok(Response::Preface(snapshot.preface()));
+        let Some((_, mut export)) = begun else {
+            let (_, export) = self.sending.insert((after, self.outcomes.export(after)));
+            return Ok(Response::Header(export.header()));
         };
         // A peer that has got no further has nothing to give, however often it is asked.
-        if snapshot.completeness().through > after
-            && let Some(page) = snapshot.next_page()?
+        if export.completeness().through > after
+            && let Some(page) = export.next_page()?
         {
-            self.sending = Some((after, snapshot));
+            self.sending = Some((after, export));
             return Ok(Response::Page(page));
         }
-        Ok(Response::Completeness(snapshot.completeness()))
+        Ok(Response::Completeness(export.completeness()))
     }
 }

@@ -11,7 +11,7 @@ use synod_types::Slot;
 use crate::{Host, Shared, outcomes};
 
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
-    let mut facts = shared.facts.subscribe();
+    let mut consensus = shared.consensus.subscribe();
     loop {
         let policy = shared.policy();
         if let Some(spent) = policy.spent() {
@@ -20,7 +20,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         }
         report_damage(shared);
         shared.publish();
-        shared.rest(&mut facts).await;
+        shared.rest(&mut consensus).await;
     }
 }
 

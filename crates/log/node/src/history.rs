@@ -38,7 +38,7 @@ impl Deref for History {
 impl History {
     pub fn open(
         config: &Config,
-        files: synod_storage::History,
+        files: synod_storage::HistoryFiles,
         credentials: Credentials,
         metrics: &Metrics,
     ) -> Result<Self, Error> {

@@ -17,7 +17,7 @@ use crate::point::{self, FOUNDING, span_of};
 
 /// A handle on the chosen entries. Clones share them.
 #[derive(Clone)]
-pub struct History(Arc<Shared>);
+pub struct HistoryFiles(Arc<Shared>);
 
 struct Shared {
     folder: Arc<dyn Folder>,
@@ -59,7 +59,7 @@ impl Epochs {
     }
 }
 
-impl History {
+impl HistoryFiles {
     pub(crate) fn new(folder: Arc<dyn Folder>, cluster: ClusterId, segments: Segments, base: &Base) -> Self {
         let (saved, chosen, epochs) = Default::default();
         let history = Self(Arc::new(Shared { folder, cluster, segments, saved, chosen, epochs }));
@@ -192,7 +192,7 @@ pub enum Read {
 
 /// Reads history. Going on from where the last read stopped costs no seek.
 pub struct HistoryReader {
-    history: History,
+    history: HistoryFiles,
     reader: Reader,
 }
 
@@ -250,7 +250,7 @@ impl Scrubber {
 /// Writes chosen entries into holes. They become readable a file at a time; those of an unfinished
 /// file are dropped with the filler.
 pub struct Filler {
-    history: History,
+    history: HistoryFiles,
     patch: Option<Patch>,
 }
 

@@ -3,7 +3,7 @@
 //! - [`Storage`] carries out the Paxos core's [`Write`](synod_types::Write)s, on one thread. When
 //!   it opens a folder that is empty, a copy, old, or may have lost a promise or an accepted entry,
 //!   it gives that folder a new incarnation, which holds no vote, and keeps what is still good.
-//! - [`History`] is the chosen entries. Any thread may read, fill, scrub and trim it. It may have
+//! - [`HistoryFiles`] is the chosen entries. Any thread may read, fill, scrub and trim it. It may have
 //!   holes, and damage becomes one.
 //! - [`Outcomes`] remembers which transactions were chosen, long after their entries are trimmed.
 //!
@@ -19,8 +19,8 @@ mod state;
 mod storage;
 
 pub use error::Error;
-pub use history::{Filler, History, HistoryReader, Read, Scrubber};
-pub use outcomes::{Adoption, Completeness, Import, Lookup, Outcomes, Page, Preface, Snapshot};
+pub use history::{Filler, HistoryFiles, HistoryReader, Read, Scrubber};
+pub use outcomes::{Completeness, Export, ExportHeader, GapRepair, Import, Lookup, Outcomes, Page};
 pub use point::{FOUNDING, span_of};
 pub use recover::{Opened, Reincarnation};
 pub use storage::{Options, Storage};

@@ -46,7 +46,7 @@ impl StateVersion {
 
 /// What a receipt says of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum Freshness {
     /// The disk holds all that the receipt names.
     Current,
     /// The disk lacks some of it.
@@ -74,17 +74,17 @@ impl Receipts {
     }
 
     /// Judges a disk by the state and the entries that were found on it.
-    pub fn judge(&self, durable: &Durable, sequence: u64, entries: &[Entry]) -> Verdict {
-        let Some(Receipt { state, end }) = self.last else { return Verdict::Unknown };
+    pub fn judge(&self, durable: &Durable, sequence: u64, entries: &[Entry]) -> Freshness {
+        let Some(Receipt { state, end }) = self.last else { return Freshness::Unknown };
         if durable.node != state.node || durable.cold_boots() > state.cold_boots {
-            return Verdict::Unknown;
+            return Freshness::Unknown;
         }
         let has_state = durable.cold_boots() == state.cold_boots
             && sequence >= state.sequence
             && durable.promised >= state.promised;
         let has_log =
             end.0 <= durable.base.slot || entries.iter().any(|entry| (entry.slot, entry.epoch) == end);
-        if has_state && has_log { Verdict::Current } else { Verdict::Old }
+        if has_state && has_log { Freshness::Current } else { Freshness::Old }
     }
 
     /// Replaces the receipt, or withdraws it. What it names must be durable.

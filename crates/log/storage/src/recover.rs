@@ -9,10 +9,10 @@ use synod_segments::{Folder, Found as Records, Log, Point, Seek};
 use synod_types::{Base, Durable, Entry, Incarnation, Recovered, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
-use crate::receipt::{Receipts, Verdict};
-use crate::state::Found;
+use crate::receipt::{Freshness, Receipts};
+use crate::state::FoundState;
 use crate::storage::{REVOKED, lock};
-use crate::{Error, History, Options, Storage};
+use crate::{Error, HistoryFiles, Options, Storage};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -64,7 +64,7 @@ impl Storage {
     /// random: it becomes the folder's incarnation if the old one can no longer be trusted.
     pub fn open(folder: Arc<dyn Folder>, options: &Options, fresh: Incarnation) -> Result<Opened, Error> {
         let lock = lock(&*folder)?;
-        let found = Found::read(&*folder)?;
+        let found = FoundState::read(&*folder)?;
         check_owner(&*folder, &found, options)?;
         let is_revoked = folder.open(REVOKED)?.is_some();
         let doubt = match found.newest() {
@@ -90,14 +90,14 @@ impl Storage {
         let end = entries.last().map_or(base, |entry| span_of(entry).through);
         let is_mixed = log.is_mixed_after(base);
         let receipts = Receipts::open(&*folder, options);
-        let verdict = receipts.judge(&durable, sequence, &entries);
+        let freshness = receipts.judge(&durable, sequence, &entries);
         let reincarnation = doubt
             .or(is_mixed.then_some(Reincarnation::Copied))
             .or((!log.is_end_certain()).then_some(Reincarnation::EndUnknown))
             .or((log.end() != end).then_some(Reincarnation::EntryLost(Slot(end.index + 1))))
-            .or((verdict == Verdict::Old).then_some(Reincarnation::RolledBack));
+            .or((freshness == Freshness::Old).then_some(Reincarnation::RolledBack));
         // A new incarnation has promised and accepted nothing, so it has forgotten nothing.
-        let verified = reincarnation.is_some() || verdict == Verdict::Current;
+        let verified = reincarnation.is_some() || freshness == Freshness::Current;
         if reincarnation.is_some() {
             durable.node.incarnation = fresh;
         }
@@ -111,7 +111,7 @@ impl Storage {
             log.skip(keep.min(log.end()), keep)?;
         }
 
-        let history = History::new(folder, options.cluster, log.segments().clone(), &durable.base);
+        let history = HistoryFiles::new(folder, options.cluster, log.segments().clone(), &durable.base);
         let mut storage = Storage::new(log, state, saved, receipts, history, &durable.base, lock);
         if is_mixed {
             // Written afresh, or the next restart might pick the other log's entries for these slots.
@@ -127,7 +127,7 @@ impl Storage {
     }
 }
 
-fn check_owner(folder: &dyn Folder, found: &Found, options: &Options) -> Result<(), Error> {
+fn check_owner(folder: &dyn Folder, found: &FoundState, options: &Options) -> Result<(), Error> {
     for saved in found.whole() {
         let (folder, member) = (folder.to_string(), saved.durable.node.member);
         if saved.cluster != options.cluster {

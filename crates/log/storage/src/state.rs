@@ -27,7 +27,7 @@ const REWRITE_EVERY: u64 = 1024;
 
 /// What one copy holds.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Saved {
+pub struct StateCopy {
     pub cluster: ClusterId,
     sequence: u64,
     /// This file's own inode and birth time. Its change time would also show a copy made in place,
@@ -38,7 +38,7 @@ pub struct Saved {
     pub durable: Durable,
 }
 
-impl Saved {
+impl StateCopy {
     fn encode(mut self) -> Vec<u8> {
         let epochs = std::mem::take(&mut self.durable.base.epochs);
         WRAPPER.wrap(&postcard::to_stdvec(&(epochs, self)).expect("the state encodes"))
@@ -52,27 +52,27 @@ impl Saved {
 }
 
 /// The state files as they were found.
-pub struct Found {
-    copies: [Option<(Arc<dyn File>, Saved)>; 2],
+pub struct FoundState {
+    copies: [Option<(Arc<dyn File>, StateCopy)>; 2],
 }
 
-impl Found {
+impl FoundState {
     /// Reads the copies and changes nothing.
     pub fn read(folder: &dyn Folder) -> io::Result<Self> {
         let read = |name| {
             let Some(file) = folder.open(name)? else { return Ok(None) };
-            let saved = WRAPPER.open(&file.read_all()?)?.and_then(Saved::decode);
+            let saved = WRAPPER.open(&file.read_all()?)?.and_then(StateCopy::decode);
             io::Result::Ok(saved.map(|saved| (file, saved)))
         };
         Ok(Self { copies: [read(NAMES[0])?, read(NAMES[1])?] })
     }
 
     /// The copies that are whole.
-    pub fn whole(&self) -> impl Iterator<Item = &Saved> {
+    pub fn whole(&self) -> impl Iterator<Item = &StateCopy> {
         self.copies.iter().flatten().map(|(_, saved)| saved)
     }
 
-    pub fn newest(&self) -> Option<&Saved> {
+    pub fn newest(&self) -> Option<&StateCopy> {
         self.whole().max_by_key(|saved| saved.sequence)
     }
 
@@ -130,7 +130,7 @@ impl StateFiles {
         for (file, written) in self.files.iter().zip(&mut self.written) {
             let marks = file_marks(file.identity()?);
             let bytes =
-                Saved { cluster, sequence, file: marks, skip_from, durable: durable.clone() }.encode();
+                StateCopy { cluster, sequence, file: marks, skip_from, durable: durable.clone() }.encode();
             let before = std::mem::take(written);
             let mut old_blocks = before.chunks(BLOCK_BYTES);
             for (index, block) in bytes.chunks(BLOCK_BYTES).enumerate() {

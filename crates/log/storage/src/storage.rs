@@ -9,8 +9,8 @@ use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId,
 
 use crate::point::{self, end_of, span_of};
 use crate::receipt::{Receipt, Receipts, StateVersion};
-use crate::state::{Found, StateFiles};
-use crate::{Error, History};
+use crate::state::{FoundState, StateFiles};
+use crate::{Error, HistoryFiles};
 
 /// An empty file. A folder that has it takes a new incarnation when it is opened.
 pub(crate) const REVOKED: &str = "revoked";
@@ -44,7 +44,7 @@ pub struct Storage {
     receipts: Receipts,
     /// Until the disk is verified it gets no receipt, so that a restart cannot cut a survey short.
     verified: bool,
-    history: History,
+    history: HistoryFiles,
     /// The saved base's point and epoch, then each later entry's: all the places where the log may be cut.
     points: VecDeque<(Point, Epoch)>,
     /// The slots of the epoch records that are not yet history.
@@ -61,7 +61,7 @@ impl Storage {
             return Err(Error::NotEmpty { folder: folder.to_string() });
         }
         options.open_log(folder.clone())?.skip(Point::default(), end_of(&base))?;
-        let mut state = Found::read(&*folder)?.take_over(&*folder, options.cluster)?;
+        let mut state = FoundState::read(&*folder)?.take_over(&*folder, options.cluster)?;
         let end = (base.slot, base.epoch());
         let state = state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?;
         Ok(Receipts::open(&*folder, options).put(Some(Receipt { state, end }))?)
@@ -79,7 +79,7 @@ impl Storage {
         state: StateFiles,
         saved: StateVersion,
         receipts: Receipts,
-        history: History,
+        history: HistoryFiles,
         base: &Base,
         lock: Lock,
     ) -> Self {
@@ -110,7 +110,7 @@ impl Storage {
     }
 
     /// The chosen entries, for other threads.
-    pub fn history(&self) -> History {
+    pub fn history(&self) -> HistoryFiles {
         self.history.clone()
     }
 

@@ -15,7 +15,7 @@ use synod_segments::SimDisk;
 use synod_storage::{Options, Storage};
 use synod_types::*;
 
-use crate::{Facts, History, Host, Link, Request, Response, Session, Settings};
+use crate::{ConsensusView, History, Host, Link, Request, Response, Session, Settings};
 
 pub const A: MemberId = MemberId::new(1);
 pub const B: MemberId = MemberId::new(2);
@@ -153,14 +153,14 @@ pub struct Node {
 
 impl Node {
     /// Changes what consensus has told it.
-    pub fn tell(&self, change: impl FnOnce(&mut Facts)) {
-        self.history.0.facts.send_modify(change);
+    pub fn tell(&self, change: impl FnOnce(&mut ConsensusView)) {
+        self.history.0.consensus.send_modify(change);
     }
 
     /// The stores of a majority have `flushed` so much, and no member needs anything up to `needed`.
     pub fn allow_trimming(&self, flushed: u64, needed: u64) {
         let retention = Retention { flushed: Position(flushed), needed: Position(needed) };
-        self.tell(|facts| (facts.retention, facts.in_stores) = (retention, retention.flushed));
+        self.tell(|consensus| (consensus.retention, consensus.in_stores) = (retention, retention.flushed));
     }
 
     /// The stretches of positions in its files.
@@ -184,7 +184,7 @@ impl Node {
         let member = self.history.0.host.member;
         let durable = |position| Box::new(Durable::new(member, Incarnation::FOUNDING, log.base_at(position)));
         let files = self.storage.history();
-        if after > self.history.0.facts.borrow().chosen.tip.position.0 {
+        if after > self.history.0.consensus.borrow().chosen.tip.position.0 {
             self.storage.write(&Write::Skip { keep: files.chosen(), durable: durable(after) }).unwrap();
         }
         let is_new = |entry: &&Entry| entry.slot > files.chosen() && entry.position.0 <= through;
@@ -193,7 +193,7 @@ impl Node {
             self.storage.sync().unwrap();
         }
         self.storage.write(&Write::Save(durable(through))).unwrap();
-        self.tell(|facts| facts.chosen = log.base_at(through));
+        self.tell(|consensus| consensus.chosen = log.base_at(through));
     }
 }
 
@@ -233,7 +233,10 @@ impl Cluster {
         self.world.lock().reachable.insert(member, history.clone());
 
         let mut node = Node { history, disk, storage };
-        node.tell(|facts| *facts = Facts { chosen: founding, leader: Some(B), peers, ..Facts::default() });
+        node.tell(|consensus| {
+            *consensus =
+                ConsensusView { chosen: founding, leader: Some(B), peers, ..ConsensusView::default() }
+        });
         holds.iter().for_each(|&stretch| node.extend(&self.log, stretch));
         node
     }

@@ -37,7 +37,7 @@ fn a_node_that_skipped_is_no_copy_until_it_has_saved_the_outcomes_of_the_hole() 
     };
     assert_eq!(covered_after(), None);
 
-    shared.outcomes.adoption().give_up(shared.files.holes()[0].through, FIRST);
+    shared.outcomes.begin_repair().give_up(shared.files.holes()[0].through, FIRST);
     assert_eq!(covered_after(), None);
     outcomes::save(shared).unwrap();
     assert_eq!(covered_after(), Some(20));
@@ -106,11 +106,11 @@ fn outcomes_are_given_up_only_when_every_member_has_said_that_it_lacks_them() {
         assert_eq!((verdicts(&a, NEXT), a.covers_after()), ([Pending; 3], Some(20)));
     }
 
-    a.tell(|facts| facts.leader = None);
+    a.tell(|consensus| consensus.leader = None);
     cluster.add(D, HOLED);
     cluster.run_for(10 * SECOND);
     assert_eq!(verdicts(&a, NEXT), [Pending; 3]);
-    a.tell(|facts| facts.leader = Some(B));
+    a.tell(|consensus| consensus.leader = Some(B));
     cluster.run_for(2 * SECOND);
     assert_eq!(verdicts(&a, NEXT), [Forgotten, Forgotten, Aborted]);
 }
@@ -141,7 +141,7 @@ fn a_forced_recovery_gives_up_no_outcome_from_after_it() {
 fn outcomes_of_an_epoch_that_the_table_has_dropped_are_given_up_with_all_such_epochs() {
     let mut cluster = two_epochs(1);
     let a = cluster.start(A, HOLED);
-    a.tell(|facts| drop(facts.chosen.epochs.drain(..1)));
+    a.tell(|consensus| drop(consensus.chosen.epochs.drain(..1)));
     cluster.run_for(SECOND);
     assert_eq!(verdicts(&a, NEXT), [Forgotten, Forgotten, Aborted]);
 }
@@ -184,7 +184,7 @@ fn a_peer_that_has_got_no_further_sends_no_pages() {
     cluster.run_for(SECOND);
     let (mut session, after) = (a.history.session(), a.history.0.outcomes.through());
     let mut ask = || session.answer(Request::Outcomes { after }).unwrap();
-    assert!(matches!([ask(), ask()], [Response::Preface(_), Response::Completeness(_)]));
+    assert!(matches!([ask(), ask()], [Response::Header(_), Response::Completeness(_)]));
 }
 
 #[test]

@@ -51,8 +51,8 @@ fn a_peer_that_has_not_got_that_far_does_not_lack_the_entries() {
 fn nothing_is_called_gone_by_a_node_that_may_not_know_every_peer() {
     let mut cluster = Cluster::new(Log::of(3));
     let [a, b, _c] = [A, B, C].map(|member| cluster.add(member, HOLED));
-    a.tell(|facts| facts.leader = None);
-    b.tell(|facts| facts.peers.truncate(1));
+    a.tell(|consensus| consensus.leader = None);
+    b.tell(|consensus| consensus.peers.truncate(1));
     for node in [a, b] {
         assert_eq!(read(&mut cluster, &node, 10 * SECOND), None);
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use synod_types::planted::{self, Bug};
 use synod_types::{Epoch, Slot};
 
-use crate::History;
+use crate::HistoryFiles;
 
 /// The last entry that some outcomes draw on. A log that has this entry has all the earlier ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,11 +22,11 @@ pub struct Anchor {
 }
 
 impl Anchor {
-    pub fn is_chosen_in(self, history: &History) -> bool {
+    pub fn is_chosen_in(self, history: &HistoryFiles) -> bool {
         history.includes(self.slot, self.epoch) || planted::is_on(Bug::OutcomesAhead)
     }
 
-    pub fn is_saved_in(self, history: &History) -> bool {
+    pub fn is_saved_in(self, history: &HistoryFiles) -> bool {
         self.slot <= history.saved() || planted::is_on(Bug::OutcomesAhead)
     }
 }

@@ -9,13 +9,13 @@ use std::time::Duration;
 /// Where a new folder's clock starts. It leaves room for a peer's pages, which were closed earlier.
 const START: Duration = Duration::from_secs(1 << 31);
 
-pub struct Clock {
+pub struct UptimeClock {
     reading: Duration,
     /// This process's monotonic time at the last look.
     looked_at: Option<Duration>,
 }
 
-impl Clock {
+impl UptimeClock {
     pub fn resume(reading: Duration) -> Self {
         Self { reading: reading.max(START), looked_at: None }
     }

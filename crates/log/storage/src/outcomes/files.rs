@@ -10,7 +10,7 @@ use synod_segments::{Folder, Wrapper};
 use synod_types::ClusterId;
 
 use super::anchor::Anchor;
-use super::page::Outline;
+use super::page::PageSummary;
 use super::{Completeness, Page};
 
 const INDEX: &str = "outcomes";
@@ -22,7 +22,7 @@ const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 2 };
 pub struct Index {
     pub anchor: Anchor,
     pub completeness: Completeness,
-    pub outlines: Vec<Outline>,
+    pub summaries: Vec<PageSummary>,
     pub open: Option<Page>,
     pub last_number: u64,
     /// The reading of the folder's clock.
@@ -49,9 +49,9 @@ impl Files {
         self.folder.sync()
     }
 
-    pub fn read_page(&self, outline: &Outline) -> io::Result<Option<Page>> {
-        let page = self.read::<Page>(&page_name(outline.number))?;
-        Ok(page.filter(|page| (page.span, page.closed_at) == (outline.span, outline.closed_at)))
+    pub fn read_page(&self, summary: &PageSummary) -> io::Result<Option<Page>> {
+        let page = self.read::<Page>(&page_name(summary.number))?;
+        Ok(page.filter(|page| (page.span, page.closed_at) == (summary.span, summary.closed_at)))
     }
 
     pub fn write_page(&self, number: u64, page: &Page) -> io::Result<()> {
@@ -60,12 +60,12 @@ impl Files {
     }
 
     /// Removes every page up to number `last` but these, which are in order of number.
-    pub fn keep_only(&self, outlines: &[Outline], last: u64) -> io::Result<()> {
+    pub fn keep_only(&self, summaries: &[PageSummary], last: u64) -> io::Result<()> {
         for (name, _) in self.folder.list()? {
             let number = name.strip_prefix(PAGE_PREFIX).and_then(|number| number.parse::<u64>().ok());
             if number
                 .filter(|&number| number <= last)
-                .is_some_and(|number| outlines.binary_search_by_key(&number, |kept| kept.number).is_err())
+                .is_some_and(|number| summaries.binary_search_by_key(&number, |kept| kept.number).is_err())
             {
                 self.folder.remove(&name)?;
             }

@@ -24,13 +24,13 @@ use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Point, Span};
 use synod_types::{ClusterId, Entry, Position, TxnId};
 
-use crate::{FOUNDING, History, span_of};
+use crate::{FOUNDING, HistoryFiles, span_of};
 use anchor::Anchor;
-use clock::Clock;
+use clock::UptimeClock;
 use files::{Files, Index};
-use page::Outline;
 pub use page::Page;
-pub use transfer::{Adoption, Import, Preface, Snapshot};
+use page::PageSummary;
+pub use transfer::{Export, ExportHeader, GapRepair, Import};
 
 /// A lookup reads a page or two, of about 128 KiB at worst. A day at 30,000/s is 2,500 pages.
 const PAGE_IDS: u64 = 1 << 20;
@@ -39,7 +39,7 @@ const PAGE_IDS: u64 = 1 << 20;
 const PAGES_PER_RETENTION: u64 = 24;
 
 /// Trimming asks for a save five times in the second that may pass between two saves of the log's base.
-const MAX_DRAFTS: usize = 8;
+const MAX_PENDING_INDEXES: usize = 8;
 
 /// What is known of one transaction ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ impl Default for Completeness {
 /// The outcomes of one log node. Only [`record`](Self::record) and the getters never touch the disk.
 pub struct Outcomes {
     files: Files,
-    history: History,
+    history: HistoryFiles,
     /// Never held across I/O: the commit path takes it.
     state: Mutex<State>,
     /// Held while pages are written or removed.
@@ -89,7 +89,7 @@ struct State {
     open: Option<Page>,
     /// The former open page, until its file is written.
     closing: Option<Arc<Page>>,
-    outlines: Vec<Outline>,
+    summaries: Vec<PageSummary>,
     saved: Point,
     /// How many pages have proved damaged.
     losses: u64,
@@ -101,25 +101,29 @@ struct State {
 }
 
 struct Saving {
-    clock: Clock,
+    clock: UptimeClock,
     last_number: u64,
     /// When a save first saw the open page.
     open_since: Option<u64>,
     /// What was to be saved earlier, but had to wait for the log. The oldest comes first.
-    waiting: Vec<Draft>,
+    waiting: Vec<PendingIndex>,
     /// The number of expiries whose files have been removed.
     swept: u64,
 }
 
 /// An index that is ready to be written, with the counters as they stood when it was made.
-struct Draft {
+struct PendingIndex {
     index: Index,
     losses: u64,
     expiries: u64,
 }
 
 impl Outcomes {
-    pub(crate) fn open(folder: Arc<dyn Folder>, cluster: ClusterId, history: History) -> io::Result<Self> {
+    pub(crate) fn open(
+        folder: Arc<dyn Folder>,
+        cluster: ClusterId,
+        history: HistoryFiles,
+    ) -> io::Result<Self> {
         let files = Files { folder, cluster };
         // The last process may have died between renaming the index and making that durable.
         files.folder.sync()?;
@@ -128,19 +132,24 @@ impl Outcomes {
             index = Index::default();
             files.write_index(&index)?;
         }
-        let Index { anchor, completeness, outlines, open, last_number, clock, open_since } = index;
-        files.keep_only(&outlines, u64::MAX)?;
+        let Index { anchor, completeness, summaries, open, last_number, clock, open_since } = index;
+        files.keep_only(&summaries, u64::MAX)?;
         let state = State {
             anchor,
             completeness,
             open,
-            outlines,
+            summaries,
             clock,
             saved: completeness.through,
             ..State::default()
         };
-        let saving =
-            Saving { clock: Clock::resume(clock), last_number, open_since, waiting: Vec::new(), swept: 0 };
+        let saving = Saving {
+            clock: UptimeClock::resume(clock),
+            last_number,
+            open_since,
+            waiting: Vec::new(),
+            swept: 0,
+        };
         Ok(Self { files, history, state: state.into(), saving: saving.into() })
     }
 
@@ -174,20 +183,20 @@ impl Outcomes {
 
     /// Whether a transaction was chosen.
     pub fn lookup(&self, id: TxnId) -> io::Result<Lookup> {
-        let (completeness, outlines) = {
+        let (completeness, summaries) = {
             let state = self.state.lock();
             if state.in_memory().any(|page| page.contains(id)) {
                 return Ok(Lookup::Committed);
             }
-            let outlines = state.outlines.iter().filter(|outline| outline.may_contain(id));
-            (state.completeness, outlines.cloned().collect::<Vec<_>>())
+            let summaries = state.summaries.iter().filter(|summary| summary.may_contain(id));
+            (state.completeness, summaries.cloned().collect::<Vec<_>>())
         };
         let mut through = completeness.through;
-        for outline in &outlines {
-            match self.read_page(outline)? {
+        for summary in &summaries {
+            match self.read_page(summary)? {
                 Some(page) if page.contains(id) => return Ok(Lookup::Committed),
                 Some(_) => {}
-                None => through = through.min(outline.span.after),
+                None => through = through.min(summary.span.after),
             }
         }
         Ok(match completeness.forgotten {
@@ -210,23 +219,27 @@ impl Outcomes {
             if !std::mem::take(&mut state.changed) && saving.waiting.is_empty() {
                 return Ok(());
             }
-            (state.draft(saving), state.losses)
+            (state.pending(saving), state.losses)
         };
         // Under load the log's saved base is always a little behind, so drafts queue up, and the
         // newest that the log has caught up with is written.
-        saving.waiting.retain(|draft| draft.losses == losses);
-        saving.waiting.truncate(MAX_DRAFTS - 1);
+        saving.waiting.retain(|pending| pending.losses == losses);
+        saving.waiting.truncate(MAX_PENDING_INDEXES - 1);
         saving.waiting.push(fresh);
         let ready =
-            saving.waiting.extract_if(.., |draft| draft.index.anchor.is_saved_in(&self.history)).last();
-        ready.map_or(Ok(()), |draft| self.write(saving, draft))
+            saving.waiting.extract_if(.., |pending| pending.index.anchor.is_saved_in(&self.history)).last();
+        ready.map_or(Ok(()), |pending| self.write(saving, pending))
     }
 
-    fn write(&self, saving: &mut Saving, Draft { mut index, expiries, .. }: Draft) -> io::Result<()> {
+    fn write(
+        &self,
+        saving: &mut Saving,
+        PendingIndex { mut index, expiries, .. }: PendingIndex,
+    ) -> io::Result<()> {
         index.open.iter_mut().for_each(Page::compress);
         self.files.write_index(&index)?;
         if std::mem::replace(&mut saving.swept, expiries) != expiries {
-            self.files.keep_only(&index.outlines, index.last_number)?;
+            self.files.keep_only(&index.summaries, index.last_number)?;
         }
         let mut state = self.state.lock();
         state.saved = index.completeness.through.min(state.completeness.through);
@@ -252,17 +265,17 @@ impl Outcomes {
         page.compress();
         saving.last_number += 1;
         self.files.write_page(saving.last_number, &page)?;
-        let outline = page.outline(saving.last_number);
+        let summary = page.summary(saving.last_number);
         let mut state = self.state.lock();
-        state.outlines.push(outline);
+        state.summaries.push(summary);
         state.changed = true;
         Ok(())
     }
 
-    fn read_page(&self, outline: &Outline) -> io::Result<Option<Page>> {
-        let page = self.files.read_page(outline)?;
+    fn read_page(&self, summary: &PageSummary) -> io::Result<Option<Page>> {
+        let page = self.files.read_page(summary)?;
         if page.is_none() {
-            self.state.lock().lose(outline);
+            self.state.lock().lose(summary);
         }
         Ok(page)
     }
@@ -290,31 +303,31 @@ impl State {
 
     /// While there are pages the clock is saved too, or an idle node's restarts would keep them young.
     fn set_clock(&mut self, clock: Duration) {
-        self.changed |= clock > self.clock && (self.open.is_some() || !self.outlines.is_empty());
+        self.changed |= clock > self.clock && (self.open.is_some() || !self.summaries.is_empty());
         self.clock = clock;
     }
 
-    fn draft(&self, saving: &Saving) -> Draft {
+    fn pending(&self, saving: &Saving) -> PendingIndex {
         let Self { anchor, completeness, clock, losses, expiries, .. } = *self;
         let Saving { last_number, open_since, .. } = *saving;
-        let (outlines, open) = (self.outlines.clone(), self.open.clone());
-        let index = Index { anchor, completeness, outlines, open, last_number, clock, open_since };
-        Draft { index, losses, expiries }
+        let (summaries, open) = (self.summaries.clone(), self.open.clone());
+        let index = Index { anchor, completeness, summaries, open, last_number, clock, open_since };
+        PendingIndex { index, losses, expiries }
     }
 
     /// Forgets the pages that were closed before `deadline`.
     fn expire(&mut self, deadline: u64) {
-        let expired = self.outlines.extract_if(.., |outline| outline.closed_at < deadline);
-        let highest = expired.map(|outline| outline.highest).max();
+        let expired = self.summaries.extract_if(.., |summary| summary.closed_at < deadline);
+        let highest = expired.map(|summary| summary.highest).max();
         self.completeness.forgotten = self.completeness.forgotten.max(highest);
         self.changed |= highest.is_some();
         self.expiries += u64::from(highest.is_some());
     }
 
     /// A page that has merely expired since it was looked up is no loss.
-    fn lose(&mut self, page: &Outline) {
-        if let Some(at) = self.outlines.iter().position(|outline| outline.number == page.number) {
-            self.outlines.remove(at);
+    fn lose(&mut self, page: &PageSummary) {
+        if let Some(at) = self.summaries.iter().position(|summary| summary.number == page.number) {
+            self.summaries.remove(at);
             self.completeness.through = self.completeness.through.min(page.span.after);
             self.saved = self.saved.min(page.span.after);
             (self.ahead, self.losses, self.changed) = (None, self.losses + 1, true);

@@ -70,7 +70,7 @@ impl Page {
         }
     }
 
-    pub(super) fn outline(&self, number: u64) -> Outline {
+    pub(super) fn summary(&self, number: u64) -> PageSummary {
         let (mut blocks, mut highest) = (Ids::default(), TxnId::default());
         for (&epoch, numbers) in &self.ids.0 {
             let mut touched = RoaringTreemap::new();
@@ -82,13 +82,13 @@ impl Page {
             blocks.0.insert(epoch, touched);
             highest = TxnId { epoch, number: numbers.max().unwrap_or(0) };
         }
-        Outline { number, span: self.span, closed_at: self.closed_at, highest, blocks }
+        PageSummary { number, span: self.span, closed_at: self.closed_at, highest, blocks }
     }
 }
 
 /// What stays in memory of a page on disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Outline {
+pub struct PageSummary {
     /// Names its file.
     pub number: u64,
     pub span: Span,
@@ -97,7 +97,7 @@ pub struct Outline {
     blocks: Ids,
 }
 
-impl Outline {
+impl PageSummary {
     pub fn may_contain(&self, id: TxnId) -> bool {
         self.blocks.contains(id.epoch, id.number >> BLOCK_BITS)
     }

@@ -9,22 +9,22 @@ use synod_segments::{Point, Span};
 use synod_types::{Epoch, Slot, TxnId};
 
 use super::anchor::Anchor;
-use super::page::Outline;
+use super::page::PageSummary;
 use super::{Completeness, Outcomes, Page};
 
 impl Outcomes {
     /// What a peer lacks whose outcomes are complete up to `after`. Reading it all is a scrub.
-    pub fn snapshot(self: &Arc<Self>, after: Point) -> Snapshot {
+    pub fn export(self: &Arc<Self>, after: Point) -> Export {
         let state = self.state.lock();
-        Snapshot {
+        Export {
             outcomes: self.clone(),
-            preface: Preface { anchor: state.anchor, clock: state.clock },
+            header: ExportHeader { anchor: state.anchor, clock: state.clock },
             completeness: state.completeness,
             on_disk: state
-                .outlines
+                .summaries
                 .iter()
                 .rev()
-                .filter(|outline| outline.span.through > after)
+                .filter(|summary| summary.span.through > after)
                 .cloned()
                 .collect(),
             in_memory: state.in_memory().cloned().collect(),
@@ -32,33 +32,33 @@ impl Outcomes {
     }
 
     /// Starts to take over what a peer has beyond the point reached here.
-    pub fn adoption(self: &Arc<Self>) -> Adoption {
+    pub fn begin_repair(self: &Arc<Self>) -> GapRepair {
         let state = self.state.lock();
-        Adoption { outcomes: self.clone(), after: state.completeness.through, losses: state.losses }
+        GapRepair { outcomes: self.clone(), after: state.completeness.through, losses: state.losses }
     }
 }
 
-/// What the receiver of a [`Snapshot`] must know before its pages.
+/// What the receiver of a [`Export`] must know before its pages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Preface {
+pub struct ExportHeader {
     anchor: Anchor,
     /// The sender's clock, which gives each page's age.
     clock: Duration,
 }
 
 /// The outcomes at one moment, to be read a page at a time.
-pub struct Snapshot {
+pub struct Export {
     outcomes: Arc<Outcomes>,
-    preface: Preface,
+    header: ExportHeader,
     completeness: Completeness,
-    on_disk: Vec<Outline>,
+    on_disk: Vec<PageSummary>,
     in_memory: Vec<Page>,
 }
 
-impl Snapshot {
+impl Export {
     /// To be sent first.
-    pub fn preface(&self) -> Preface {
-        self.preface
+    pub fn header(&self) -> ExportHeader {
+        self.header
     }
 
     /// How complete the pages are. It holds only once all are read, since one may prove damaged.
@@ -68,10 +68,10 @@ impl Snapshot {
 
     /// The next page, or `None` after the last.
     pub fn next_page(&mut self) -> io::Result<Option<Page>> {
-        while let Some(outline) = self.on_disk.pop() {
-            match self.outcomes.read_page(&outline)? {
+        while let Some(summary) = self.on_disk.pop() {
+            match self.outcomes.read_page(&summary)? {
                 Some(page) => return Ok(Some(page)),
-                None => self.completeness.through = self.completeness.through.min(outline.span.after),
+                None => self.completeness.through = self.completeness.through.min(summary.span.after),
             }
         }
         Ok(self.in_memory.pop())
@@ -79,13 +79,13 @@ impl Snapshot {
 }
 
 /// An attempt to close a gap with what peers have.
-pub struct Adoption {
+pub struct GapRepair {
     outcomes: Arc<Outcomes>,
     after: Point,
     losses: u64,
 }
 
-impl Adoption {
+impl GapRepair {
     /// The point to ask the peer's snapshot from.
     pub fn after(&self) -> Point {
         self.after
@@ -93,15 +93,15 @@ impl Adoption {
 
     /// Whether this node's log has every entry that a snapshot draws on. It soon will if the peer is
     /// a little ahead, and never if the peer holds entries that a forced recovery gave up.
-    pub fn can_import(&self, preface: Preface) -> bool {
-        preface.anchor.is_chosen_in(&self.outcomes.history)
+    pub fn can_import(&self, header: ExportHeader) -> bool {
+        header.anchor.is_chosen_in(&self.outcomes.history)
     }
 
-    /// Starts to receive the snapshot that begins with `preface`, if it [can](Self::can_import).
-    pub fn import(self, preface: Preface) -> Option<Import> {
-        self.can_import(preface).then(|| {
-            self.draw_on(preface.anchor);
-            Import { adoption: self, preface }
+    /// Starts to receive the snapshot that begins with `header`, if it [can](Self::can_import).
+    pub fn import(self, header: ExportHeader) -> Option<Import> {
+        self.can_import(header).then(|| {
+            self.draw_on(header.anchor);
+            Import { repair: self, header }
         })
     }
 
@@ -126,21 +126,21 @@ impl Adoption {
     }
 }
 
-/// The receiving end of a [`Snapshot`]. Abandoning it midway is harmless.
+/// The receiving end of a [`Export`]. Abandoning it midway is harmless.
 pub struct Import {
-    adoption: Adoption,
-    preface: Preface,
+    repair: GapRepair,
+    header: ExportHeader,
 }
 
 impl Import {
     /// Adds one of the snapshot's pages, which keeps its age. `now` is as for [`Outcomes::save`].
     pub fn add_page(&self, page: Page, now: Duration) -> io::Result<()> {
-        let outcomes = &self.adoption.outcomes;
+        let outcomes = &self.repair.outcomes;
         let saving = &mut *outcomes.saving.lock();
         // Each of the two clocks is rounded down to a second, and the page must not seem older than it is.
         let age = match page.closed_at {
             0 => 0,
-            closed_at => self.preface.clock.as_secs().saturating_sub(closed_at).saturating_sub(2),
+            closed_at => self.header.clock.as_secs().saturating_sub(closed_at).saturating_sub(2),
         };
         let closed_at = saving.clock.advance(now).as_secs().saturating_sub(age).max(1);
         outcomes.add_page(saving, page, closed_at)
@@ -148,6 +148,6 @@ impl Import {
 
     /// Takes over the snapshot's completeness, after all its pages, unless a page was lost meanwhile.
     pub fn finish(self, completeness: Completeness) {
-        self.adoption.finish(completeness);
+        self.repair.finish(completeness);
     }
 }

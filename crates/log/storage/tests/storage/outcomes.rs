@@ -46,13 +46,13 @@ fn absent(through: u64) -> Lookup {
 }
 
 fn transfer(from: &Arc<Outcomes>, to: &Arc<Outcomes>, now: Duration) -> std::io::Result<()> {
-    let adoption = to.adoption();
-    let mut snapshot = from.snapshot(adoption.after());
-    let Some(import) = adoption.import(snapshot.preface()) else { return Ok(()) };
-    while let Some(page) = snapshot.next_page()? {
+    let repair = to.begin_repair();
+    let mut export = from.export(repair.after());
+    let Some(import) = repair.import(export.header()) else { return Ok(()) };
+    while let Some(page) = export.next_page()? {
         import.add_page(page, now)?;
     }
-    import.finish(snapshot.completeness());
+    import.finish(export.completeness());
     Ok(())
 }
 
@@ -317,16 +317,16 @@ fn a_page_that_is_damaged_during_a_transfer_voids_the_transfer() {
     let chain = Chain::through(20);
     let ((disk, ours), (_, theirs)) = (beside(&chain), beside(&chain));
     record_hourly(&theirs, &chain);
-    let adoption = ours.adoption();
-    let mut snapshot = theirs.snapshot(adoption.after());
-    let import = adoption.import(snapshot.preface()).unwrap();
-    while let Some(page) = snapshot.next_page().unwrap() {
+    let repair = ours.begin_repair();
+    let mut export = theirs.export(repair.after());
+    let import = repair.import(export.header()).unwrap();
+    while let Some(page) = export.next_page().unwrap() {
         import.add_page(page, hour(20)).unwrap();
     }
     disk.flip_bit("outcomes-00000001", 300);
     assert_eq!((ours.losses(), lookup(&ours, 6), ours.losses()), (0, absent(0), 1));
 
-    import.finish(snapshot.completeness());
+    import.finish(export.completeness());
     assert_eq!(lookup(&ours, 6), absent(0));
 }
 
@@ -361,7 +361,7 @@ fn a_restart_keeps_how_far_outcomes_are_saved_which_log_they_are_of_and_their_ag
 fn ids_that_nobody_can_supply_are_never_called_absent() {
     let chain = Chain::through(20);
     let (disk, outcomes) = beside(&chain);
-    outcomes.adoption().give_up(span_of(&chain.0[18]).through, Epoch(11));
+    outcomes.begin_repair().give_up(span_of(&chain.0[18]).through, Epoch(11));
     outcomes.save(hour(0), DAY).unwrap();
     assert_eq!((outcomes.through().index, lookup(&outcomes, 6)), (20, Lookup::Forgotten));
 
@@ -377,8 +377,8 @@ fn a_peer_sends_only_the_pages_beyond_what_is_here() {
     // A page is closed at every third entry, the last of them at slot 20.
     record_hourly(&theirs, &chain);
     chain.between(1, 17).iter().for_each(|entry| ours.record(entry));
-    let mut snapshot = theirs.snapshot(ours.adoption().after());
-    assert_eq!(std::iter::from_fn(|| snapshot.next_page().unwrap()).count(), 1);
+    let mut export = theirs.export(ours.begin_repair().after());
+    assert_eq!(std::iter::from_fn(|| export.next_page().unwrap()).count(), 1);
 }
 
 #[test]

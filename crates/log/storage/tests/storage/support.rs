@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use synod_segments::{Seek, SimDisk};
-use synod_storage::{Error, History, Opened, Options, Read, Storage};
+use synod_storage::{Error, HistoryFiles, Opened, Options, Read, Storage};
 use synod_types::*;
 
 pub const MEMBER: MemberId = MemberId::new(1);
@@ -100,7 +100,7 @@ impl Chain {
 }
 
 /// The entry in each slot of history, from slot 2; `None` at a hole.
-pub fn read_all(history: &History) -> Vec<Option<Entry>> {
+pub fn read_all(history: &HistoryFiles) -> Vec<Option<Entry>> {
     let mut reader = history.reader();
     let read = |slot| match reader.read(Seek::Index(slot), 1).unwrap() {
         Read::Entries(entries) => Some(entries[0].clone()),
@@ -111,7 +111,7 @@ pub fn read_all(history: &History) -> Vec<Option<Entry>> {
 }
 
 /// The slots that history lacks. All others must hold `chain`'s entries.
-pub fn missing(history: &History, chain: &Chain) -> Vec<u64> {
+pub fn missing(history: &HistoryFiles, chain: &Chain) -> Vec<u64> {
     let lacks = |(found, entry): &(Option<Entry>, &Entry)| {
         found.as_ref().inspect(|found| assert_eq!(found, entry)).is_none()
     };
