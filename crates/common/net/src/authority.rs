@@ -15,7 +15,7 @@ use crate::certificate::encode_serial;
 use crate::error::unusable;
 use crate::preauth::{Secret, random};
 use crate::tls::{ANY_MEMBER, dns_name};
-use crate::{AuthorityId, Credentials, Details, Error, Identity};
+use crate::{AuthorityId, CertificateInfo, Credentials, Error, Identity};
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 const AUTHORITY_LIFETIME: Duration = YEAR.saturating_mul(10);
@@ -33,7 +33,7 @@ pub struct Certificate {
 ///
 /// It is valid from 1975 on, so a clock that has been set back locks nobody out.
 #[derive(Clone, Debug)]
-pub struct Terms {
+pub struct CertificateOptions {
     /// DNS names or IP addresses, so that it can serve SQL clients that check the host they called.
     pub hosts: Vec<String>,
     /// Its place among its holder's certificates.
@@ -42,7 +42,7 @@ pub struct Terms {
     pub lifetime: Duration,
 }
 
-impl Default for Terms {
+impl Default for CertificateOptions {
     fn default() -> Self {
         Self { hosts: Vec::new(), serial: Serial::default(), lifetime: YEAR }
     }
@@ -52,7 +52,7 @@ impl Default for Terms {
 pub struct Authority {
     cluster: ClusterId,
     own: Certificate,
-    details: Details,
+    details: CertificateInfo,
     issuer: Issuer<'static, KeyPair>,
 }
 
@@ -67,8 +67,10 @@ impl Authority {
     /// The authority whose [`own`](Self::own) certificate and key were saved earlier.
     pub fn load(cluster: ClusterId, own: Certificate) -> Result<Self, Error> {
         let key = KeyPair::from_pem(&own.key).map_err(unusable("CA key"))?;
-        let (params, details) = (authority_params(cluster, &key), Details::from_pem(&own.certificate)?);
-        if Details::of(params.self_signed(&key).map_err(unusable("CA key"))?.der())?.issuer != details.issuer
+        let (params, details) =
+            (authority_params(cluster, &key), CertificateInfo::from_pem(&own.certificate)?);
+        if CertificateInfo::of(params.self_signed(&key).map_err(unusable("CA key"))?.der())?.issuer
+            != details.issuer
         {
             return Err(Error::Setup(format!(
                 "the authority's key and certificate are not a pair of cluster {cluster}; \
@@ -89,17 +91,17 @@ impl Authority {
     }
 
     /// A certificate for `identity`, with a fresh key.
-    pub fn issue(&self, identity: Identity, terms: &Terms) -> Result<Certificate, Error> {
-        if let Some(host) = terms.hosts.iter().find(|host| is_identity(host)) {
+    pub fn issue(&self, identity: Identity, options: &CertificateOptions) -> Result<Certificate, Error> {
+        if let Some(host) = options.hosts.iter().find(|host| is_identity(host)) {
             return Err(Error::Setup(format!("`{host}` cannot be a host: names in .synod are identities")));
         }
         let mut names = vec![dns_name(identity, self.cluster)];
         names.extend(matches!(identity, Identity::Member(_)).then(|| ANY_MEMBER.to_string()));
-        names.extend_from_slice(&terms.hosts);
+        names.extend_from_slice(&options.hosts);
         let mut params = CertificateParams::new(names).map_err(unusable("host name"))?;
         params.distinguished_name.push(DnType::CommonName, dns_name(identity, self.cluster));
-        params.serial_number = Some(encode_serial(terms.serial, random()).into());
-        let expires = SystemTime::now() + terms.lifetime.min(AUTHORITY_LIFETIME);
+        params.serial_number = Some(encode_serial(options.serial, random()).into());
+        let expires = SystemTime::now() + options.lifetime.min(AUTHORITY_LIFETIME);
         params.not_after = expires.min(self.details.expires).into();
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -113,12 +115,12 @@ impl Authority {
 
     /// Credentials with a newly issued certificate that never touches a disk.
     pub fn credentials(&self, identity: Identity) -> Result<Credentials, Error> {
-        let Certificate { certificate, key } = self.issue(identity, &Terms::default())?;
+        let Certificate { certificate, key } = self.issue(identity, &CertificateOptions::default())?;
         Credentials::from_pem(self.cluster, identity, &self.own.certificate, &certificate, &key)
     }
 }
 
-impl Terms {
+impl CertificateOptions {
     /// The terms of the certificate that replaces the one in `pem`: its hosts, and the next serial.
     pub fn renewing(pem: &str) -> Result<Self, Error> {
         use x509_parser::extensions::GeneralName;
@@ -134,7 +136,7 @@ impl Terms {
             _ => None,
         };
         let hosts = names.iter().flat_map(|names| &names.value.general_names).filter_map(host).collect();
-        Ok(Self { hosts, serial: Details::from_pem(pem)?.serial.renewed(), ..Self::default() })
+        Ok(Self { hosts, serial: CertificateInfo::from_pem(pem)?.serial.renewed(), ..Self::default() })
     }
 }
 

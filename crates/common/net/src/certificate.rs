@@ -33,7 +33,7 @@ impl fmt::Display for AuthorityId {
 
 /// The fields of a certificate that revocation and rotation go by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Details {
+pub struct CertificateInfo {
     /// Its place among its holder's certificates.
     pub serial: Serial,
     /// When it stops opening new connections.
@@ -42,7 +42,7 @@ pub struct Details {
     pub issuer: AuthorityId,
 }
 
-impl Details {
+impl CertificateInfo {
     /// Reads the first certificate in a PEM text. Nothing is verified.
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
         Self::of(&CertificateDer::from_pem_slice(pem.as_bytes()).map_err(unusable("certificate"))?)
@@ -64,7 +64,7 @@ impl Details {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertificateStatus {
     /// Its own. The expiry is its issuer's, if that comes first.
-    pub own: Details,
+    pub own: CertificateInfo,
     /// One, or more while the authority is being replaced.
     pub trusted: Vec<AuthorityId>,
 }

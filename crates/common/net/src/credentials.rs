@@ -23,7 +23,7 @@ use tracing::{info, warn};
 
 use crate::socket::{Socket, WeakSocket};
 use crate::tls::Tls;
-use crate::{CertificateStatus, Details, Error, revocation_list};
+use crate::{CertificateInfo, CertificateStatus, Error, revocation_list};
 
 /// A process's cluster, its identity and the means to prove both. Clones share all changes.
 #[derive(Clone)]
@@ -39,7 +39,7 @@ struct Trust {
     /// The CA file, the certificate and the key, if that is where they came from.
     files: Option<[PathBuf; 3]>,
     revoked: Revocations,
-    connections: Vec<(Identity, Details, WeakSocket)>,
+    connections: Vec<(Identity, CertificateInfo, WeakSocket)>,
 }
 
 impl Credentials {
@@ -153,7 +153,12 @@ impl Credentials {
 
     /// Lets in a peer whose certificate TLS has verified, unless it is revoked. The connection is
     /// recorded, so that a later revocation can cut it.
-    pub(crate) fn admit(&self, peer: Identity, shown: Details, socket: &Socket) -> Result<(), String> {
+    pub(crate) fn admit(
+        &self,
+        peer: Identity,
+        shown: CertificateInfo,
+        socket: &Socket,
+    ) -> Result<(), String> {
         let Some(mut trust) = self.trust.as_ref().map(|trust| trust.lock()) else { return Ok(()) };
         trust.judge(peer, &shown)?;
         // A store's link to the log node on its own machine carries the lease, and is left alone when
@@ -172,7 +177,7 @@ impl Credentials {
 }
 
 impl Trust {
-    fn judge(&self, peer: Identity, shown: &Details) -> Result<(), String> {
+    fn judge(&self, peer: Identity, shown: &CertificateInfo) -> Result<(), String> {
         if shown.serial < self.revoked.oldest_valid(peer) {
             let removed = shown.serial.generation < self.revoked.oldest_valid(peer).generation;
             let why = if removed { "when that member was removed" } else { "by an administrator" };

@@ -24,7 +24,7 @@ use crate::frame::{self, MAX_BODY_BYTES, VERSION};
 use crate::preauth::{self, Challenge, Queue, Response};
 use crate::socket::Socket;
 use crate::tls::{ANY_MEMBER, Tls, names};
-use crate::{Caller, Connection, Credentials, Details, Error, Identity, Receiver, Sender};
+use crate::{Caller, CertificateInfo, Connection, Credentials, Error, Identity, Receiver, Sender};
 
 /// rustls asks for 4 KiB at a time; a buffer beneath it turns that into one system call a batch.
 /// Routers, which are many and are sent no batches, do without.
@@ -213,7 +213,7 @@ impl Secured {
         if !names(certificate, theirs.identity, theirs.cluster) {
             return Err(format!("the certificate shown was not issued to {}", theirs.identity));
         }
-        let shown = Details::of(certificate).map_err(|error| error.to_string())?;
+        let shown = CertificateInfo::of(certificate).map_err(|error| error.to_string())?;
         credentials.admit(theirs.identity, shown, &self.socket)?;
         Ok(Some(shown.serial))
     }

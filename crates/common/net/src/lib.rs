@@ -25,8 +25,8 @@ mod sender;
 mod socket;
 mod tls;
 
-pub use authority::{Authority, Certificate, Terms};
-pub use certificate::{AuthorityId, CertificateStatus, Details};
+pub use authority::{Authority, Certificate, CertificateOptions};
+pub use certificate::{AuthorityId, CertificateInfo, CertificateStatus};
 pub use connection::{Caller, Connection};
 pub use credentials::Credentials;
 pub use dial::dial;

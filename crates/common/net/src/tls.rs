@@ -14,7 +14,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::error::unusable;
 use crate::preauth::Secret;
-use crate::{CertificateStatus, Details, Error};
+use crate::{CertificateInfo, CertificateStatus, Error};
 
 /// The name that all members' certificates share, and that callers ask TLS for.
 pub(crate) const ANY_MEMBER: &str = "member.synod";
@@ -36,11 +36,11 @@ impl Tls {
                 "the certificate was not issued to {identity} of cluster {cluster}; use the one that was"
             )));
         }
-        let mut status = CertificateStatus { own: Details::of(&certificate)?, trusted: Vec::new() };
+        let mut status = CertificateStatus { own: CertificateInfo::of(&certificate)?, trusted: Vec::new() };
         let mut roots = RootCertStore::empty();
         for authority in CertificateDer::pem_slice_iter(ca.as_bytes()) {
             let authority = authority.map_err(unusable("CA file"))?;
-            let Details { issuer, expires, .. } = Details::of(&authority)?;
+            let CertificateInfo { issuer, expires, .. } = CertificateInfo::of(&authority)?;
             if issuer == status.own.issuer {
                 status.own.expires = status.own.expires.min(expires);
             }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_net::{Authority, Connection, Credentials, Error, Identity, Listener, Purpose, Terms, dial};
+use synod_net::{
+    Authority, CertificateOptions, Connection, Credentials, Error, Identity, Listener, Purpose, dial,
+};
 use synod_telemetry::Metrics;
 use synod_types::{ClusterId, MemberId};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -92,7 +94,7 @@ async fn strangers_are_told_why_they_stay_outside() {
     assert!(refusal(&authority.credentials(Identity::Router).unwrap(), &address).await.contains("may not"));
 
     // This one trusts the server, so it is the server that has to notice.
-    let forged = Authority::generate(CLUSTER).unwrap().issue(TWO, &Terms::default()).unwrap();
+    let forged = Authority::generate(CLUSTER).unwrap().issue(TWO, &CertificateOptions::default()).unwrap();
     let trusted = &authority.own().certificate;
     let forger = Credentials::from_pem(CLUSTER, TWO, trusted, &forged.certificate, &forged.key).unwrap();
     assert!(call(&forger, &address).await.is_err());

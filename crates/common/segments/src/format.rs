@@ -210,7 +210,7 @@ impl SparseIndex {
 
 /// The part that a segment plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum SegmentKind {
     /// Being appended to. Its name says only where it starts.
     Tail,
     /// A former tail.
@@ -221,7 +221,7 @@ pub enum Kind {
     Draft,
 }
 
-impl Kind {
+impl SegmentKind {
     const ALL: [Self; 4] = [Self::Tail, Self::Sealed, Self::Patch, Self::Draft];
 
     fn extension(self) -> &'static str {

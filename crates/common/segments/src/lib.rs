@@ -41,7 +41,7 @@ mod scan;
 mod span;
 mod wrapper;
 
-pub use disk::{File, Folder, Identity, Lock, MEMORY_BYTES, Memory, RealFolder, SimDisk, Space};
+pub use disk::{File, FileIdentity, Folder, FolderLock, MEMORY_BYTES, Memory, RealFolder, SimDisk, Space};
 pub use log::{Found, Log, Options, Patch, Reader, Record, SegmentInfo, Segments};
 pub use span::{Point, Seek, Span};
 pub use wrapper::Wrapper;

@@ -18,7 +18,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use synod_segments::{Folder as _, Lock, RealFolder};
+use synod_segments::{Folder as _, FolderLock, RealFolder};
 use synod_types::{ClusterId, DiskSpace};
 
 use crate::Error;
@@ -29,7 +29,7 @@ const VERSION: u32 = 1;
 pub(crate) struct Folder {
     path: PathBuf,
     handle: RealFolder,
-    _lock: Lock,
+    _lock: FolderLock,
 }
 
 impl Folder {

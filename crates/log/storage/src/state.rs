@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use synod_segments::{File, Folder, Identity, Point, Wrapper};
+use synod_segments::{File, FileIdentity, Folder, Point, Wrapper};
 use synod_types::{ClusterId, Durable};
 
 use crate::receipt::StateVersion;
@@ -145,6 +145,6 @@ impl StateFiles {
     }
 }
 
-fn file_marks(Identity { inode, born }: Identity) -> [u64; 2] {
+fn file_marks(FileIdentity { inode, born }: FileIdentity) -> [u64; 2] {
     [inode, born]
 }

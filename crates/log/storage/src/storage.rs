@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use synod_segments::{Folder, Lock, Log, Point};
+use synod_segments::{Folder, FolderLock, Log, Point};
 use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId, Record, Slot, Write};
 
 use crate::point::{self, end_of, span_of};
@@ -50,7 +50,7 @@ pub struct Storage {
     /// The slots of the epoch records that are not yet history.
     epochs: Vec<(Slot, Epoch)>,
     failed: bool,
-    _lock: Lock,
+    _lock: FolderLock,
 }
 
 impl Storage {
@@ -81,7 +81,7 @@ impl Storage {
         receipts: Receipts,
         history: HistoryFiles,
         base: &Base,
-        lock: Lock,
+        lock: FolderLock,
     ) -> Self {
         let (points, epochs) = ([(end_of(base), base.epoch())].into(), Vec::new());
         Self {
@@ -228,7 +228,7 @@ impl Storage {
     }
 }
 
-pub(crate) fn lock(folder: &dyn Folder) -> Result<Lock, Error> {
+pub(crate) fn lock(folder: &dyn Folder) -> Result<FolderLock, Error> {
     folder.lock().map_err(|error| match error.kind() {
         ErrorKind::WouldBlock => Error::InUse { folder: folder.to_string() },
         _ => error.into(),

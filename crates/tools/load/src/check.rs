@@ -12,7 +12,7 @@ use serde::Serialize;
 use synod_mysql_protocol::Value;
 
 use crate::servers::{RetryingClient, Servers};
-use crate::tally::{Ledger, Outcome};
+use crate::tally::{Ledger, PaymentState};
 use crate::workload::{Tables, Workload};
 use crate::{PaymentKind, block_on};
 
@@ -118,13 +118,13 @@ impl<'a> Audit<'a> {
         let (mut missing, mut unknown) = (0, 0);
         for id in ids.clone() {
             let (outcome, row) = (self.ledger.outcome(id), rest.next_if(|row| row.first() == Some(&int(id))));
-            unknown += u64::from(outcome == Outcome::Unknown);
+            unknown += u64::from(outcome == PaymentState::Unknown);
             match (outcome, row) {
-                (Outcome::Committed, None) => {
+                (PaymentState::Committed, None) => {
                     missing += 1;
                     self.fault(format!("payment {id} was acknowledged, but is not there"));
                 }
-                (Outcome::Absent, Some(_)) => {
+                (PaymentState::Absent, Some(_)) => {
                     self.fault(format!("payment {id} is there, but was refused or never sent"))
                 }
                 (_, Some(row)) => self.payment(id, row, &mut due_entries),
@@ -200,7 +200,7 @@ fn int(number: u64) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tally::Outcomes;
+    use crate::tally::PaymentStates;
     use crate::workload::tests::workload;
 
     const OPENING_BALANCE: i64 = 1000;
@@ -209,9 +209,9 @@ mod tests {
     /// in `present`, until `spoil` has been at the payments, entries and accounts.
     fn faults(present: &[u64], spoil: impl Fn(&mut [Vec<Vec<Value>>; 3])) -> String {
         let workload = workload("--accounts 5 --payment double-entry");
-        let mut outcomes = Outcomes::default();
+        let mut outcomes = PaymentStates::default();
         (0..)
-            .zip([Outcome::Committed, Outcome::Committed, Outcome::Unknown])
+            .zip([PaymentState::Committed, PaymentState::Committed, PaymentState::Unknown])
             .for_each(|(id, outcome)| outcomes.set(id, outcome));
 
         let (payments, entries): (Vec<_>, Vec<_>) = present.iter().map(|&id| rows_of(&workload, id)).unzip();

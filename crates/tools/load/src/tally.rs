@@ -72,7 +72,7 @@ pub fn milliseconds(span: Duration) -> f64 {
 
 /// What the servers have said about a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
+pub enum PaymentState {
     /// It was never sent, or refused every time: it must not be there.
     Absent,
     /// An answer was lost: it may be there or not.
@@ -83,18 +83,18 @@ pub enum Outcome {
 
 /// The outcomes of one thread's payments, in two bits each.
 #[derive(Default)]
-pub struct Outcomes(Vec<u8>);
+pub struct PaymentStates(Vec<u8>);
 
-impl Outcomes {
-    pub fn get(&self, index: u64) -> Outcome {
+impl PaymentStates {
+    pub fn get(&self, index: u64) -> PaymentState {
         match self.0.get((index / 4) as usize).map_or(0, |four| four >> (index % 4 * 2) & 3) {
-            0 => Outcome::Absent,
-            1 => Outcome::Unknown,
-            _ => Outcome::Committed,
+            0 => PaymentState::Absent,
+            1 => PaymentState::Unknown,
+            _ => PaymentState::Committed,
         }
     }
 
-    pub fn set(&mut self, index: u64, outcome: Outcome) {
+    pub fn set(&mut self, index: u64, outcome: PaymentState) {
         let (at, shift) = ((index / 4) as usize, index % 4 * 2);
         self.0.resize(self.0.len().max(at + 1), 0);
         self.0[at] = self.0[at] & !(3 << shift) | (outcome as u8) << shift;
@@ -102,10 +102,10 @@ impl Outcomes {
 }
 
 /// The outcome of every payment. Of `n` threads, thread `t` made payments `t`, `t + n` and so on.
-pub struct Ledger(pub Vec<Outcomes>);
+pub struct Ledger(pub Vec<PaymentStates>);
 
 impl Ledger {
-    pub fn outcome(&self, id: u64) -> Outcome {
+    pub fn outcome(&self, id: u64) -> PaymentState {
         let threads = self.0.len() as u64;
         self.0[(id % threads) as usize].get(id / threads)
     }

@@ -17,7 +17,7 @@ pub use real::RealFolder;
 pub use sim::SimDisk;
 
 /// Keeps every other process out of a folder until it is dropped.
-pub type Lock = Box<dyn Any + Send + Sync>;
+pub type FolderLock = Box<dyn Any + Send + Sync>;
 
 /// A flat folder of files. It displays as its path.
 ///
@@ -36,7 +36,7 @@ pub trait Folder: Display + Send + Sync {
     /// Makes the names durable.
     fn sync(&self) -> io::Result<()>;
     /// Takes the folder for this process. Fails with `WouldBlock` if another has it.
-    fn lock(&self) -> io::Result<Lock>;
+    fn lock(&self) -> io::Result<FolderLock>;
     /// How large the disk is, and how much of it is free.
     fn space(&self) -> io::Result<Space>;
     /// The [`Memory`] of that name on the machine that has this folder. It is no part of the folder.
@@ -56,7 +56,7 @@ pub trait File: Send + Sync {
     /// Makes its bytes and its size durable.
     fn sync(&self) -> io::Result<()>;
     /// What tells this file from a copy of it.
-    fn identity(&self) -> io::Result<Identity>;
+    fn identity(&self) -> io::Result<FileIdentity>;
     /// Drops a range from the page cache, so that the next read of it reaches the disk.
     fn uncache(&self, _offset: u64, _length: u64) {}
 
@@ -71,7 +71,7 @@ pub trait File: Send + Sync {
 
 /// What the file system knows of a file, and no copying tool can carry over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Identity {
+pub struct FileIdentity {
     /// Its inode number.
     pub inode: u64,
     /// When it was created, in nanoseconds; zero where the file system does not say.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use super::memory::SharedMemory;
-use super::{File, Folder, Identity, Lock, Memory, Space};
+use super::{File, FileIdentity, Folder, FolderLock, Memory, Space};
 
 /// A folder on a real disk.
 #[derive(Debug)]
@@ -82,7 +82,7 @@ impl Folder for RealFolder {
         self.handle.sync_all().map_err(failed("sync", &self.path))
     }
 
-    fn lock(&self) -> io::Result<Lock> {
+    fn lock(&self) -> io::Result<FolderLock> {
         // The folder itself is locked, because a lock file could be deleted under its holder.
         let handle = fs::File::open(&self.path).map_err(failed("open", &self.path))?;
         handle.try_lock().map_err(|error| failed("lock", &self.path)(error.into()))?;
@@ -142,10 +142,10 @@ impl File for RealFile {
         self.file.sync_data().map_err(failed("sync", &self.path))
     }
 
-    fn identity(&self) -> io::Result<Identity> {
+    fn identity(&self) -> io::Result<FileIdentity> {
         let metadata = self.file.metadata().map_err(failed("identify", &self.path))?;
         let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(Identity { inode: metadata.ino(), born: born.map_or(0, |since| since.as_nanos() as u64) })
+        Ok(FileIdentity { inode: metadata.ino(), born: born.map_or(0, |since| since.as_nanos() as u64) })
     }
 
     fn uncache(&self, offset: u64, length: u64) {

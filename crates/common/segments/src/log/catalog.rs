@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{Options, Patch, Reader};
-use crate::format::{Kind, Salt, SparseIndex};
+use crate::format::{Salt, SegmentKind, SparseIndex};
 use crate::{File, Folder, Point, Seek, Span};
 
 #[derive(Clone)]
@@ -16,7 +16,7 @@ pub struct Segment {
     /// IDs are never reused, so that a late report of damage cannot be taken for one about a later
     /// segment.
     pub id: u64,
-    pub kind: Kind,
+    pub kind: SegmentKind,
     pub span: Span,
     pub bytes: u64,
     /// The damaged spans, in order. They are not stored: after a restart the damage is found again, and
@@ -51,7 +51,7 @@ pub struct SegmentCatalog {
 const MAX_REPORTS: usize = 64;
 
 impl SegmentCatalog {
-    pub fn add(&mut self, kind: Kind, span: Span, bytes: u64) -> &mut Segment {
+    pub fn add(&mut self, kind: SegmentKind, span: Span, bytes: u64) -> &mut Segment {
         self.last_id += 1;
         self.segments.push(Segment { id: self.last_id, kind, span, bytes, damage: Vec::new(), open: None });
         self.segments.last_mut().expect("just pushed")
@@ -163,8 +163,9 @@ impl Segments {
 
     /// Removes the files whose records all have an index of at most `through`, but never the tail.
     pub fn trim(&self, through: u64) -> io::Result<()> {
-        let is_spent =
-            |segment: &mut Segment| segment.kind != Kind::Tail && segment.span.through.index <= through;
+        let is_spent = |segment: &mut Segment| {
+            segment.kind != SegmentKind::Tail && segment.span.through.index <= through
+        };
         let mut spent: Vec<_> = self.catalog().segments.extract_if(.., is_spent).collect();
         spent.sort_by_key(|segment| segment.span);
         spent.iter().try_for_each(|segment| self.folder.remove(&segment.name()))

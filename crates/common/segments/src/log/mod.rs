@@ -11,7 +11,7 @@ mod watermark;
 use std::io;
 use std::sync::Arc;
 
-use crate::format::{Kind, Location};
+use crate::format::{Location, SegmentKind};
 use crate::{File, Folder, Point, Span};
 use appender::Appender;
 use watermark::Watermark;
@@ -72,7 +72,7 @@ impl Log {
     /// writes such files: those of another have been copied among them.
     pub fn is_mixed_after(&self, point: Point) -> bool {
         let catalog = self.segments.catalog();
-        let own = catalog.segments.iter().filter(|segment| segment.kind != Kind::Patch);
+        let own = catalog.segments.iter().filter(|segment| segment.kind != SegmentKind::Patch);
         let mut spans: Vec<_> = own.map(|segment| segment.span).collect();
         spans.retain(|span| span.through.index > point.index && !span.is_empty());
         spans.sort();
@@ -113,7 +113,7 @@ impl Log {
     /// Starts a new tail if someone has removed the file of this one, whose records become a hole.
     /// Until then, writes to it succeed and reach no disk.
     pub fn check_tail(&mut self) -> io::Result<()> {
-        if self.segments.folder.open(&Kind::Tail.name(self.tail.span()))?.is_some() {
+        if self.segments.folder.open(&SegmentKind::Tail.name(self.tail.span()))?.is_some() {
             return Ok(());
         }
         if self.tail.span().is_empty() { self.move_tail(self.end(), self.end()) } else { self.roll() }
@@ -178,10 +178,10 @@ impl Log {
     fn start_tail(&mut self) -> io::Result<()> {
         let (after, folder) = (self.watermark.tail, &self.segments.folder);
         let span = Span { after, through: after };
-        let file = folder.create(&Kind::Tail.name(span))?;
+        let file = folder.create(&SegmentKind::Tail.name(span))?;
         self.tail = Appender::start(file, self.segments.salt(after), self.segments.options.segment_bytes)?;
         folder.sync()?;
-        self.tail_id = self.segments.catalog().add(Kind::Tail, span, 0).id;
+        self.tail_id = self.segments.catalog().add(SegmentKind::Tail, span, 0).id;
         self.publish();
         self.make_ready()
     }

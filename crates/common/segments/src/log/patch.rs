@@ -4,7 +4,7 @@ use std::io;
 
 use super::Segments;
 use super::appender::Appender;
-use crate::format::Kind;
+use crate::format::SegmentKind;
 use crate::{Point, Span};
 
 /// Records on their way into a hole. Dropped unfinished, it leaves nothing behind.
@@ -15,7 +15,7 @@ pub struct Patch {
 
 impl Patch {
     pub(super) fn start(segments: Segments, after: Point) -> io::Result<Self> {
-        let file = segments.folder.create(&Kind::Draft.name(Span { after, through: after }))?;
+        let file = segments.folder.create(&SegmentKind::Draft.name(Span { after, through: after }))?;
         Ok(Self {
             appender: Appender::start(file, segments.salt(after), segments.options.segment_bytes)?,
             segments,
@@ -52,11 +52,11 @@ impl Patch {
         self.appender.flush()?;
         let bytes = self.appender.seal()?;
         self.appender.file.sync()?;
-        folder.rename(&Kind::Draft.name(span), &Kind::Patch.name(span))?;
+        folder.rename(&SegmentKind::Draft.name(span), &SegmentKind::Patch.name(span))?;
         folder.sync()?;
         let mut catalog = self.segments.catalog();
-        catalog.segments.retain(|replaced| (replaced.kind, replaced.span) != (Kind::Patch, span));
-        catalog.add(Kind::Patch, span, bytes);
+        catalog.segments.retain(|replaced| (replaced.kind, replaced.span) != (SegmentKind::Patch, span));
+        catalog.add(SegmentKind::Patch, span, bytes);
         Ok(())
     }
 }
@@ -64,6 +64,6 @@ impl Patch {
 impl Drop for Patch {
     fn drop(&mut self) {
         // A draft that cannot be removed now is removed when the log is next opened.
-        let _ = self.segments.folder.remove(&Kind::Draft.name(self.span()));
+        let _ = self.segments.folder.remove(&SegmentKind::Draft.name(self.span()));
     }
 }

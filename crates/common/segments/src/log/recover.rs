@@ -11,7 +11,7 @@ use super::appender::Appender;
 use super::catalog::{Segment, SegmentCatalog};
 use super::watermark::{self, Watermark};
 use super::{Log, Options, Segments, tidy};
-use crate::format::{self, Kind, Location, Salt, SparseIndex};
+use crate::format::{self, Location, Salt, SegmentKind, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Folder, Point, Span};
 
@@ -20,7 +20,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
     let mut catalog = SegmentCatalog::default();
     for (name, bytes) in folder.list()? {
-        if let Some((kind, span)) = Kind::parse(&name) {
+        if let Some((kind, span)) = SegmentKind::parse(&name) {
             catalog.add(kind, span, bytes);
         }
     }
@@ -56,7 +56,7 @@ pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
 fn recover_watermark(segments: &Segments) -> io::Result<(Arc<dyn File>, Watermark)> {
     let (folder, owner) = (&segments.folder, segments.options.owner);
     let mut files = segments.catalog().segments.clone();
-    files.retain(|segment| matches!(segment.kind, Kind::Tail | Kind::Sealed));
+    files.retain(|segment| matches!(segment.kind, SegmentKind::Tail | SegmentKind::Sealed));
     let mut found = None;
     if let Some(file) = folder.open(watermark::NAME)?
         && let Some(watermark) = Watermark::read(&*file, owner)?
@@ -96,7 +96,7 @@ fn newest_generation<'a>(segments: &Segments, files: impl Iterator<Item = &'a Se
 
 fn open_tail(segments: &Segments, watermark: &Watermark) -> io::Result<(u64, Arc<dyn File>)> {
     let span = Span { after: watermark.tail, through: watermark.tail };
-    let name = Kind::Tail.name(span);
+    let name = SegmentKind::Tail.name(span);
     let file = match segments.folder.open(&name)? {
         Some(file) => file,
         None => segments.folder.create(&name)?,
@@ -104,8 +104,8 @@ fn open_tail(segments: &Segments, watermark: &Watermark) -> io::Result<(u64, Arc
     format::check_preamble(&*file)?;
     file.write_at(&format::preamble(), 0)?;
     let mut catalog = segments.catalog();
-    catalog.segments.retain(|segment| (segment.kind, segment.span) != (Kind::Tail, span));
-    Ok((catalog.add(Kind::Tail, span, 0).id, file))
+    catalog.segments.retain(|segment| (segment.kind, segment.span) != (SegmentKind::Tail, span));
+    Ok((catalog.add(SegmentKind::Tail, span, 0).id, file))
 }
 
 /// Makes a range durable. A sync alone would not: after one has failed, Linux keeps the pages

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 
 use super::Segments;
 use super::catalog::Segment;
-use crate::format::{Kind, Location, Salt, SparseIndex};
+use crate::format::{Location, Salt, SegmentKind, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Point, Seek, Span};
 
@@ -16,14 +16,14 @@ const READ_AHEAD: usize = 256 << 10;
 /// Leaves nothing beyond `sealed` but patches and the segment `spare`.
 pub fn enforce(segments: &Segments, sealed: Point, spare: Option<u64>) -> io::Result<()> {
     let overhangs = |segment: &&Segment| match segment.kind {
-        Kind::Tail => Some(segment.id) != spare,
-        Kind::Sealed => segment.span.through.index > sealed.index,
-        Kind::Patch => false,
-        Kind::Draft => true,
+        SegmentKind::Tail => Some(segment.id) != spare,
+        SegmentKind::Sealed => segment.span.through.index > sealed.index,
+        SegmentKind::Patch => false,
+        SegmentKind::Draft => true,
     };
     let overhanging: Vec<_> = segments.catalog().segments.iter().filter(overhangs).cloned().collect();
     for segment in overhanging {
-        if segment.kind == Kind::Draft || segment.span.after.index >= sealed.index {
+        if segment.kind == SegmentKind::Draft || segment.span.after.index >= sealed.index {
             segments.catalog().remove(segment.id);
             segments.folder.remove(&segment.name())?;
         } else {
@@ -57,13 +57,13 @@ fn shorten(segments: &Segments, mut segment: Segment, through: Point) -> io::Res
 /// Gives a segment that is read through its handle the name of a sealed one that holds `span`.
 pub fn rename_sealed(segments: &Segments, id: u64, span: Span, bytes: u64) -> io::Result<()> {
     let Some(name) = segments.catalog().get(id).map(|segment| segment.name()) else { return Ok(()) };
-    match segments.folder.rename(&name, &Kind::Sealed.name(span)) {
+    match segments.folder.rename(&name, &SegmentKind::Sealed.name(span)) {
         // Someone removed it. The first read will find the hole.
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         renamed => renamed?,
     }
     if let Some(segment) = segments.catalog().get(id) {
-        (segment.kind, segment.span, segment.bytes, segment.open) = (Kind::Sealed, span, bytes, None);
+        (segment.kind, segment.span, segment.bytes, segment.open) = (SegmentKind::Sealed, span, bytes, None);
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use synod_config::TlsFiles;
-use synod_net::{Authority, Certificate, Details, Identity, Terms, revocation_list};
+use synod_net::{Authority, Certificate, CertificateInfo, CertificateOptions, Identity, revocation_list};
 use synod_types::{ClusterId, Revocations, Serial};
 
 use super::Folder;
@@ -93,8 +93,8 @@ impl Folder {
     }
 
     /// What the certificate that is kept here for `holder` says.
-    pub fn certificate(&self, holder: Identity) -> Result<Details> {
-        Ok(Details::from_pem(&read(&self.files_of(holder).cert)?)?)
+    pub fn certificate(&self, holder: Identity) -> Result<CertificateInfo> {
+        Ok(CertificateInfo::from_pem(&read(&self.files_of(holder).cert)?)?)
     }
 
     /// Replaces a holder's certificate and key. The new serial is higher than the old, and `at_least`.
@@ -105,12 +105,21 @@ impl Folder {
         at_least: Serial,
         lifetime: Duration,
     ) -> Result<()> {
-        let next = Terms::renewing(&read(&self.files_of(holder).cert)?)?;
-        self.issue(authority, holder, &Terms { serial: next.serial.max(at_least), lifetime, ..next })
+        let next = CertificateOptions::renewing(&read(&self.files_of(holder).cert)?)?;
+        self.issue(
+            authority,
+            holder,
+            &CertificateOptions { serial: next.serial.max(at_least), lifetime, ..next },
+        )
     }
 
-    pub(super) fn issue(&self, authority: &Authority, holder: Identity, terms: &Terms) -> Result<()> {
-        let (issued, files) = (authority.issue(holder, terms)?, self.files_of(holder));
+    pub(super) fn issue(
+        &self,
+        authority: &Authority,
+        holder: Identity,
+        options: &CertificateOptions,
+    ) -> Result<()> {
+        let (issued, files) = (authority.issue(holder, options)?, self.files_of(holder));
         self.hand_out_trust(holder)?;
         self.write_revocations(holder, &self.revocations()?)?;
         write_secret(&files.cert, &issued.certificate)?;

@@ -12,7 +12,7 @@ use synod_config::{
     Access, AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, TlsFiles, User,
     VERSION,
 };
-use synod_net::{Authority, Identity, Terms};
+use synod_net::{Authority, CertificateOptions, Identity};
 use synod_types::{ClusterId, MemberId, Serial};
 
 use super::certificates::write_secret;
@@ -152,7 +152,7 @@ impl Folder {
         }
 
         let certificate = |identity, folder| {
-            let issue = |authority| self.issue(authority, identity, &Terms::default());
+            let issue = |authority| self.issue(authority, identity, &CertificateOptions::default());
             authority
                 .as_ref()
                 .map(issue)
@@ -213,7 +213,11 @@ impl Folder {
         if let Some(authority) = authority {
             let names = [host.clone(), Host::loopback(), Host("localhost".into())];
             let hosts = names.iter().chain(&plan.aliases).map(Host::to_string).collect();
-            self.issue(authority, Identity::Member(id), &Terms { hosts, serial, ..Terms::default() })?;
+            self.issue(
+                authority,
+                Identity::Member(id),
+                &CertificateOptions { hosts, serial, ..CertificateOptions::default() },
+            )?;
             config.tls = Some(TlsFiles::in_folder("tls"));
         }
         Ok(config.save(self.member_file(id))?)

@@ -7,10 +7,10 @@ use std::time::Duration;
 use synod_mysql_protocol::client::{Connection, Error};
 use tokio::time::sleep;
 
-use super::worker::{Due, Worker};
+use super::worker::{DuePayment, Worker};
 use crate::Style;
 use crate::servers::{code, within};
-use crate::tally::Outcome;
+use crate::tally::PaymentState;
 use crate::workload::SEPARATOR;
 
 /// Waits before connecting again are drawn from this range, so that connections do not move in step.
@@ -22,7 +22,7 @@ const BACK_OFF: Duration = Duration::from_millis(10);
 pub struct Payer {
     worker: Rc<Worker>,
     /// It stays here across failures and reconnections until it has committed.
-    payment: Option<Due>,
+    payment: Option<DuePayment>,
     sql: Vec<u8>,
     has_connected: bool,
 }
@@ -66,7 +66,7 @@ impl Payer {
         }
     }
 
-    async fn next_payment(&mut self, connection: &mut Connection) -> Option<Due> {
+    async fn next_payment(&mut self, connection: &mut Connection) -> Option<DuePayment> {
         if self.payment.is_none() {
             let due = tokio::select! {
                 biased;
@@ -80,15 +80,15 @@ impl Payer {
     }
 
     /// Makes one attempt. Fails if the connection is of no more use.
-    async fn try_payment(&mut self, due: Due, connection: &mut Connection) -> Result<(), Error> {
+    async fn try_payment(&mut self, due: DuePayment, connection: &mut Connection) -> Result<(), Error> {
         let (worker, limit) = (&*self.worker, self.worker.run.servers.timeout);
         let record = |outcome| worker.outcomes.borrow_mut().set(due.index, outcome);
         let before = worker.outcomes.borrow().get(due.index);
         // This is recorded before sending, because the attempt may be abandoned at any point.
-        record(Outcome::Unknown);
+        record(PaymentState::Unknown);
 
         let Err(error) = within(limit, self.send(connection)).await else {
-            record(Outcome::Committed);
+            record(PaymentState::Committed);
             worker.acknowledge(due);
             self.payment = None;
             return Ok(());
@@ -96,7 +96,7 @@ impl Payer {
         *worker.tally().errors.entry(error.code()).or_default() += 1;
         match error.code() {
             Some(code::DUPLICATE_KEY) => {
-                record(Outcome::Committed);
+                record(PaymentState::Committed);
                 worker.recover(due, before);
                 self.payment = None;
             }

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::pace::{Share, Timer};
 use super::payer::Payer;
 use super::{POLL_EVERY, Run};
-use crate::tally::{Outcome, Outcomes, Tally};
+use crate::tally::{PaymentState, PaymentStates, Tally};
 
 /// Payments due within this long of each other share one wake-up. The delay counts against them.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
@@ -41,7 +41,7 @@ const UNSENT_GROUPS: u64 = 10_000;
 pub struct Worker {
     pub run: Arc<Run>,
     pub share: Share,
-    pub outcomes: RefCell<Outcomes>,
+    pub outcomes: RefCell<PaymentStates>,
     /// The index of the server to use.
     pub server: watch::Sender<usize>,
     /// Whether a connection waits to hear that this server takes writes again.
@@ -54,13 +54,13 @@ pub struct Worker {
 
 /// A payment that a connection has taken on.
 #[derive(Clone, Copy)]
-pub struct Due {
+pub struct DuePayment {
     pub index: u64,
     pub at: Duration,
 }
 
 /// Returns the outcomes of this thread's payments, and how many were due but never sent.
-pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Outcomes, u64)> {
+pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(PaymentStates, u64)> {
     let timer = Timer::new()?;
     let worker = Rc::new(Worker {
         server: watch::Sender::new(run.servers.first),
@@ -72,13 +72,13 @@ pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(Outcomes, u64)> {
         backlog: Semaphore::new(0),
         taken: Cell::new(0),
     });
-    spawn_local(worker.clone().send_scouts());
+    spawn_local(worker.clone().poll_servers());
     let mut payers = JoinSet::new();
     for _ in (share.thread..worker.run.args.connections.into()).step_by(share.threads as usize) {
         payers.spawn_local(Payer::new(worker.clone()).run());
     }
     if !worker.run.started().await {
-        return Ok((Outcomes::default(), 0));
+        return Ok((PaymentStates::default(), 0));
     }
 
     let unsent = match worker.run.args.rate.per_second() {
@@ -111,18 +111,18 @@ impl Worker {
     }
 
     /// The oldest payment that is due, or `None` after the end. Safe to cancel.
-    pub async fn take(&self) -> Option<Due> {
+    pub async fn take(&self) -> Option<DuePayment> {
         let permit = self.backlog.acquire().await.ok()?;
         let index = self.taken.replace(self.taken.get() + 1);
         let Some(rate) = self.run.args.rate.per_second() else {
-            return Some(Due { index, at: self.run.now() });
+            return Some(DuePayment { index, at: self.run.now() });
         };
         permit.forget();
-        Some(Due { index, at: self.share.due(index, rate) })
+        Some(DuePayment { index, at: self.share.due(index, rate) })
     }
 
     /// Notes that a payment was acknowledged just now.
-    pub fn acknowledge(&self, due: Due) {
+    pub fn acknowledge(&self, due: DuePayment) {
         let now = self.run.now();
         let before = self.run.last_acknowledged.fetch_max(now.as_nanos() as u64, Relaxed);
         let mut tally = self.tally();
@@ -132,8 +132,8 @@ impl Worker {
     }
 
     /// Notes that a payment turned out to be there already. That is no sign that writes are flowing.
-    pub fn recover(&self, due: Due, believed: Outcome) {
-        self.run.resurrected.fetch_add((believed == Outcome::Absent).into(), Relaxed);
+    pub fn recover(&self, due: DuePayment, believed: PaymentState) {
+        self.run.resurrected.fetch_add((believed == PaymentState::Absent).into(), Relaxed);
         let mut tally = self.tally();
         tally.committed += 1;
         tally.recovered += 1;
@@ -183,16 +183,16 @@ impl Worker {
         0
     }
 
-    async fn send_scouts(self: Rc<Self>) {
+    async fn poll_servers(self: Rc<Self>) {
         for server in 0.. {
             self.run.servers.wait_for(server).await;
-            spawn_local(self.clone().scout(server));
+            spawn_local(self.clone().poll_server(server));
         }
     }
 
     /// Moves all connections to `server` if it takes writes while the current one is silent. That
     /// is how a frozen primary is left long before any request to it times out.
-    async fn scout(self: Rc<Self>, server: usize) {
+    async fn poll_server(self: Rc<Self>, server: usize) {
         loop {
             let silence = || self.run.now().saturating_sub(self.run.last_acknowledged());
             sleep(if silence() > OUTAGE { ASK_IN_OUTAGE_EVERY } else { POLL_EVERY }).await;

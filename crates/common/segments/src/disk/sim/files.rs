@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::Rng;
 
 use super::{Inode, SimDisk, State};
-use crate::{File, Folder, Identity, Lock, MEMORY_BYTES, Memory, Space};
+use crate::{File, FileIdentity, Folder, FolderLock, MEMORY_BYTES, Memory, Space};
 
 /// What a disk without a capacity reports.
 const ROOMY: u64 = 1 << 40;
@@ -57,7 +57,7 @@ impl Folder for SimDisk {
         Ok(())
     }
 
-    fn lock(&self) -> io::Result<Lock> {
+    fn lock(&self) -> io::Result<FolderLock> {
         let mut state = self.0.lock();
         if state.lock.strong_count() > 0 {
             return Err(ErrorKind::WouldBlock.into());
@@ -148,7 +148,7 @@ impl File for SimFile {
         outcome
     }
 
-    fn identity(&self) -> io::Result<Identity> {
+    fn identity(&self) -> io::Result<FileIdentity> {
         Ok(self.inode(&mut self.disk.0.lock())?.identity)
     }
 }

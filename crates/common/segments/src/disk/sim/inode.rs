@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use crate::Identity;
+use crate::FileIdentity;
 
 const SECTOR: usize = 512;
 
@@ -14,14 +14,14 @@ enum Change {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Inode {
-    pub identity: Identity,
+    pub identity: FileIdentity,
     pub cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
 }
 
 impl Inode {
-    pub fn new(identity: Identity, bytes: Vec<u8>) -> Self {
+    pub fn new(identity: FileIdentity, bytes: Vec<u8>) -> Self {
         Self { identity, cached: bytes.clone(), durable: bytes, unsynced: Vec::new() }
     }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::{Identity, MEMORY_BYTES};
+use super::{FileIdentity, MEMORY_BYTES};
 use inode::Inode;
 
 /// A simulated disk with one [`Folder`](super::Folder). Clones are handles to the same disk.
@@ -217,7 +217,7 @@ impl State {
 
     fn create(&mut self, name: &str) -> u64 {
         let now = self.tick();
-        self.inodes.insert(now, Inode::new(Identity { inode: now, born: now }, Vec::new()));
+        self.inodes.insert(now, Inode::new(FileIdentity { inode: now, born: now }, Vec::new()));
         self.relink(vec![(name.into(), Some(now))]);
         now
     }
