@@ -89,7 +89,7 @@ impl Session {
                 if result.is_err() {
                     open.txn.undo_statement();
                 }
-                Box::pin(self.prove(open)).await.and(result)
+                Box::pin(self.confirm_locked_rows(open)).await.and(result)
             }
         }
     }
@@ -132,7 +132,7 @@ impl Session {
         loop {
             self.control().begin_commit()?;
             let refusal = match self.enter().txn.commit_schema(change.clone(), &mut self.reservation).await {
-                Ok(commit) => return self.acknowledge(&commit).await.map(|()| Some(commit.position)),
+                Ok(commit) => return self.wait_chosen(&commit).await.map(|()| Some(commit.position)),
                 Err(refusal) => refusal,
             };
             // A deposed primary may not know it yet, and its catalog may be out of date, so confirm that

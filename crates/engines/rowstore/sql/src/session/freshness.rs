@@ -64,9 +64,9 @@ impl Session {
 
     /// Waits until what a locking statement saw is chosen and confirmed to be current. It must finish
     /// before the statement is answered.
-    pub(super) async fn prove(&self, open: &mut Open) -> Result<()> {
-        let (settled, confirmed) = tokio::join!(open.txn.settle(), self.confirm());
-        settled?;
+    pub(super) async fn confirm_locked_rows(&self, open: &mut Open) -> Result<()> {
+        let (chosen, confirmed) = tokio::join!(open.txn.wait_for_dependencies(), self.confirm());
+        chosen?;
         confirmed?;
         open.unconfirmed = false;
         Ok(())

@@ -63,7 +63,7 @@ impl Session {
     ) -> Result<Position> {
         let position = open.txn.snapshot().await?;
         // The transaction's own writes show through its snapshot, and so does what they rest on.
-        open.txn.settle().await?;
+        open.txn.wait_for_dependencies().await?;
         let registers = self.call_functions(&plan.registers, Some(position)).await?;
         let Some(table) = &plan.table else {
             return without_table(plan, &registers, status, sink).await.map(|()| position);
@@ -95,7 +95,7 @@ impl Session {
         let scope = Scope::new(&registers, Strictness::Lenient);
         let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, scope).await {
             Err(error) if error.ends_transaction() => return Err(error),
-            locked => self.prove(open).await.and(locked)?,
+            locked => self.confirm_locked_rows(open).await.and(locked)?,
         };
         let position = self.admission.engine().position();
         for (register, value) in plan.registers.iter().zip(&mut registers) {

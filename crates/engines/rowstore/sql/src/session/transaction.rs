@@ -128,7 +128,7 @@ impl Session {
         let commit = open.txn.commit(&mut self.reservation).await;
         self.spend_id();
         let commit = commit?;
-        self.acknowledge(&commit).await?;
+        self.wait_chosen(&commit).await?;
         if commit.id.is_some() {
             return Ok(commit.position);
         }
@@ -141,7 +141,7 @@ impl Session {
     }
 
     /// Waits until `commit` is chosen and visible.
-    pub(super) async fn acknowledge(&mut self, commit: &Commit) -> Result<()> {
+    pub(super) async fn wait_chosen(&mut self, commit: &Commit) -> Result<()> {
         let outcome = commit.chosen().await;
         self.control().end_commit();
         match (outcome, commit.id) {

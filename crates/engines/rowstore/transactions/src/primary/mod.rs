@@ -203,7 +203,7 @@ pub(crate) struct SequencerGuard<'a> {
 
 impl SequencerGuard<'_> {
     /// Sequences row changes, unless one of their `tables` has been dropped.
-    pub fn rows(
+    pub fn sequence_rows(
         mut self,
         payload: &[u8],
         tables: &[&Table],
@@ -217,7 +217,7 @@ impl SequencerGuard<'_> {
     }
 
     /// Sequences a schema change, if it is valid after all that is sequenced.
-    pub fn schema(
+    pub fn sequence_schema(
         mut self,
         change: &SchemaChange,
         reservation: Option<&Reservation>,

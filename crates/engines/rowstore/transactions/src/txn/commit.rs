@@ -59,11 +59,11 @@ impl Transaction {
         }
         let record = held.record(&tables);
         let sequenced = with_sequencer(held.primary(), |sequencer| {
-            sequencer.rows(&record, &tables, reservation.as_ref())
+            sequencer.sequence_rows(&record, &tables, reservation.as_ref())
         })
         .await;
         drop(tables);
-        self.conclude(sequenced, reservation).await
+        self.unlock_and_conclude(sequenced, reservation).await
     }
 
     /// Commits a schema change as a transaction of its own; this one must have no writes.
@@ -77,13 +77,13 @@ impl Transaction {
     ) -> Result<Commit> {
         assert!(!self.has_writes(), "a schema change shares its transaction with no rows");
         let sequenced = with_sequencer(self.writer()?.primary(), |sequencer| {
-            sequencer.schema(&change, reservation.as_ref())
+            sequencer.sequence_schema(&change, reservation.as_ref())
         })
         .await;
-        self.conclude(sequenced, reservation).await
+        self.unlock_and_conclude(sequenced, reservation).await
     }
 
-    async fn conclude(
+    async fn unlock_and_conclude(
         &mut self,
         sequenced: Result<(TxnId, Position)>,
         reservation: &mut Option<Reservation>,
@@ -111,7 +111,7 @@ impl Transaction {
                 // The error is about the catalog, whose last change may not be chosen yet. The client may
                 // hear of it only once that change is.
                 self.rests_on = self.rests_on.max(held.primary().catalog_position());
-                self.settle().await.and(Err(error))
+                self.wait_for_dependencies().await.and(Err(error))
             }
         }
     }

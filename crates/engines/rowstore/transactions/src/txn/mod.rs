@@ -24,7 +24,7 @@ use crate::{Catalog, Direction, Error, Key, KeyRange, Primary, Result, Row, Scan
 /// the transaction is the caller's decision.
 ///
 /// Before a client is shown anything that the transaction learned through a lock (a row, a count
-/// of zero, an error), call [`settle`](Self::settle).
+/// of zero, an error), call [`wait_for_dependencies`](Self::wait_for_dependencies).
 pub struct Transaction {
     mode: TxnMode,
     snapshot: Option<Snapshot>,
@@ -84,7 +84,7 @@ impl Transaction {
     }
 
     /// Waits until all that it has seen is chosen.
-    pub async fn settle(&self) -> Result<()> {
+    pub async fn wait_for_dependencies(&self) -> Result<()> {
         match &self.mode {
             TxnMode::Reader(_) => Ok(()),
             // Whether or not the transactions that it saw were chosen, this one is not committed.
@@ -224,7 +224,7 @@ impl Transaction {
             Some(snapshot) => snapshot,
             None => {
                 // An earlier snapshot would show half of a transaction whose rows this one locked.
-                self.settle().await?;
+                self.wait_for_dependencies().await?;
                 self.store().snapshot()
             }
         };

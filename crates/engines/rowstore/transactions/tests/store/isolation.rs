@@ -126,7 +126,7 @@ async fn an_unchosen_version_is_built_on_at_once_but_shown_only_when_chosen() {
 
     let mut next = bank.begin();
     assert_eq!(bank.lock(&mut next, 1).await, Ok(Some(11)));
-    assert!(would_wait(next.settle()) && would_wait(first.chosen()));
+    assert!(would_wait(next.wait_for_dependencies()) && would_wait(first.chosen()));
     let wrote_nothing = next.commit(&mut None).await.unwrap();
     assert!(wrote_nothing.id.is_none() && would_wait(wrote_nothing.chosen()));
 

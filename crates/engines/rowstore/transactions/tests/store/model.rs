@@ -73,7 +73,7 @@ impl Client {
             tokio::task::yield_now().await;
         }
         if self.random.random_bool(0.1) {
-            txn.settle().await?;
+            txn.wait_for_dependencies().await?;
             let position = primary.store().position();
             story.settled = (!primary.is_deposed()).then_some(position);
             return Ok(());

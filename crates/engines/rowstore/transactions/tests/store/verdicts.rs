@@ -25,7 +25,7 @@ async fn an_epoch_that_ends_inside_a_batch_commits_the_head_and_refuses_the_rest
     assert_eq!(kept.chosen().await, Ok(()));
     assert_eq!(refused.chosen().await, Err(Error::NotPrimary));
     assert_eq!(never_sent.chosen().await, Err(Error::NotPrimary));
-    assert_eq!(saw_refused.settle().await, Err(Error::NotPrimary));
+    assert_eq!(saw_refused.wait_for_dependencies().await, Err(Error::NotPrimary));
     assert_eq!(bank.balances(), [(1, 11), (2, 20)]);
 }
 
