@@ -62,7 +62,7 @@ pub enum Event {
     VoteGiven { node: NodeId },
     VoteTaken { node: NodeId },
     Renounced { old: NodeId, new: NodeId },
-    Rejoined,
+    SurveyEnded,
     Implausible { from: MemberId },
 }
 
@@ -87,7 +87,7 @@ impl fmt::Display for Event {
             Self::Implausible { from } => {
                 write!(f, "ignored a message from member {from} that is malformed or implausibly far ahead")
             }
-            Self::Rejoined => write!(f, "this disk is level with the other members; voting again"),
+            Self::SurveyEnded => write!(f, "this disk is level with the other members; voting again"),
         }
     }
 }

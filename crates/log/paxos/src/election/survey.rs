@@ -124,7 +124,7 @@ impl Core {
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.local.log))
         {
             self.end_survey();
-            self.local.emit(Event::Rejoined);
+            self.local.emit(Event::SurveyEnded);
         }
     }
 

@@ -18,7 +18,7 @@ use crate::{Config, Core, LeaseState, Output, Reason, Time};
 pub(super) enum Lease {
     Vacant,
     /// The epoch record names the local store, and is not chosen yet.
-    Promised,
+    Proposed,
     Held {
         until: Time,
     },
@@ -31,7 +31,7 @@ impl Lease {
         let until = match self {
             Self::Vacant => return LeaseState::Vacant,
             Self::Released => return LeaseState::Released,
-            Self::Promised => now + config.lease_validity(),
+            Self::Proposed => now + config.lease_validity(),
             Self::Held { until } => until,
         };
         LeaseState::Held(until.min(limit).saturating_sub(now))
@@ -100,7 +100,7 @@ impl Core {
             State::Leader(leader) if epoch == self.local.promised => match leader.lease {
                 Lease::Held { until } if now < until => Ok((leader, &mut self.local)),
                 Lease::Held { .. } | Lease::Released => Err(TurnedAway::LeaseLapsed),
-                Lease::Vacant | Lease::Promised => Err(TurnedAway::NotPrimary { primary: None }),
+                Lease::Vacant | Lease::Proposed => Err(TurnedAway::NotPrimary { primary: None }),
             },
             _ => Err(TurnedAway::NotPrimary { primary: self.local.primary(now).map(|(_, member)| member) }),
         }
@@ -128,7 +128,7 @@ impl Leader {
     /// Grants the lease once the epoch record is chosen, and ends it if it has not been renewed.
     pub(super) fn poll_lease(&mut self, local: &mut Local, now: Time) {
         match self.lease {
-            Lease::Promised if local.log.chosen() >= self.opened_at => {
+            Lease::Proposed if local.log.chosen() >= self.opened_at => {
                 assert_eq!(
                     local.log.tip(),
                     local.log.base().tip,
@@ -148,7 +148,7 @@ impl Leader {
         match self.lease {
             Lease::Vacant | Lease::Released => return,
             Lease::Held { .. } => local.out.push(Output::LeaseEnded { epoch: local.promised, reason }),
-            Lease::Promised => {}
+            Lease::Proposed => {}
         }
         self.lease = Lease::Released;
         self.send_heartbeats(local, now, Local::send);

@@ -63,7 +63,7 @@ impl Core {
             peers: Vec::new(),
             round: 0,
             read_requests: Vec::new(),
-            lease: if has_primary { Lease::Promised } else { Lease::Vacant },
+            lease: if has_primary { Lease::Proposed } else { Lease::Vacant },
             preferred: None,
             heartbeat_at: now,
             notice_at: None,
@@ -173,7 +173,7 @@ impl Leader {
         self.recently_chosen.rotate_left(1);
         local.retained.allow(self.allowed_retention(local, now), local.log.base().tip.position);
         self.send_heartbeats(local, now, Local::send_with_witnesses);
-        self.probe_for_loss(local);
+        self.check_for_loss(local);
         self.spare_full_disks(local, now);
     }
 

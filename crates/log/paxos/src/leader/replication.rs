@@ -90,7 +90,7 @@ impl Leader {
     }
 
     /// Sends an empty `Accept` to each follower that lags. It is rejected if an earlier one was lost.
-    pub(super) fn probe_for_loss(&mut self, local: &mut Local) {
+    pub(super) fn check_for_loss(&mut self, local: &mut Local) {
         let (from, epoch, chosen) = (local.own_witness(), local.promised, local.log.chosen());
         for peer in self.peers.iter_mut().filter(|peer| peer.matched < peer.sent && self.round > 1) {
             local.out.push(accept(from, epoch, chosen, peer, local.log.marker(peer.sent)));
