@@ -105,12 +105,12 @@ impl<E: Engine> Follower<'_, E> {
     async fn acquire(&self, attachment: &mut Attachment) -> Result<Lease, Interruption> {
         let (reporter, period) = (attachment.reporter(), attachment.period());
         let lease = tokio::select! {
-            Err(interruption) = self.stand_while_near(&reporter, period) => return Err(interruption),
+            Err(interruption) = self.catch_up_and_stand(&reporter, period) => return Err(interruption),
             granted = next_grant(attachment) => granted?,
         };
         self.may_stand.set(false);
         tokio::select! {
-            reached = self.reach(&lease, period) => reached.map(|()| lease),
+            reached = self.apply_up_to_grant(&lease, period) => reached.map(|()| lease),
             ended = lease_end(attachment) => {
                 tracing::warn!("lost the lease of epoch {} before catching up with it", lease.epoch());
                 Err(ended)
@@ -121,7 +121,7 @@ impl<E: Engine> Follower<'_, E> {
     /// Stands for primary whenever the store is less than about a lease period behind. The log measures lag
     /// in transactions, which says little about time when they are large, so a store that falls further
     /// behind withdraws by itself until it has caught up.
-    async fn stand_while_near(
+    async fn catch_up_and_stand(
         &self,
         reporter: &Reporter,
         period: Duration,
@@ -164,7 +164,7 @@ impl<E: Engine> Follower<'_, E> {
 
     /// Waits until everything before the lease's epoch is applied. The lease is renewed only while applying
     /// makes progress.
-    async fn reach(&self, lease: &Lease, period: Duration) -> Result<(), Interruption> {
+    async fn apply_up_to_grant(&self, lease: &Lease, period: Duration) -> Result<(), Interruption> {
         let mut renewed_at = None;
         loop {
             let applied = Some(self.engine.position());
