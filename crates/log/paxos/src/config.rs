@@ -11,7 +11,8 @@ pub type Time = Duration;
 /// How one core behaves. Members may differ in all of this and still agree.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Config {
-    /// The longest that writes may stop when the primary fails, election included.
+    /// The lease period: the longest that writes may stop when the primary fails, election included. So a
+    /// renewal is good for only about two thirds of it.
     pub lease: Duration,
     /// How many bytes of chosen entries stay in memory. A follower that needs older ones skips to a
     /// base.

@@ -23,7 +23,7 @@
 //! | [`Accept`], [`Ack`] | AppendEntries, and its reply | Paxos's phase 2 |
 //! | [`Heartbeat`] | an empty AppendEntries | It also carries the lease, and names the successor |
 //! | epoch record | a new leader's no-op | |
-//! | base | a snapshot's metadata | It holds no rows |
+//! | base | the commit index, with a snapshot's metadata as of there | It holds no rows |
 //!
 //! `docs/glossary.md` has the rest.
 //!
@@ -68,7 +68,7 @@
 //!
 //! The primary numbers and chains its transactions itself, and does not wait for one batch before it
 //! sends the next. The leader [takes a batch](Core::append) only from the primary of its own epoch,
-//! and only if it names the very transaction that the log ends with. That check is the fence against
+//! and only if it names the very transaction that the log ends with. That check shuts out
 //! a primary that was paused or cut off, and it makes a batch that is sent twice harmless.
 //!
 //! A follower takes entries only if it has the slot before them with the same epoch, and cuts off

@@ -82,7 +82,8 @@ impl Core {
         self.local.promised
     }
 
-    /// Everything chosen so far, summed up.
+    /// Everything chosen so far, summed up. It moves with each chosen entry: its slot is Raft's commit
+    /// index.
     pub fn base(&self) -> &Base {
         self.local.log.base()
     }

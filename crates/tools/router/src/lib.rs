@@ -7,6 +7,9 @@
 //!
 //! The router keeps no state and is trusted with nothing: the log refuses a deposed primary
 //! whatever the router believes. Run as many as you like.
+//!
+//! `route` hears from the log nodes who the primary is, `dial` reaches it, and `relay` carries one
+//! session.
 
 mod dial;
 mod relay;

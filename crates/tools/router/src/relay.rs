@@ -30,7 +30,7 @@ const MAX_HOLD: Duration = Duration::from_secs(8);
 /// A session on a deposed primary is closed once the store has been silent for the lease period divided
 /// by this. A store that is alive learns its commits' outcomes when the router learns of its successor,
 /// and answers at once. If the store is frozen, this wait adds to its clients' outage, so it must be a
-/// small part of the quarter of a lease period that a failover has to spare.
+/// small part of the third of a lease period that a failover has to spare.
 const GRACE_DIVISOR: u32 = 20;
 
 /// A session on a deposed primary is closed after this long even if answers still flow. It is the longest

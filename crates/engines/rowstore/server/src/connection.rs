@@ -121,6 +121,7 @@ impl Connection {
         let mut closing = pin!(self.session.closing());
         subscribe(closing.as_mut()).await;
         while !self.session.must_close() {
+            // The last request's answer, a commit's OK included, has only been buffered. It leaves here.
             self.session.rest();
             self.link.flush().await?;
             let Some(request) = self.next_request().await? else { break };

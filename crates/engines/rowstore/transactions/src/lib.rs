@@ -18,6 +18,9 @@
 //! Each folder imports only those before it: `data` (values, rows, keys, catalog), [`record`] (what
 //! goes into the log), `engine` (rows on disk), `chosen` (the store and its snapshots), `primary`
 //! (locks and sequencing), `txn` (what a session calls).
+//!
+//! In this crate *the engine* is the storage engine, RocksDB. To the runtime, the whole row store is an
+//! engine.
 
 mod chosen;
 mod data;

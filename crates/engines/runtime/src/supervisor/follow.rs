@@ -1,7 +1,13 @@
-//! Following the log: applying what is chosen, catching up, and standing for primary.
+//! A store's time as a replica, from catching up until it may take writes.
 //!
-//! The next batch is read only when the engine has taken the last, so a slow engine slows its subscription
-//! and no queue builds up here.
+//! [`until_granted`] runs three things side by side:
+//!
+//! - `apply_chosen` subscribes to the local log node, and applies each batch. The next is read only when
+//!   the engine has taken the last, so a slow engine slows its subscription and no queue builds up here.
+//! - `acquire` waits until the store has caught up, lets readers in, and offers it as the next primary.
+//!   If the log node then wins an election and grants it the lease, it waits until all earlier epochs are
+//!   applied.
+//! - `watch_for_force` ends both if `synod member force` has given up transactions that the rows hold.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -102,6 +108,7 @@ impl<E: Engine> Follower<'_, E> {
         }
     }
 
+    /// Returns a lease under which the store can take writes at once.
     async fn acquire(&self, attachment: &mut Attachment) -> Result<Lease, Interruption> {
         let (reporter, period) = (attachment.reporter(), attachment.period());
         let lease = tokio::select! {
@@ -118,9 +125,11 @@ impl<E: Engine> Follower<'_, E> {
         }
     }
 
-    /// Stands for primary whenever the store is less than about a lease period behind. The log measures lag
-    /// in transactions, which says little about time when they are large, so a store that falls further
-    /// behind withdraws by itself until it has caught up.
+    /// Turns a recovering store into a replica, once it has caught up.
+    ///
+    /// Then it stands for primary whenever the store is less than about a lease period behind. The log
+    /// measures lag in transactions, which says little about time when they are large, so a store that
+    /// falls further behind withdraws by itself until it has caught up.
     async fn catch_up_and_stand(
         &self,
         reporter: &Reporter,

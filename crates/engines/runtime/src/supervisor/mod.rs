@@ -150,6 +150,7 @@ impl<E: Engine> Supervisor<E> {
         }
         let lease = self.interruptible(follow::until_granted(self, carryover, &mut attachment)).await??;
         carryover.has_rejoined = false;
+        // A term as primary never just finishes, so `serve` returns what interrupted it.
         Err(primary::serve(self, carryover, attachment, lease).await)
     }
 

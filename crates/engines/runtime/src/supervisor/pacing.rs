@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use synod_types::Position;
 
-/// The backlog may be as old as the lease period divided by this. A failover has a quarter of the period for
-/// the election, the backlog and the clients together, and the backlog gets half of that.
+/// The backlog may be as old as the lease period divided by this. A failover has about a third of the
+/// period for the election, the backlog and the clients together, and the backlog gets about a third of
+/// that.
 const ALLOWED_SHARE: u32 = 8;
 
 /// How many marks are kept for one period. This bounds the queue, and sets how precisely a backlog's age is

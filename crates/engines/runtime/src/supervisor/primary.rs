@@ -2,8 +2,11 @@
 //!
 //! A batch is taken whenever the pipeline has room, so batches are as small as one transaction when the log
 //! keeps up, and grow by themselves when it does not. The same loop renews the lease, so no renewal goes out
-//! while it is stuck on the engine. However the term ends, every commit in flight is answered according to
-//! where the log closed the epoch, never from a guess.
+//! while it is stuck on the engine.
+//!
+//! However the term ends, [`serve`] deposes the engine, learns where the log closed the epoch, and
+//! settles the commits in flight by that. It never guesses: if it cannot learn it, their clients are told
+//! "unknown".
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -55,6 +58,7 @@ pub(super) async fn serve<E: Engine>(
     let chosen = pipeline.finish();
     tracing::info!("no longer primary of epoch {epoch}: {why}");
 
+    // If all that was sequenced is chosen, the epoch can only close there, and nobody need be asked.
     let closed = match chosen == term.sequenced() {
         true => Some(chosen),
         false => learn_closing(supervisor, carryover, epoch, period).await,
@@ -75,6 +79,7 @@ async fn learn_closing<E: Engine>(
     period: Duration,
 ) -> Option<Position> {
     let give_up = async {
+        // This returns only when the store is told to stop, or fails.
         let _ = supervisor.interruptible(std::future::pending::<()>()).await;
         sleep(period).await;
     };
@@ -184,6 +189,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         self.supervisor.counters.batch_size.observe(count);
     }
 
+    /// Renews the lease, unless the watchdog finds that the term must end.
     fn tick(&mut self) -> Option<Ending> {
         let observation = Observation {
             at: Instant::now(),
@@ -229,6 +235,8 @@ impl<'a, E: Engine> Pipeline<'a, E> {
                 tracing::info!("a batch was turned away: {reason}");
                 return Ok(Some(Ending::Forced("the log takes no more appends")));
             }
+            // `Closed` has the epoch's last position, but comes only if the local log node lives to hear
+            // it. So `serve` asks every log node instead.
             Event::LeaseEnded { .. } | Event::Closed { .. } => {
                 return Ok(Some(Ending::Forced("the lease ended")));
             }

@@ -1,4 +1,8 @@
-//! Rejoining: the first thing that a store does after a start, and after each term as primary.
+//! Rejoining: cutting from the binlog what this store sequenced as primary and the log never chose. It is
+//! the first thing that a store does after a start, and after each term as primary.
+//!
+//! The rows need no undo, because they hold only what is chosen. A term's waiting clients have been
+//! answered by then, in `primary`, which asks [`closed_at`] the same question.
 
 use synod_client::{Client, Error};
 use synod_types::{Epoch, Position};

@@ -1,7 +1,8 @@
 //! The store that is attached to this log node: its reports, its lease, and what it has been told.
 //!
 //! This is where a commit's answer starts back: `bring_up_to_date` tells the primary how far its
-//! transactions are chosen, and, after a failover, where its epoch was closed.
+//! transactions are chosen, and, after a failover, where its epoch was closed. (The runtime does not
+//! wait for the latter. It asks all log nodes, in case this one is what failed.)
 //!
 //! A lease belongs to one attachment. A store that attaches later is another run, so it can neither
 //! renew nor append in an earlier one's epoch, even if it knows the number.

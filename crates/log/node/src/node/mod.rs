@@ -1,4 +1,5 @@
-//! The state that the loop thread owns, and the one place where the core is polled.
+//! The state that the loop thread owns. `shared` has the loop itself, `outputs` what it does at each
+//! turn, and `attached_store` what it tells the local store.
 
 mod attached_store;
 mod outputs;

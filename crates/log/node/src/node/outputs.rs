@@ -55,6 +55,7 @@ impl Node {
                     meters.dropped.inc();
                 }
             }
+            // The store and the subscribers are not told entry by entry, but once, at the end of `poll`.
             Output::Chosen(entry) => {
                 if let Some(batch) = entry.batch() {
                     meters.batch.observe(batch.count());

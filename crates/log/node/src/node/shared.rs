@@ -1,4 +1,7 @@
-//! How tasks share the node. They all run on one thread, so this takes no lock.
+//! The node's main loop, [`Shared::drive`], and how tasks share the node with it.
+//!
+//! A task changes the node through [`Shared::update`], which wakes the loop to poll the core. They all
+//! run on one thread, so this takes no lock.
 
 use std::cell::RefCell;
 use std::ops::Deref;

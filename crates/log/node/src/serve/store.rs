@@ -1,5 +1,8 @@
-//! The local store's two connections. When either ends, so does the attachment, and with it the
-//! lease: a store that has died is replaced at once, not after the lease has run out.
+//! The local store's two connections: [`attach`] serves the one for reports, renewals and the node's
+//! answers, and [`append`] the one for batches. A batch goes from here to the core's append check.
+//!
+//! When either ends, so does the attachment, and with it the lease: a store that has died is replaced at
+//! once, not after the lease has run out.
 
 use std::time::Duration;
 
@@ -16,8 +19,8 @@ use crate::node::{AttachedStore, Node, Shared};
 /// connection may still be on its way.
 const WAIT_FOR_DETACH: Duration = Duration::from_millis(200);
 
-/// How often to retry a batch while the log is overloaded. A choice wakes the retry at once, but a sync
-/// can make room too, and nothing signals that.
+/// How often to retry a batch while the log is overloaded. It is also retried whenever an entry is
+/// chosen, but a sync can make room too, and nothing signals that.
 const RETRY_OVERLOADED: Duration = Duration::from_millis(1);
 
 pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Connection) -> Result<(), Error> {

@@ -6,6 +6,9 @@
 //!
 //! A candidate promises its own epoch last, when the others have. So a candidacy that fails
 //! leaves it free to go on following, and does not force a new election on a healthy leader.
+//!
+//! `timer` says when to stand, `voter` is the other side of each step, and the election ends in
+//! [`Core::open_epoch`].
 
 mod adoption;
 mod force;

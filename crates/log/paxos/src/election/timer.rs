@@ -44,7 +44,8 @@ impl ElectionTimer {
 impl Core {
     /// When this node will stand unless something changes, and whether for a vacant epoch.
     pub(crate) fn stands_at(&self, now: Time) -> Option<(Time, bool)> {
-        // A disk with writes outstanding may be stuck, and its node would then only hold up the
+        // A leader stands too, if its epoch has no primary, or none any more: a new lease takes a new
+        // epoch. A disk with writes outstanding may be stuck, and its node would then only hold up the
         // election.
         let is_free = matches!(self.state, State::Follower | State::Leader(_)) && self.local.disk.is_idle();
         if !is_free || self.local.log.membership().get(self.local.member()).is_none() {

@@ -1,7 +1,7 @@
 //! The append check: the gate between a primary and the log.
 //!
 //! A batch gets in only from the primary of this leader's epoch, while its lease lasts, and only if it
-//! follows the log's last transaction. This fences off a deposed primary, and makes resending harmless.
+//! follows the log's last transaction. This shuts out a deposed primary, and makes resending harmless.
 
 use synod_types::planted::{self, Bug};
 use synod_types::{Batch, Record, TurnedAway};
@@ -12,7 +12,8 @@ impl Core {
     /// Offers the log a batch from the local store.
     ///
     /// `Ok` means that all of it is now in the leader's log, once, whether this send or an earlier
-    /// one put it there. It is committed when [`Output::Chosen`](crate::Output::Chosen) says so.
+    /// one put it there. The next poll writes it and sends it. It is committed once the chosen prefix,
+    /// [`base`](Self::base), covers it.
     pub fn append(&mut self, now: Time, batch: Batch) -> Result<(), TurnedAway> {
         // The lease comes first: a deposed primary may well name the right previous transaction.
         let (_, local) = self.check_lease(now, batch.epoch())?;

@@ -3,6 +3,9 @@
 //! The epoch record says who the primary is; the lease says whether it still is. It is renewed by
 //! the store, not by the log node, so a frozen store loses it though its log node lives. It is
 //! never written down and never revived: a store that wants it back needs a new epoch.
+//!
+//! A leader whose lease has ended goes on leading. It still replicates what was appended, and its
+//! heartbeats say that the lease is over, until a higher epoch preempts it or it stands again itself.
 
 use std::cmp::Reverse;
 
@@ -22,6 +25,7 @@ pub(super) enum Lease {
     Held {
         until: Time,
     },
+    /// It is over, whether it was given up or ran out.
     Released,
 }
 

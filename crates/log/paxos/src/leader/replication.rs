@@ -3,6 +3,9 @@
 //! Entries go out as soon as they are in the leader's memory, without waiting for its own disk or
 //! for earlier ones to be acknowledged. Nothing is resent on a timer. Instead each heartbeat asks
 //! a follower that lags whether it has the last entry sent, and only a "no" makes the leader back up.
+//!
+//! Followers learn what is chosen from the next `Accept` or heartbeat. If there are no entries to carry
+//! the news, an empty `Accept` follows after [`notice_delay`](crate::Config::notice_delay).
 
 use synod_types::planted::{self, Bug};
 use synod_types::{Entry, Epoch, Slot, Witness};
@@ -13,6 +16,7 @@ use crate::local::Local;
 use crate::{Accept, Ack, Envelope, LogSlice, MatchHint, Message, Output, Time, quorum};
 
 impl Leader {
+    /// Only notes how far the follower has got. [`Self::advance_chosen`] counts, at the next poll.
     pub(crate) fn handle_ack(&mut self, local: &Local, now: Time, from: Witness, ack: Ack) {
         let live_until = now + local.config.liveness_timeout();
         if ack.matched.max(ack.accepted) <= local.log.end()

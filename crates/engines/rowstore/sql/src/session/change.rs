@@ -17,6 +17,7 @@ use crate::{Done, Sink, Value, plan};
 const MAX_AHEAD: usize = 16;
 
 impl Session {
+    /// Runs an `INSERT`, `UPDATE` or `DELETE`. In autocommit mode it also commits it, before it answers.
     pub(super) async fn change(
         &mut self,
         change: &ast::Change<'_>,

@@ -2,6 +2,11 @@
 //!
 //! A session belongs to the role that its member had at login, for good. When that role ends, the session
 //! still gives a true answer or an error to each request that it is handed, and asks to be closed.
+//!
+//! A text query enters at [`Session::query`]. `run_all` parses it, `run_each` and `run` put each
+//! statement under the session's limits, and `dispatch` hands it on: a write to `change`, a read to
+//! `select`, and `BEGIN` or `COMMIT` to `transaction`. Answers go into a [`Sink`], which the server
+//! sends.
 
 mod change;
 mod failure;
@@ -341,8 +346,9 @@ impl Session {
         async move { admission.ended().await }
     }
 
-    /// Resolves when a lookup aborts this session's transaction. Wait for it while the client is
-    /// idle, so that the transaction's locks go at once. It costs nothing if no ID was asked for.
+    /// Resolves when somebody's `synod_txn_status()` aborts this session's transaction. Wait for it while
+    /// the client is idle, so that the transaction's locks go at once. It costs nothing if no ID was
+    /// asked for.
     pub fn fenced(&self) -> impl Future<Output = ()> + Send {
         let reservation = self.reservation.as_ref();
         async move {

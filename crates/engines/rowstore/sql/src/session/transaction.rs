@@ -1,5 +1,8 @@
 //! When transactions begin and end, and which of them an ID belongs to.
 //!
+//! `COMMIT` and a write in autocommit mode both end in [`Session::commit_open`]. That is where the
+//! session waits while the log chooses its transaction.
+//!
 //! An ID that the client has seen names exactly one transaction. It is spent when that transaction
 //! ends, however it ends, so a retry never commits under the ID of the attempt that failed.
 
@@ -120,6 +123,7 @@ impl Session {
         }
     }
 
+    /// Sequences `open`, and returns its position once the client may be told that it has committed.
     pub(super) async fn commit_open(&mut self, mut open: Open) -> Result<Position> {
         let snapshot = open.txn.snapshot_position().filter(|_| !open.locked);
         open.txn.set_outcome_timeout(self.variables.wait);

@@ -250,6 +250,7 @@ impl SequencerGuard<'_> {
         Ok((tip.id, tip.position))
     }
 
+    /// Unlocks the sequencer, and wakes [`PrimaryTerm::next_batch`] if that is waiting.
     fn finish(mut self) {
         let awaited = std::mem::take(&mut self.sequencer.awaited);
         drop(self.sequencer);

@@ -2,6 +2,11 @@
 //!
 //! Nothing is awaited between sequencing and releasing. So a commit that is cancelled has either done
 //! nothing or done both, and then only the log decides its outcome.
+//!
+//! Nothing here calls the log. Sequencing adds the change record to the open batch, and wakes the runtime
+//! in [`PrimaryTerm::next_batch`](crate::PrimaryTerm::next_batch). The session sleeps in
+//! [`Commit::chosen`] until the runtime comes back with
+//! [`PrimaryTerm::chosen`](crate::PrimaryTerm::chosen).
 
 use std::time::Duration;
 
@@ -83,6 +88,7 @@ impl Transaction {
         self.unlock_and_conclude(sequenced, reservation).await
     }
 
+    /// Releases the row locks. If the transaction was sequenced, the next holder of each sees its writes.
     async fn unlock_and_conclude(
         &mut self,
         sequenced: Result<(TxnId, Position)>,

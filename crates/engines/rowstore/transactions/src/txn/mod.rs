@@ -83,7 +83,8 @@ impl Transaction {
         self.rests_on
     }
 
-    /// Waits until all that it has seen is chosen.
+    /// Waits until the transactions whose unchosen rows it has seen are chosen: see
+    /// [`rests_on`](Self::rests_on).
     pub async fn wait_for_dependencies(&self) -> Result<()> {
         match &self.mode {
             TxnMode::Reader(_) => Ok(()),
