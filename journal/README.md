@@ -70,6 +70,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [fault-harness](fault-harness.md): checking the promises from outside
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
+- [walk-through](walk-through.md): where a first reader got lost, and what was changed
 - [fuzzing](fuzzing.md): four targets, and what they leave out
 
 ## Bugs, and how each was found
