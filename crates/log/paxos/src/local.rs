@@ -2,7 +2,9 @@
 //!
 //! It is apart from the role's own state so that both can be borrowed at once. The leader's steps are
 //! methods of `Leader` that take a [`Local`], so they cannot run on a node that does not lead, and
-//! cannot change the node's role.
+//! cannot change the node's role. A `Candidate`'s steps are written the same way.
+
+use std::collections::BTreeSet;
 
 use synod_types::{Durable, Epoch, Headroom, MemberId, Slot, Witness, Write};
 
@@ -64,6 +66,14 @@ impl Local {
         let witnesses = self.witnesses.for_peer(to, self.log.membership());
         let envelope = Envelope { from: self.own_witness(), witnesses, message };
         self.out.push(Output::Send { to, envelope });
+    }
+
+    /// Sends `message`, with witnesses, to each of `recipients` but this node itself.
+    pub fn broadcast(&mut self, mut recipients: BTreeSet<MemberId>, message: &Message) {
+        recipients.remove(&self.member());
+        for to in recipients {
+            self.send_with_witnesses(to, message.clone());
+        }
     }
 
     pub fn emit(&mut self, event: Event) {

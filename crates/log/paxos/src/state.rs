@@ -121,13 +121,15 @@ impl Core {
             }
             Message::Prepare { epoch, vacant, forced: true } => self.handle_prepare(now, from, epoch, vacant),
             Message::Promise { epoch, nonce, summary } if nonce == my_nonce => {
-                self.handle_promise(from, epoch, summary);
+                self.if_candidate(|candidate, _| candidate.handle_promise(from, epoch, summary));
             }
             // Every message below is a vote of some kind or leads to one, so a disk that may be old
             // ignores it.
             _ if !self.verified => self.survey_stranger(peer),
             Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
-            Message::ProbeGranted { summary } => self.handle_probe_granted(from, summary),
+            Message::ProbeGranted { summary } => {
+                self.if_candidate(|candidate, _| candidate.handle_probe_granted(from, summary));
+            }
             Message::Prepare { epoch, vacant, .. } => self.handle_prepare(now, from, epoch, vacant),
             Message::Accept(accept) => self.handle_accept(now, peer, accept),
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(now, peer, heartbeat),

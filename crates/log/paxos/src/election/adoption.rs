@@ -6,9 +6,10 @@
 
 use synod_types::{Epoch, MemberId, Slot, Witness};
 
+use super::Survey;
 use super::tally::Count;
-use super::{Candidate, Phase, Survey};
 use crate::follower::Mismatch;
+use crate::local::Local;
 use crate::log::Log;
 use crate::state::State;
 use crate::{Core, Halt, LogSlice, MatchHint, Message, Output, Time};
@@ -21,27 +22,26 @@ pub(crate) struct Adoption {
 }
 
 impl Adoption {
+    /// Begins to adopt the highest log of `count`, under the current promise.
+    pub(super) fn start(local: &mut Local, count: &Count) -> Self {
+        let adoption = Self { source: count.holder.member, height: count.best.height(), matched: Slot(0) };
+        adoption.fetch_next(local);
+        adoption
+    }
+
+    fn fetch_next(&self, local: &mut Local) {
+        if !self.is_done(&local.log) {
+            let hint = local.log.match_hint(self.matched);
+            local.send(self.source, Message::Fetch { epoch: local.promised, hint });
+        }
+    }
+
     pub fn is_done(&self, log: &Log) -> bool {
         log.height() >= self.height
     }
 }
 
 impl Core {
-    /// Begins to adopt the highest log of `count`, under the current promise.
-    pub(super) fn adopt(&mut self, count: &Count) -> Adoption {
-        let adoption =
-            Adoption { source: count.holder.member, height: count.best.height(), matched: Slot(0) };
-        self.fetch_next(&adoption);
-        adoption
-    }
-
-    fn fetch_next(&mut self, adoption: &Adoption) {
-        if !adoption.is_done(&self.local.log) {
-            let hint = self.local.log.match_hint(adoption.matched);
-            self.local.send(adoption.source, Message::Fetch { epoch: self.local.promised, hint });
-        }
-    }
-
     pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, hint: MatchHint) {
         // After a higher promise this may no longer be the log that was described.
         if self.local.promised <= epoch {
@@ -66,7 +66,7 @@ impl Core {
         };
         if matched > adoption.matched {
             adoption.matched = matched;
-            self.fetch_next(&adoption);
+            adoption.fetch_next(&mut self.local);
             let extended = now + self.local.config.lease;
             if let Some((current, gives_up_at)) = self.adoption() {
                 (*current, *gives_up_at) = (adoption, extended);
@@ -77,8 +77,8 @@ impl Core {
     /// The adoption under way, if any, and its deadline.
     fn adoption(&mut self) -> Option<(&mut Adoption, &mut Time)> {
         match &mut self.state {
-            State::Candidate(Candidate { phase: Phase::Adopting(adoption), gives_up_at, .. })
-            | State::Surveying(Survey::Adopting { adoption, gives_up_at }) => Some((adoption, gives_up_at)),
+            State::Candidate(candidate) => candidate.adoption(),
+            State::Surveying(Survey::Adopting { adoption, gives_up_at }) => Some((adoption, gives_up_at)),
             _ => None,
         }
     }

@@ -7,68 +7,25 @@
 //! A candidate promises its own epoch last, when the others have. So a candidacy that fails
 //! leaves it free to go on following, and does not force a new election on a healthy leader.
 //!
-//! `timer` says when to stand, `voter` is the other side of each step, and the election ends in
-//! [`Core::open_epoch`].
+//! `timer` says when to stand, `candidate` has the three phases, and `voter` is the other side of each. This
+//! file makes the transitions between the phases, and the election ends in [`Core::open_epoch`].
 
 mod adoption;
+mod candidate;
 mod force;
 mod survey;
 mod tally;
 mod timer;
 mod voter;
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
-use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Witness};
-
-use self::adoption::Adoption;
+pub(crate) use self::candidate::Candidate;
+use self::candidate::{Forced, Transition};
 pub(crate) use self::survey::Survey;
 use self::tally::Tally;
 pub(crate) use self::timer::ElectionTimer;
-use crate::leader_lease::LeaderLease;
+use crate::local::Local;
 use crate::state::State;
-use crate::{Core, Event, LogSummary, Message, Reason, Time};
-
-/// An operator's order to go on without a majority.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Forced {
-    /// They replace the log's voters.
-    voters: Vec<NodeId>,
-    since_1970: Duration,
-}
-
-/// The state of one attempt to become the leader.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Candidate {
-    /// The local store is not ready, so the epoch will have no primary.
-    vacant: bool,
-    forced: Option<Forced>,
-    gives_up_at: Time,
-    phase: Phase,
-}
-
-/// The steps of an election, in order.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Phase {
-    Probing { granted: Tally, resend_at: Time },
-    Preparing { epoch: Epoch, promises: Tally },
-    Adopting(Adoption),
-}
-
-impl Candidate {
-    pub fn deadline(&self) -> Time {
-        match self.phase {
-            Phase::Probing { resend_at, .. } => resend_at.min(self.gives_up_at),
-            _ => self.gives_up_at,
-        }
-    }
-
-    /// Whether a leader has turned up that makes this candidacy pointless.
-    pub fn is_needless(&self, now: Time, leader_lease: &LeaderLease) -> bool {
-        now < leader_lease.expires_at(self.vacant)
-    }
-}
+use crate::{Core, Reason, Time};
 
 impl Core {
     /// Stands at once, without waiting for the election timer or probing. Voters still honour a live
@@ -78,14 +35,15 @@ impl Core {
         self.prepare(now, vacant, None);
     }
 
+    /// Takes an election as far as it can go now. A sole voter goes through several phases in one call.
     pub(crate) fn poll_election(&mut self, now: Time) {
-        if matches!(&self.state, State::Candidate(candidate) if now >= candidate.gives_up_at) {
+        if self.candidate().is_some_and(|candidate| candidate.has_timed_out(now)) {
             self.step_down(now, Reason::Released);
             self.poll_survey(now);
         }
         self.poll_election_timer(now);
-        self.poll_preparing(now);
-        self.poll_adopting(now);
+        self.poll_phase(now, Candidate::poll_preparing);
+        self.poll_phase(now, Candidate::poll_adopting);
     }
 
     /// Starts probing if this node's time to stand has come.
@@ -94,53 +52,41 @@ impl Core {
             && now >= at
         {
             self.step_down(now, Reason::Released);
-            let phase = Phase::Probing { granted: Tally::default(), resend_at: now };
-            // A granted probe binds nobody, so the answers are thrown away after a while and asked for
-            // again.
-            let gives_up_at = now + self.local.config.liveness_timeout();
-            self.state = State::Candidate(Candidate { vacant, forced: None, gives_up_at, phase });
+            self.state = State::Candidate(Candidate::probe(&self.local, now, vacant));
         }
-        self.poll_probing(now);
+        self.poll_phase(now, Candidate::poll_probing);
     }
 
-    /// Goes on to prepare once a majority has granted the probe, and otherwise sends it again when due.
-    fn poll_probing(&mut self, now: Time) {
-        let State::Candidate(Candidate { vacant, phase: Phase::Probing { granted, resend_at }, .. }) =
-            &mut self.state
-        else {
-            return;
-        };
-        let (vacant, resend) = (*vacant, now >= *resend_at);
-        if resend {
-            *resend_at = now + self.local.config.resend_interval();
-        }
-        let count = granted.count(self.local.me.node, self.local.log.summary(), &self.local.witnesses);
-        if count.elects() {
-            if vacant || self.local.store_is_ready(now, count.best.chosen) {
-                self.prepare(now, vacant, None);
-            } else {
-                // The others have shown how far behind this store is. One of them will do better.
+    /// Polls one phase, if this node is a candidate, and makes the transition that ends it.
+    fn poll_phase(&mut self, now: Time, poll: fn(&mut Candidate, &mut Local, Time) -> Option<Transition>) {
+        let State::Candidate(candidate) = &mut self.state else { return };
+        let Some(transition) = poll(candidate, &mut self.local, now) else { return };
+        match transition {
+            Transition::Prepare { vacant } => self.prepare(now, vacant, None),
+            Transition::Defer { chosen } => {
                 self.state = State::Follower;
-                self.election_timer.defer(count.best.chosen, now + self.local.config.stagger());
+                self.election_timer.defer(chosen, now + self.local.config.stagger());
             }
-        } else if resend {
-            let recipients = granted.recipients(self.local.log.membership());
-            self.broadcast(recipients, &Message::Probe { vacant });
+            Transition::Adopt { epoch, count } => {
+                assert!(epoch > self.local.promised, "any higher promise ends a candidacy");
+                self.promise(now, epoch);
+                self.if_candidate(|candidate, local| candidate.adopt(local, now, &count));
+            }
+            Transition::Lead { has_primary, forced } => {
+                self.open_epoch(now, has_primary, forced);
+                self.end_survey();
+            }
         }
     }
 
     /// Picks an epoch above all that this node has seen, and asks for promises.
     fn prepare(&mut self, now: Time, vacant: bool, forced: Option<Forced>) {
-        let own = self.local.log.membership();
-        let mut recipients = match &self.state {
-            State::Candidate(Candidate { phase: Phase::Probing { granted, .. }, .. }) => {
-                granted.recipients(own)
-            }
-            _ => Tally::default().recipients(own),
-        };
         if !self.local.disk.has_synced(self.identity_saved) || !(self.verified || forced.is_some()) {
             return;
         }
+        // The answers to a probe may have named members that this node's own log does not.
+        let granted = self.candidate().and_then(Candidate::granted);
+        let mut recipients = granted.unwrap_or(&Tally::default()).recipients(self.local.log.membership());
         self.step_down(now, Reason::Released);
         let highest = self.local.promised.max(self.election_timer.highest_seen);
         let mut epoch = highest.next_for(self.local.member());
@@ -151,79 +97,19 @@ impl Core {
             gives_up_at += self.local.config.lease;
         }
         self.election_timer.highest_seen = epoch;
-        self.local.emit(Event::Standing { epoch, vacant });
-        self.broadcast(recipients, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
-        let phase = Phase::Preparing { epoch, promises: Tally::default() };
-        self.state = State::Candidate(Candidate { vacant, forced, gives_up_at, phase });
+        let candidate = Candidate::prepare(&mut self.local, epoch, vacant, forced, recipients, gives_up_at);
+        self.state = State::Candidate(candidate);
     }
 
-    /// Once a majority has promised, makes this node's own promise and starts to adopt the highest log.
-    fn poll_preparing(&mut self, now: Time) {
-        let State::Candidate(Candidate { forced, phase: Phase::Preparing { epoch, promises }, .. }) =
-            &self.state
-        else {
-            return;
-        };
-        // This node's own promise is counted here and made below, with no step between.
-        let count = promises.count(self.local.me.node, self.local.log.summary(), &self.local.witnesses);
-        if !forced.as_ref().map_or_else(|| count.elects(), |forced| count.includes(&forced.voters)) {
-            return;
-        }
-        let epoch = *epoch;
-        assert!(epoch > self.local.promised, "any higher promise ends a candidacy");
-        self.promise(now, epoch);
-        let adoption = self.adopt(&count);
+    /// The candidate's state, if this node is a candidate.
+    fn candidate(&self) -> Option<&Candidate> {
+        if let State::Candidate(candidate) = &self.state { Some(candidate) } else { None }
+    }
+
+    /// Takes a step that only a candidate takes. In any other role it does nothing.
+    pub(crate) fn if_candidate(&mut self, step: impl FnOnce(&mut Candidate, &mut Local)) {
         if let State::Candidate(candidate) = &mut self.state {
-            candidate.phase = Phase::Adopting(adoption);
-            candidate.gives_up_at = now + self.local.config.lease;
+            step(candidate, &mut self.local);
         }
     }
-
-    /// Opens the epoch once this node has the highest log.
-    fn poll_adopting(&mut self, now: Time) {
-        let State::Candidate(Candidate { vacant, forced, phase: Phase::Adopting(adoption), .. }) =
-            &self.state
-        else {
-            return;
-        };
-        // Its own promise was part of the majority, so that too must survive a crash.
-        if !adoption.is_done(&self.local.log) || self.local.disk.durable().promised != self.local.promised {
-            return;
-        }
-        let forced =
-            forced.as_ref().map(|forced| with_only_voters(self.local.log.membership(), &forced.voters));
-        let has_primary =
-            !vacant && self.local.store.progress(now).is_ready(self.local.log.base().tip.position, u64::MAX);
-        self.open_epoch(now, has_primary, forced);
-        self.end_survey();
-    }
-
-    pub(crate) fn handle_probe_granted(&mut self, from: Witness, summary: LogSummary) {
-        if let State::Candidate(Candidate { phase: Phase::Probing { granted, .. }, .. }) = &mut self.state {
-            granted.add(from, summary);
-        }
-    }
-
-    pub(crate) fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: LogSummary) {
-        if let State::Candidate(Candidate { phase: Phase::Preparing { epoch, promises }, .. }) =
-            &mut self.state
-            && *epoch == promised
-        {
-            promises.add(from, summary);
-        }
-    }
-
-    fn broadcast(&mut self, mut recipients: BTreeSet<MemberId>, message: &Message) {
-        recipients.remove(&self.local.member());
-        for to in recipients {
-            self.local.send_with_witnesses(to, message.clone());
-        }
-    }
-}
-
-fn with_only_voters(membership: &Membership, voters: &[NodeId]) -> Membership {
-    let vote = |id: MemberId| voters.iter().find(|voter| voter.member == id).map(|voter| voter.incarnation);
-    membership.members().iter().fold(membership.clone(), |forced, member| {
-        forced.with(Member { vote: vote(member.id), ..member.clone() })
-    })
 }

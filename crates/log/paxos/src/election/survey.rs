@@ -105,18 +105,19 @@ impl Core {
         if let State::Surveying(Survey::Collecting { answers, unverified, promised, resend_at }) =
             &mut self.state
         {
-            let count = answers.count(self.local.me.node, self.local.log.summary(), &self.local.witnesses);
+            let count = answers.count(&self.local);
             if count.covers_the_others(unverified) {
                 let highest = *promised;
                 if highest > self.local.promised {
                     self.promise(now, highest);
                 }
-                let (adoption, gives_up_at) = (self.adopt(&count), now + self.local.config.lease);
+                let (adoption, gives_up_at) =
+                    (Adoption::start(&mut self.local, &count), now + self.local.config.lease);
                 self.state = State::Surveying(Survey::Adopting { adoption, gives_up_at });
             } else if now >= *resend_at {
                 *resend_at = now + self.local.config.heartbeat();
                 let recipients = answers.recipients(self.local.log.membership());
-                self.broadcast(recipients, &Message::Survey);
+                self.local.broadcast(recipients, &Message::Survey);
             }
         }
         // The adopted entries need not be synced yet, because every vote waits for all writes before
@@ -143,10 +144,6 @@ impl Core {
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
         let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };
-        Some(
-            answers
-                .count(self.local.me.node, self.local.log.summary(), &self.local.witnesses)
-                .silent_voters(),
-        )
+        Some(answers.count(&self.local).silent_voters())
     }
 }

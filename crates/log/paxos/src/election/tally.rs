@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use synod_types::{MemberId, Membership, NodeId, Witness};
 
-use crate::witness::Witnesses;
+use crate::local::Local;
 use crate::{LogSummary, quorum};
 
 /// The latest answer of each member that gave one, in order of member.
@@ -40,9 +40,10 @@ impl Tally {
 
     /// Counts the answers. Witnesses are consulted only now, because a later answer may show that an
     /// earlier one came from an old disk.
-    pub fn count(&self, me: NodeId, mine: LogSummary, witnesses: &Witnesses) -> Count {
-        let mut count = Count { me, others: Vec::new(), holder: me, best: mine };
-        for (from, summary) in self.0.iter().filter(|(from, _)| witnesses.trusts(from)) {
+    pub fn count(&self, local: &Local) -> Count {
+        let me = local.me.node;
+        let mut count = Count { me, others: Vec::new(), holder: me, best: local.log.summary() };
+        for (from, summary) in self.0.iter().filter(|(from, _)| local.witnesses.trusts(from)) {
             count.others.push(from.node);
             if summary.height() > count.best.height() {
                 (count.holder, count.best) = (from.node, summary.clone());

@@ -5,14 +5,12 @@
 
 use synod_types::{Epoch, MemberId, Witness};
 
-use super::{Candidate, Phase};
-use crate::state::State;
+use super::Candidate;
 use crate::{Core, Message, Reason, Time};
 
 impl Core {
     pub(crate) fn handle_probe(&mut self, now: Time, candidate: MemberId, vacant: bool) {
-        let is_about_to_lead =
-            matches!(self.state, State::Candidate(Candidate { phase: Phase::Adopting(_), .. }));
+        let is_about_to_lead = self.candidate().is_some_and(Candidate::is_adopting);
         if !is_about_to_lead && !self.local.leader_lease.blocks(now, candidate, vacant) {
             self.local
                 .send_with_witnesses(candidate, Message::ProbeGranted { summary: self.local.log.summary() });
@@ -22,10 +20,7 @@ impl Core {
     pub(crate) fn handle_prepare(&mut self, now: Time, from: Witness, epoch: Epoch, vacant: bool) {
         let candidate = from.node.member;
         // If two candidates prepare at once, the one with the higher epoch ignores the other.
-        let own = match self.state {
-            State::Candidate(Candidate { phase: Phase::Preparing { epoch, .. }, .. }) => epoch,
-            _ => self.local.promised,
-        };
+        let own = self.candidate().and_then(Candidate::preparing).unwrap_or(self.local.promised);
         // An epoch is promised once only, so it is won once only, even by a proposer that has
         // lost its disk and thinks of the same number again.
         if epoch <= own

@@ -1,0 +1,187 @@
+//! One attempt to become the leader, which goes through three phases: probing, preparing and adopting.
+//!
+//! A [`Candidate`] sends messages and counts the answers. It cannot change the node's role or its promise.
+//! When a phase is over, it returns a [`Transition`] for the core to make.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Position, Witness};
+
+use super::adoption::Adoption;
+use super::tally::{Count, Tally};
+use crate::leader_lease::LeaderLease;
+use crate::local::Local;
+use crate::{Event, LogSummary, Message, Time};
+
+/// An operator's order to go on without a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Forced {
+    /// These replace the log's voters.
+    pub voters: Vec<NodeId>,
+    pub since_1970: Duration,
+}
+
+/// The state of one attempt to become the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Candidate {
+    /// The local store is not ready, so the epoch will have no primary.
+    vacant: bool,
+    forced: Option<Forced>,
+    gives_up_at: Time,
+    phase: Phase,
+}
+
+/// The steps of an election, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Probing { granted: Tally, resend_at: Time },
+    Preparing { epoch: Epoch, promises: Tally },
+    Adopting(Adoption),
+}
+
+/// What the core must do now that a phase is over.
+pub(super) enum Transition {
+    /// A majority has granted the probe, so pick an epoch and ask for promises.
+    Prepare { vacant: bool },
+    /// The probe has shown that the local store is far behind `chosen`, so let another member stand.
+    Defer { chosen: Position },
+    /// A majority has promised `epoch`, so promise it too and adopt the highest log of `count`.
+    Adopt { epoch: Epoch, count: Count },
+    /// This node has the highest log, so open the epoch, with the `forced` membership if there is one.
+    Lead { has_primary: bool, forced: Option<Membership> },
+}
+
+impl Candidate {
+    /// Begins with a probe, which the first poll sends.
+    pub(super) fn probe(local: &Local, now: Time, vacant: bool) -> Self {
+        let phase = Phase::Probing { granted: Tally::default(), resend_at: now };
+        // A granted probe binds nobody, so the answers are thrown away after a while and asked for again.
+        Self { vacant, forced: None, gives_up_at: now + local.config.liveness_timeout(), phase }
+    }
+
+    /// Begins by asking `recipients` to promise `epoch`.
+    pub(super) fn prepare(
+        local: &mut Local,
+        epoch: Epoch,
+        vacant: bool,
+        forced: Option<Forced>,
+        recipients: BTreeSet<MemberId>,
+        gives_up_at: Time,
+    ) -> Self {
+        local.emit(Event::Standing { epoch, vacant });
+        local.broadcast(recipients, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
+        Self { vacant, forced, gives_up_at, phase: Phase::Preparing { epoch, promises: Tally::default() } }
+    }
+
+    pub fn handle_probe_granted(&mut self, from: Witness, summary: LogSummary) {
+        if let Phase::Probing { granted, .. } = &mut self.phase {
+            granted.add(from, summary);
+        }
+    }
+
+    /// Ends the probe once a majority has granted it, and otherwise sends it again when that is due.
+    pub(super) fn poll_probing(&mut self, local: &mut Local, now: Time) -> Option<Transition> {
+        let Phase::Probing { granted, resend_at } = &mut self.phase else { return None };
+        let resend = now >= *resend_at;
+        if resend {
+            *resend_at = now + local.config.resend_interval();
+        }
+        let count = granted.count(local);
+        if count.elects() {
+            return Some(match self.vacant || local.store_is_ready(now, count.best.chosen) {
+                true => Transition::Prepare { vacant: self.vacant },
+                false => Transition::Defer { chosen: count.best.chosen },
+            });
+        }
+        if resend {
+            let recipients = granted.recipients(local.log.membership());
+            local.broadcast(recipients, &Message::Probe { vacant: self.vacant });
+        }
+        None
+    }
+
+    pub fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: LogSummary) {
+        if let Phase::Preparing { epoch, promises } = &mut self.phase
+            && *epoch == promised
+        {
+            promises.add(from, summary);
+        }
+    }
+
+    /// Ends the preparing once a majority has promised, or every voter that a forced recovery names.
+    pub(super) fn poll_preparing(&mut self, local: &mut Local, _: Time) -> Option<Transition> {
+        let Phase::Preparing { epoch, promises } = &self.phase else { return None };
+        // This node's own promise is counted here, and the transition makes it with no step between.
+        let count = promises.count(local);
+        let has_won = match &self.forced {
+            Some(forced) => count.includes(&forced.voters),
+            None => count.elects(),
+        };
+        has_won.then_some(Transition::Adopt { epoch: *epoch, count })
+    }
+
+    /// Starts to fetch the highest log of `count`. The node has just made its own promise.
+    pub(super) fn adopt(&mut self, local: &mut Local, now: Time, count: &Count) {
+        self.phase = Phase::Adopting(Adoption::start(local, count));
+        self.gives_up_at = now + local.config.lease;
+    }
+
+    /// Ends the election once this node has the highest log.
+    pub(super) fn poll_adopting(&mut self, local: &mut Local, now: Time) -> Option<Transition> {
+        let Phase::Adopting(adoption) = &self.phase else { return None };
+        // Its own promise was part of the majority, so that too must survive a crash.
+        if !adoption.is_done(&local.log) || local.disk.durable().promised != local.promised {
+            return None;
+        }
+        let forced =
+            self.forced.as_ref().map(|forced| with_only_voters(local.log.membership(), &forced.voters));
+        let has_primary =
+            !self.vacant && local.store.progress(now).is_ready(local.log.base().tip.position, u64::MAX);
+        Some(Transition::Lead { has_primary, forced })
+    }
+
+    /// The answers to its probe, while it is probing.
+    pub(super) fn granted(&self) -> Option<&Tally> {
+        if let Phase::Probing { granted, .. } = &self.phase { Some(granted) } else { None }
+    }
+
+    /// The epoch that it asks the others to promise, while it is preparing.
+    pub(super) fn preparing(&self) -> Option<Epoch> {
+        if let Phase::Preparing { epoch, .. } = self.phase { Some(epoch) } else { None }
+    }
+
+    /// Whether it has won, and lacks only the highest log.
+    pub(super) fn is_adopting(&self) -> bool {
+        matches!(self.phase, Phase::Adopting(_))
+    }
+
+    /// Its adoption and the deadline for that, while it is adopting.
+    pub(super) fn adoption(&mut self) -> Option<(&mut Adoption, &mut Time)> {
+        let Phase::Adopting(adoption) = &mut self.phase else { return None };
+        Some((adoption, &mut self.gives_up_at))
+    }
+
+    pub(super) fn has_timed_out(&self, now: Time) -> bool {
+        now >= self.gives_up_at
+    }
+
+    pub fn deadline(&self) -> Time {
+        match self.phase {
+            Phase::Probing { resend_at, .. } => resend_at.min(self.gives_up_at),
+            _ => self.gives_up_at,
+        }
+    }
+
+    /// Whether a leader has turned up that makes this candidacy pointless.
+    pub fn is_needless(&self, now: Time, leader_lease: &LeaderLease) -> bool {
+        now < leader_lease.expires_at(self.vacant)
+    }
+}
+
+fn with_only_voters(membership: &Membership, voters: &[NodeId]) -> Membership {
+    let vote = |id: MemberId| voters.iter().find(|voter| voter.member == id).map(|voter| voter.incarnation);
+    membership.members().iter().fold(membership.clone(), |forced, member| {
+        forced.with(Member { vote: vote(member.id), ..member.clone() })
+    })
+}
