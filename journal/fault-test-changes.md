@@ -36,3 +36,4 @@ file lists those changes.
 | `forgotten_epochs`, the script and the cluster test (320d9cd) | Rows now go only once a majority's stores have flushed. The cluster test allowed 2,047 switchovers where it had allowed 1,025, and flushes every 200 ms. The script sets its stores' flushes, runs longer, and compared the returning member with another where it had used the true log | Weaker as edited. The cluster test now stops at 1,025 epochs and waits for the flush, and the script compares both members with the end of the true log |
 | `scripts/planted` | The search for `CountInherited` starts at seed 106,000, not 44,000, because seeds play out differently. Three bugs were added | As strict: it must still find a seed that fails with the bug and passes without, and all nine are caught. Whether the simulator finds that bug as often as before is not known: it has been seen at 16666, 44922 and 106397, each time in another version |
 | `SimDisk` | It has no change times and no `sync_all`, which nothing uses any more. It has a memory, which a power cut clears | As strict: what a crash tears or loses is the same. Files overwritten in place leave no trace, as in the row on the plan of a seed |
+| simulator, `scripts/planted` | The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0 to 2999 give the same counts | pending |

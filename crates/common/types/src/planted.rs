@@ -8,6 +8,7 @@ compile_error!("planted bugs cannot be part of a release build; use `--profile p
 
 /// A way to break the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "planted", derive(strum::VariantArray))]
 pub enum Bug {
     /// Acknowledge entries as soon as they are handed to the disk.
     AckBeforeFsync,

@@ -36,26 +36,23 @@ enum Command {
     Replay { seed: u64 },
     /// Explore every state within some bounds.
     Model(Bounds),
+    /// List the bugs that can be planted.
+    #[cfg(feature = "planted")]
+    Bugs,
 }
 
 #[cfg(feature = "planted")]
 mod planted {
-    use synod_types::planted::Bug::{self, *};
-
-    const ALL: [Bug; 9] = [
-        OutcomesAhead,
-        ForceIgnoresHoles,
-        AckBeforeFsync,
-        ShortQuorum,
-        NoPreviousIdCheck,
-        NoEpochCheck,
-        CountInherited,
-        ForgetPromise,
-        VoteIsACopy,
-    ];
+    use strum::VariantArray;
+    use synod_types::planted::Bug;
 
     pub fn parse(name: &str) -> Result<Bug, String> {
-        ALL.into_iter().find(|bug| format!("{bug:?}") == name).ok_or(format!("choose one of {ALL:?}"))
+        let found = Bug::VARIANTS.iter().find(|bug| format!("{bug:?}") == name);
+        found.copied().ok_or(format!("choose one of {:?}", Bug::VARIANTS))
+    }
+
+    pub fn list() {
+        Bug::VARIANTS.iter().for_each(|bug| println!("{bug:?}"));
     }
 }
 
@@ -85,6 +82,11 @@ fn main() -> ExitCode {
         Command::Replay { seed } => simulation::run(seed, true).map(|counts| format!("{counts:?}")),
         Command::Model(bounds) => {
             model::check(bounds, threads).map(|explored| format!("{bounds:?}: {explored:?}"))
+        }
+        #[cfg(feature = "planted")]
+        Command::Bugs => {
+            planted::list();
+            return ExitCode::SUCCESS;
         }
     };
     match result {

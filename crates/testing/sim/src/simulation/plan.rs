@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use strum::{EnumIter, IntoEnumIterator};
 use synod_history::Settings;
 use synod_paxos::Config;
 
@@ -16,8 +17,9 @@ pub const LEASE: Duration = Duration::from_secs(1);
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-/// A kind of fault; the details are drawn when it strikes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A kind of fault; the details are drawn when it strikes. A seed draws the kinds in this order, so adding
+/// or moving one changes what every seed does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
 pub(super) enum FaultKind {
     PowerCut,
     Kill,
@@ -114,25 +116,9 @@ impl Plan {
 
     /// The plan of a seed.
     pub fn draw(seed: u64) -> Self {
-        use FaultKind::*;
+        use FaultKind::{ChangeMembers, LoseDisk};
         let random = &mut SmallRng::seed_from_u64(!seed);
-        let all = [
-            PowerCut,
-            Kill,
-            FailMidWrite,
-            PowerCutEverywhere,
-            Pause,
-            ClockJump,
-            Isolate,
-            CutLinks,
-            SlowDisk,
-            KillDatabase,
-            FreezeDatabase,
-            Switchover,
-            LoseDisk,
-            ChangeMembers,
-        ];
-        let kinds: Vec<_> = all.into_iter().filter(|_| random.random_bool(0.45)).collect();
+        let kinds: Vec<_> = FaultKind::iter().filter(|_| random.random_bool(0.45)).collect();
         let millis = Duration::from_millis;
         let only_rollbacks = random.random_bool(0.15);
         // Tiny limits bring skipping, back-pressure and sliced fetches within reach of a short run.
