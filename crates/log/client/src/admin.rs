@@ -1,17 +1,18 @@
 //! What an operator asks of a cluster. Orders need an administrator's credentials.
 //!
-//! Any log node will do: one that does not lead names the leader, and the client goes there.
+//! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
 use synod_types::{Addresses, Identity, MemberId, Serial, Survivor};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
 
-/// Enough for several failovers during one order. Nodes that name each other end the attempt.
+/// The most redirections in one order. It allows for several failovers, and ends a loop of nodes that name
+/// each other.
 const MAX_REDIRECTS: usize = 16;
 
 impl Client {
-    /// This log node's account of itself. It asks no other, so it answers without a majority.
+    /// Returns this log node's own status. The node asks no other, so it answers without a majority.
     pub async fn status(&self) -> Result<Status, Error> {
         match self.ask(&Question::Status).await? {
             Answer::Status(status) => Ok(*status),

@@ -1,4 +1,5 @@
-//! A database's tie to its own log node: how it reports, stands for primary and hears of its lease.
+//! A database's attachment to its own log node, through which it reports its progress, stands for primary and
+//! hears about its lease and its commits.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -32,10 +33,11 @@ pub enum Event {
         epoch: Epoch,
         /// The last position chosen.
         through: Position,
-        /// What the best successor has applied. Stay within a fraction of a lease period of it.
+        /// The position that the best successor's store has applied. Stay within a fraction of a lease period
+        /// of it, or a failover will have to wait for that store to catch up.
         successor_applied: Option<Position>,
     },
-    /// One send added nothing. This is no verdict on its transactions: wait for `Closed`.
+    /// The log did not take a batch. That does not decide the outcome of its transactions: wait for `Closed`.
     TurnedAway {
         /// The batch's epoch.
         epoch: Epoch,
@@ -43,22 +45,24 @@ pub enum Event {
         after: Position,
         /// The position of its last.
         through: Position,
-        /// Why.
+        /// Why the log did not take it.
         reason: TurnedAway,
     },
     /// Somebody wants to know the outcome of a transaction of the open epoch.
     Fence(Fence),
-    /// A switchover: sequence nothing more, wait until all is chosen, then [`Lease::release`].
+    /// A switchover has begun. Sequence nothing more, wait until everything is chosen, and then call
+    /// [`Lease::release`].
     HandOver {
         /// The lease's epoch.
         epoch: Epoch,
     },
-    /// The lease lapsed or was released, for good. What is not yet chosen is unknown for now.
+    /// The lease has expired or was released, and cannot be renewed. The outcome of transactions that are not
+    /// yet chosen is unknown until `Closed`.
     LeaseEnded {
         /// The lease's epoch.
         epoch: Epoch,
     },
-    /// The final word: the epoch's transactions up to `at` are committed, and all others refused.
+    /// The epoch is closed. Its transactions up to `at` are committed, and all the others are refused.
     Closed {
         /// The lease's epoch.
         epoch: Epoch,
@@ -69,7 +73,8 @@ pub enum Event {
 
 /// A demand to make sure that one transaction ID is not sequenced from now on.
 ///
-/// Left unanswered, the asker hears "pending" until the transaction is chosen or the epoch closes.
+/// If it is left unanswered, whoever asked for the outcome hears "pending" until the transaction is chosen or
+/// the epoch closes.
 #[derive(Debug)]
 pub struct Fence {
     question: u64,
@@ -97,7 +102,7 @@ impl Fence {
     }
 }
 
-/// One run of a database, attached to its log node, which takes one at a time.
+/// A database's connection to its own log node, which accepts only one at a time.
 ///
 /// When it is dropped, or its process dies, any lease is released at once. It never reconnects:
 /// after an error the lease is gone, so rejoin and attach again.
@@ -113,7 +118,8 @@ pub(crate) struct Links {
     pub appends: Sender,
 }
 
-/// Speaks for an [`Attachment`] from any thread, without waiting. Does nothing once that is gone.
+/// Sends reports for an [`Attachment`] from any thread, without waiting. It does nothing once the attachment
+/// has been dropped.
 #[derive(Clone, Debug)]
 pub struct Reporter(pub(crate) Weak<Links>);
 
@@ -149,9 +155,9 @@ impl Attachment {
         Reporter(Arc::downgrade(&self.links))
     }
 
-    /// Stands for primary and waits to become it, repeating `report` meanwhile. Other events are
-    /// passed over, so have an earlier lease [closed](Event::Closed) first. If cancelled, the
-    /// database still stands.
+    /// Stands for primary and waits for the lease, sending `report` regularly meanwhile. Other events are
+    /// discarded, so wait until any earlier lease is [closed](Event::Closed) before calling this. If the call
+    /// is cancelled, the database still stands.
     pub async fn acquire(&mut self, mut report: impl FnMut() -> Report) -> Result<Lease, Error> {
         let reporter = self.reporter();
         let mut due = tokio::time::interval(self.period / Reporter::REPORTS_PER_PERIOD);

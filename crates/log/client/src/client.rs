@@ -1,4 +1,4 @@
-//! The way to one log node, and the questions that a database asks it.
+//! The client of one log node, and the questions that a database asks it.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,12 +13,12 @@ use crate::confirm::Rounds;
 use crate::protocol::{Answer, Call, Question};
 use crate::queries::Queries;
 
-/// How long the log node holds a question that is simply asked again afterwards. This bounds what
-/// callers that have given up can leave behind there.
+/// How long the log node holds a question before it answers "not yet", after which the client asks again. So
+/// the questions of callers that have given up do not pile up there.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
-/// How long the log node holds a lookup the first time. Each wait after it is twice as long, so a
-/// lookup outlives a caller that gives up by little more than that caller had waited.
+/// How long the log node holds the first request of a lookup. Each later wait is twice as long, so a request
+/// that its caller has abandoned stays there little longer than the caller had waited.
 const FIRST_LOOKUP_WAIT: Duration = Duration::from_millis(100);
 
 /// Talks to one log node. Cheap to clone; clones share a connection. Needs a Tokio runtime.
@@ -68,7 +68,7 @@ impl Client {
         Self(Arc::new(Shared { endpoint, rounds: Rounds::default(), queries: Queries::default() }))
     }
 
-    /// Who it calls as.
+    /// The credentials that it connects with.
     pub fn credentials(&self) -> &Credentials {
         &self.0.endpoint.credentials
     }
@@ -90,7 +90,7 @@ impl Client {
         }
     }
 
-    /// Which of my local transactions were never agreed?
+    /// Returns the positions of the local transactions that were never agreed.
     ///
     /// For a database that was primary in `epoch` and sequenced up to `last` in it, these are the
     /// positions to delete; the range is empty if all got in. The answer is final, so it comes

@@ -1,4 +1,5 @@
-//! Confirmed positions, with one round at a time shared by all who want one.
+//! Gets confirmed positions for strong reads. One round trip runs at a time, and all the callers that wait
+//! share it.
 //!
 //! A round that was already under way when a caller arrived may miss a commit acknowledged just
 //! before the call, so each caller waits for the round *after* the last one begun.
@@ -12,7 +13,7 @@ use crate::{Client, Error};
 
 pub(crate) struct Rounds {
     counts: Mutex<RoundCounts>,
-    /// The last round that finished, and how.
+    /// The number of the last round that finished, and its result.
     finished: watch::Sender<(u64, Result<Position, Error>)>,
 }
 

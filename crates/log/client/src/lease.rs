@@ -11,7 +11,7 @@ use crate::attachment::Links;
 use crate::protocol::FromStore;
 use crate::{Detached, Reporter};
 
-/// [`Lease::room`] waits while more than this has not left the process: a few milliseconds' worth.
+/// [`Lease::room`] waits while more than this many bytes are unsent. That is a few milliseconds of appends.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
 
 /// One epoch's lease. Cheap to clone; its methods write to the socket from the calling thread,
@@ -27,7 +27,7 @@ pub struct Lease {
 #[derive(Debug)]
 struct ReorderBuffer {
     sent: Position,
-    /// Batches that overtook another on their way here, by the position that they follow.
+    /// Batches that were appended before their predecessors, by the position that they follow.
     early: BTreeMap<Position, Batch>,
 }
 
@@ -97,7 +97,7 @@ impl Lease {
     /// Waits until the log has taken most of what was appended, or the connection has ended.
     pub async fn room(&self) {
         if let Ok(links) = self.links() {
-            // `Attachment::next` reports a failure.
+            // A failure is ignored here, because `Attachment::next` reports it.
             let _ = links.appends.drain_to(MAX_UNSENT_BYTES).await;
         }
     }

@@ -15,7 +15,7 @@ use crate::{Report, Status, View};
 /// The largest message of a connection that carries no transactions.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 
-/// Why somebody calls a log node.
+/// The purpose of a connection to a log node, which decides the messages that it carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     /// A peer sends Paxos messages.
@@ -29,7 +29,7 @@ pub enum Call {
     Attach,
     /// The attached store sends each [`Batch`] on this connection.
     Append {
-        /// From [`ToStore::Attached`].
+        /// The number that [`ToStore::Attached`] gave.
         attachment: u64,
     },
     /// The node sends each [`Delivery`].
@@ -63,7 +63,7 @@ impl Purpose for Call {
     }
 }
 
-/// From a store to its log node. Each stands for the method of the same name.
+/// A message from a store to its log node. Each stands for the method of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum FromStore {
@@ -74,7 +74,7 @@ pub enum FromStore {
     Fenced { question: u64, sequenced_by: Position },
 }
 
-/// From a log node to its store. Most stand for the [`Event`](crate::Event) of the same name.
+/// A message from a log node to its store. Most stand for the [`Event`](crate::Event) of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum ToStore {
@@ -107,7 +107,7 @@ pub enum Delivery {
     },
 }
 
-/// Each stands for the method of [`Client`](crate::Client) with the same name.
+/// A question to a log node. Each stands for the method of [`Client`](crate::Client) with the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Question {
@@ -126,10 +126,10 @@ pub enum Question {
     Force {
         keep: Vec<MemberId>,
     },
-    /// From a peer to the primary's log node: have the primary promise never to sequence this ID,
-    /// unless another user holds it than the one who asks.
+    /// A peer asks the primary's log node to have the primary promise never to sequence this ID. If a user is
+    /// named, the primary refuses for an ID that another user holds.
     Fence(TxnId, Option<String>),
-    /// A node that does not lead answers [`Answer::AskLeader`].
+    /// An administrator's order. A node that does not lead answers [`Answer::AskLeader`].
     Order(Order),
 }
 
@@ -165,7 +165,8 @@ pub enum Order {
 /// The answer to a [`Question`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// A confirmed position, where an epoch was closed, or by where a fenced ID was sequenced.
+    /// Depending on the question: a confirmed position, the position at which an epoch was closed, or a
+    /// position that a fenced ID does not lie beyond.
     Position(Position),
     /// The wait ran out.
     NotYet,

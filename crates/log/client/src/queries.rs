@@ -1,4 +1,5 @@
-//! Many questions at once over one connection, which is dialled when first needed.
+//! Carries many numbered questions at once over one connection, which is dialled when it is first needed. If
+//! the connection ends, every open question fails, and the next question dials again.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,7 +26,8 @@ struct Line {
     open: Arc<Mutex<OpenQuestions>>,
 }
 
-/// The questions asked and not yet answered. Each has a caller waiting, which bounds them.
+/// The questions that have not been answered yet. Each has a caller waiting for it, so there are never more
+/// than there are callers.
 #[derive(Default)]
 struct OpenQuestions {
     asked: u64,

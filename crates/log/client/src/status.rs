@@ -9,11 +9,12 @@ use synod_types::{Addresses, Epoch, HistoryStatus, Holdings, MemberId, Membershi
 /// How far a store has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// Everything up to here is applied. Elections and pacing go by it.
+    /// Everything up to here is applied. The log uses it to pick a successor and to pace the primary.
     pub applied: Position,
-    /// Everything up to here survives a power cut without the log. Trimming goes by it.
+    /// Everything up to here survives a power cut without the log. The log uses it to decide what may be
+    /// trimmed.
     pub flushed: Position,
-    /// The log after here should be kept: `flushed`, or less while a checkpoint is in transit.
+    /// The log after here should be kept. This is `flushed`, or less while a checkpoint is in transit.
     pub needed: Position,
     /// Its disk has no room for writes. A primary that says so is asked to hand over to one that has.
     pub is_full: bool,
@@ -49,8 +50,8 @@ pub struct Status {
     pub view: View,
     /// Whether that disk holds a vote.
     pub voter: bool,
-    /// Set while it casts no vote because its disk may be old, as after a reboot: the members whose
-    /// answers it still lacks. None are lacking while it fetches their log.
+    /// While it casts no vote because its disk may be old, as after a reboot, these are the members that have
+    /// yet to answer its survey. The list is empty while it fetches the highest log.
     pub awaited: Option<Vec<MemberId>>,
     /// The log node that it follows; itself if it leads.
     pub leader: Option<MemberId>,
@@ -66,7 +67,7 @@ pub struct Status {
     pub standbys: Vec<(MemberId, Position)>,
     /// The certificate that it uses, unless there is no TLS.
     pub certificate: Option<CertificateStatus>,
-    /// Its files.
+    /// The state of its log files and their disk.
     pub history: HistoryStatus,
     /// What its files and its store really hold.
     pub holdings: Holdings,

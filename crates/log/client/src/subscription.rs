@@ -1,4 +1,4 @@
-//! Reading the chosen log.
+//! Reads the chosen log, as a replica does.
 
 use synod_net::Connection;
 use synod_types::{Batch, Position, Tip};
@@ -13,7 +13,7 @@ use crate::{Client, Error};
 pub struct Subscription {
     connection: Connection,
     position: Position,
-    /// Known from the first batch on.
+    /// Where the last batch ended. It is `None` until the first has arrived.
     tip: Option<Tip>,
     chosen: Position,
 }

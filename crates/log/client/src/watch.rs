@@ -1,4 +1,4 @@
-//! Keeping up with who is primary.
+//! Follows one log node's view of who is primary, and reconnects whenever the connection ends.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
@@ -11,10 +11,12 @@ use crate::{Client, Identity, View};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
-/// A router that a busy node has turned away waits twice as long each time, up to this.
+/// The longest pause between attempts to connect. A router that a busy node turns away doubles its pause each
+/// time, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// The first view is sent at once; after it the limit is twice the interval that the node names.
+/// How long to wait for the first view, which the node sends at once. For later views the limit is twice the
+/// interval that the node names.
 const FIRST_VIEW_WITHIN: Duration = Duration::from_secs(2);
 
 impl Client {

@@ -1,7 +1,8 @@
 //! Copies entries from peers' files into the holes that the policy wants filled.
 //!
-//! It takes one of a peer's files at a time, and chooses anew after each: first what the node's
-//! vote waits for, then what stores still need, in their order, and last the rest, newest first.
+//! It copies one of a peer's files at a time, and chooses again after each. First come the entries that this
+//! node needs in order to get its vote, then those that stores still need, oldest first, and last the rest,
+//! newest first.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -17,7 +18,8 @@ use crate::peer::PeerConnection;
 use crate::policy::Policy;
 use crate::{Host, Request, Response, Shared, TICK};
 
-/// After this long the peers are asked again what they hold, and who leads is looked at again.
+/// How long one round of filling lasts. The next asks the peers again what they hold, and checks again who
+/// leads.
 const ROUND: Duration = Duration::from_secs(5);
 
 /// The longest pause between attempts at a hole that no peer can fill.
@@ -36,7 +38,8 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         } else if round(shared).await? {
             failed_on.clear();
         } else {
-            // A vote may be waiting for this, so a peer that comes back is found soon.
+            // This node may need the entries to get its vote. In that case the pause stays short, so that a
+            // peer that comes back is found soon.
             let can_wait = holes.iter().all(|hole| shared.is_flushed(Position(hole.through.key)));
             let longest = if can_wait { MAX_PAUSE } else { 5 * TICK };
             pause = if holes == failed_on { (2 * pause).min(longest) } else { TICK };
@@ -118,7 +121,7 @@ async fn copy<H: Host>(shared: &Shared<H>, peer: &mut PeerConnection<H>, piece: 
         peer.note_progress();
         shared.host.count_filled(bytes as u64);
         (next, unsynced) = (Slot(next.0 + count), if sync { 0 } else { unsynced });
-        // While commits flow, they have the disk and the link to themselves for half of the time.
+        // While commits flow, filling pauses half of the time, and leaves the disk and the network to them.
         if shared.files.chosen() != chosen {
             shared.host.sleep(TICK.min(shared.host.now() - started)).await;
         }

@@ -1,4 +1,4 @@
-//! Looks after a log node's chosen entries on disk, beside consensus and never in its way.
+//! Looks after a log node's chosen entries on disk. It runs beside consensus, which never waits for it.
 //!
 //! Every log node aims to hold the same stretch of the log, which `policy` sets. It trims what falls
 //! out of that (`trim`), fetches what is missing from it (`fill`), and reads what it holds now and
@@ -66,7 +66,7 @@ pub struct Settings {
     pub scrub_interval: Duration,
 }
 
-/// What consensus knows, as of a moment ago.
+/// What the Paxos core knew at the last exchange with it.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct ConsensusView {
     /// The chosen prefix of the log.
@@ -81,7 +81,7 @@ struct ConsensusView {
     in_stores: Position,
 }
 
-/// How history stands.
+/// The state of the files, as it is shown to the core and to `synod status`.
 #[derive(Clone, Copy, Debug, Default)]
 struct State {
     coverage: Coverage,
@@ -100,11 +100,11 @@ struct Shared<H> {
     state: watch::Sender<State>,
     /// The holes that the peers had nothing for, when they were last asked.
     unobtainable: Mutex<Vec<Span>>,
-    /// A majority was asked for the outcomes that are missing here, and nobody had them.
+    /// Whether a majority has been asked for the outcomes that are missing here, and nobody had them.
     outcomes_are_unobtainable: AtomicBool,
     /// The last slot trimmed by this process. Nothing up to it is fetched back.
     trimmed: AtomicU64,
-    /// Requests to peers that have timed out since the last that did not.
+    /// How many requests to peers have timed out since entries last got through.
     timeouts: AtomicU32,
     /// Whether this log has been found to agree with a leader's since the process started.
     has_joined: AtomicBool,
@@ -196,8 +196,8 @@ impl<H: Host> History<H> {
     /// What became of a transaction that cannot lie beyond `last_chance`, if that is known.
     /// This waits for the disk.
     ///
-    /// "Committed" needs only the ID among the chosen ones. "Aborted" needs `last_chance`, and every
-    /// chosen ID up to there.
+    /// The answer is "committed" as soon as the ID is among the chosen ones. It is "aborted" only if
+    /// `last_chance` is known, and the outcomes are complete up to there.
     pub fn outcome(&self, id: TxnId, last_chance: Option<Position>) -> io::Result<Outcome> {
         // While this node was away, a forced recovery may have given its log up.
         if !self.0.has_joined.load(Relaxed) {
@@ -230,8 +230,9 @@ impl<H: Host> Shared<H> {
         !span.is_empty() && span.through.index > self.trimmed.load(Relaxed) && policy.keeps(span.through)
     }
 
-    /// Whether a hole is wanted, and either matters or can be filled. Old entries are kept for the
-    /// sake of members that lag, but once every peer has trimmed them there is nothing to wait for.
+    /// Whether a hole counts as missing: the policy wants it, and either no store has flushed its entries or
+    /// a peer may still have them. Old entries are kept for members that lag, but once every peer has trimmed
+    /// them there is nothing to wait for.
     fn is_missing(&self, policy: &Policy, hole: Span) -> bool {
         let holds = |other: &Span| other.after <= hole.after && hole.through <= other.through;
         let is_gone =
@@ -248,8 +249,8 @@ impl<H: Host> Shared<H> {
         peers
     }
 
-    /// Whether [`peers`](Self::peers) can be taken for all that there are. At the start it is empty,
-    /// and without a leader the membership may be an old one.
+    /// Whether [`peers`](Self::peers) can be trusted to list every member. At the start it is empty, and
+    /// without a leader the membership may be an old one.
     fn knows_every_peer(&self) -> bool {
         let consensus = self.consensus.borrow();
         consensus.leader.is_some() && consensus.peers.len() + 1 >= consensus.chosen.membership.members().len()

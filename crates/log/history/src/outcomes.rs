@@ -1,7 +1,8 @@
 //! Keeps the outcomes complete and saved.
 //!
-//! Consensus feeds them as entries are chosen. After a restart, a skip or a damaged page there is a
-//! gap, which is closed from the cheapest source: these files, a peer's outcomes, a peer's files.
+//! They are recorded as entries are chosen. A restart, a skip or a damaged page leaves a gap, which is closed
+//! from the cheapest source that has it: first this node's log, then a peer's outcomes, and last a peer's
+//! log.
 
 use std::convert::Infallible;
 use std::io;
@@ -100,7 +101,7 @@ struct Asked {
     is_everyone: bool,
 }
 
-/// Takes over the outcomes of the first peer that has got further.
+/// Imports the outcomes of the first peer that has got further. If none has, returns which members said so.
 async fn import_from_peers(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
     let (before, knows_all, peers) = (shared.outcomes.through(), shared.knows_every_peer(), shared.peers());
     let mut answered = Vec::new();
@@ -110,7 +111,7 @@ async fn import_from_peers(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked>
         if shared.outcomes.through() != before {
             tracing::info!("took over the outcomes of member {}", address.0);
             shared.outcomes_are_unobtainable.store(false, Relaxed);
-            // A vote may be waiting for them to be durable.
+            // They are saved at once, because this node may need them on disk to get its vote.
             let moved = shared.clone();
             shared.host.blocking(move || save(&moved)).await?;
             shared.publish();
@@ -150,7 +151,8 @@ async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: PeerConnection<H>) ->
     }
 }
 
-/// No peer has the entries of `hole`. If none has their outcomes either, they are lost for good.
+/// Called when no peer has the entries of `hole`. If none has their outcomes either, those are given up for
+/// good.
 async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool> {
     let (repair, last) = (shared.outcomes.begin_repair(), Slot(hole.through.index));
     let chosen = shared.consensus.borrow().chosen.clone();
@@ -163,9 +165,9 @@ async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool
     Ok(is_lost)
 }
 
-/// No voter has the outcomes of `hole`. If a recovery has been forced since, those from before it were
-/// lost with the majority. Waiting for the members that were given up would leave every later ID
-/// unsettled, and in the end forgotten too. Returns whether that is the case.
+/// Called when no voter has the outcomes of `hole`. If a recovery has been forced since, the outcomes from
+/// before it were lost with the majority, and are given up. Waiting for the lost members would leave every
+/// later ID unsettled, and in the end forgotten too. Returns whether any were given up.
 fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
     let (repair, chosen) = (shared.outcomes.begin_repair(), shared.consensus.borrow().chosen.clone());
     let next = Slot(repair.after().index + 1);
@@ -177,7 +179,8 @@ fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
 }
 
 fn forget(repair: GapRepair, chosen: &Base, through: Point) {
-    // If the table has dropped that slot's epoch, all that it has dropped count as forgotten.
+    // If the epoch table no longer has that slot's epoch, every epoch that it has dropped counts as
+    // forgotten.
     let last = through.index;
     let epoch = chosen.epoch_at(Slot(last)).unwrap_or_else(|| Epoch(chosen.epochs[0].epoch.0 - 1));
     tracing::warn!("no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten");

@@ -1,5 +1,8 @@
-//! Which stretch of the log a node should hold. Trimming and filling ask the same question, so
+//! Decides which stretch of the log a node should hold. Trimming and filling both ask [`Policy::keeps`], so
 //! neither undoes the other's work.
+//!
+//! Entries that the stores have not flushed are always kept. Older ones are kept if a lagging member needs
+//! them or they are within the minimum, but only up to the budget.
 
 use synod_paxos::Retention;
 use synod_segments::{Point, SegmentInfo};
@@ -30,8 +33,8 @@ impl Policy {
             bytes += *from_here;
             *from_here = bytes;
         }
-        // Entries that are kept by choice never take more room than they leave for writes, whoever else
-        // shares the disk.
+        // Optional entries may take at most half of the space that the log could use, so that they leave room
+        // for writes even if something else fills the disk.
         let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free).saturating_sub(disk.reserve) / 2);
         Self {
             retention,
@@ -47,7 +50,8 @@ impl Policy {
         self.ends.first().map_or(0, |&(_, bytes)| bytes)
     }
 
-    /// `start` and the ends of evenly spaced files, each with the bytes that follow it.
+    /// Samples the log for `synod status`. Returns `start` and the ends of evenly spaced files, each with the
+    /// number of bytes that follow it.
     pub fn profile<const MARKS: usize>(&self, start: Position) -> [(Position, u64); MARKS] {
         std::array::from_fn(|mark| {
             let files = mark * self.ends.len() / (MARKS - 1);
@@ -72,7 +76,7 @@ impl Policy {
         end.key > self.retention.flushed.0 || (is_useful && newer_bytes < self.budget)
     }
 
-    /// Where the last file ends that can go, if any can. The newest always stays.
+    /// The point up to which files can be trimmed, if any can. The newest file always stays.
     pub fn spent(&self) -> Option<Point> {
         let older = self.ends.split_last()?.1;
         older.iter().map(|&(end, _)| end).take_while(|&end| !self.keeps(end)).last()

@@ -16,7 +16,8 @@ use crate::{Host, READ_BYTES, Request, Response, Shared, TICK};
 /// one fsync.
 const WRITE_DELAY: Duration = Duration::from_millis(5);
 
-/// How long a silent peer is waited for, when the others lack the entries and a checkpoint has them.
+/// How long to wait for a silent peer when all the others lack the entries. After that the subscriber is told
+/// to start from a checkpoint.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// No log node can supply the entries asked for.
@@ -34,11 +35,12 @@ pub(crate) enum Fetched {
     /// A majority of the voters lacks it, and the others cannot say. A majority can always rebuild the
     /// database, so one of their stores has it.
     Unlikely,
-    /// Too few can say.
+    /// Too few peers have answered to tell.
     Unknown,
 }
 
-/// Reads for one subscription. Going on from where the last read stopped costs no seek and no dial.
+/// Reads chosen entries for one subscription. A read that continues where the last one stopped needs no seek
+/// and no new connection.
 pub struct Reader<H: Host> {
     shared: Arc<Shared<H>>,
     /// The readers are taken out of their fields while in use, so that a cancelled read leaves nothing
@@ -52,8 +54,8 @@ impl<H: Host> Reader<H> {
         Self { shared, local: None, peer: None }
     }
 
-    /// About a megabyte of chosen entries, of which the first holds the position that follows
-    /// `after`. Waits for as long as there is hope of them. Safe to cancel.
+    /// Reads about a megabyte of chosen entries, starting with the one that holds the position after `after`.
+    /// It waits for as long as some node may still supply them. Safe to cancel.
     pub async fn read(&mut self, after: Position) -> Result<Vec<Entry>, Trimmed> {
         let (from, started) = (Seek::Key(after.next().0), self.shared.host.now());
         loop {

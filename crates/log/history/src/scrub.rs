@@ -16,7 +16,7 @@ const PACE: Duration = Duration::from_millis(32);
 /// between two passes is this many times the last pass.
 const REST_FACTOR: u32 = 1000;
 
-/// The shortest such rest, and the one before the first pass.
+/// The shortest rest between two passes, and the rest before the first.
 const MIN_REST: Duration = Duration::from_secs(30);
 
 pub async fn run(shared: &Shared<impl Host>) -> io::Result<Infallible> {

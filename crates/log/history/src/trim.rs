@@ -1,4 +1,5 @@
-//! Removes the files that the policy has no use for, once their outcomes are safe.
+//! Removes the files that the policy no longer keeps. The outcomes of their transactions are saved first, so
+//! that lookups still work afterwards.
 
 use std::convert::Infallible;
 use std::io;
@@ -28,7 +29,8 @@ fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::R
     if shared.outcomes.saved() < spent {
         outcomes::save(shared)?;
     }
-    // Outcomes that wait for a member that is away must not fill the disk meanwhile.
+    // If the missing outcomes are only on a member that is away, waiting for them could fill the disk. So a
+    // log that is over its budget is trimmed without them.
     let is_held_up = is_over_budget && shared.outcomes_are_unobtainable.load(Relaxed);
     let through = if is_held_up { spent } else { spent.min(shared.outcomes.saved()) };
     shared.trimmed.fetch_max(through.index, Relaxed);

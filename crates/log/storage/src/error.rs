@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use synod_types::{ClusterId, MemberId};
 
-/// Every one of these stops the log node.
+/// Why a log node's folder cannot be opened or written. Each of these errors stops the log node.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum Error {

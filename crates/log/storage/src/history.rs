@@ -26,7 +26,7 @@ struct Shared {
     /// The saved base's slot. Entries after it are needed for a restart, and so are never trimmed.
     saved: AtomicU64,
     chosen: AtomicU64,
-    /// Grows before `chosen` does, so read it after.
+    /// An epoch is added here before `chosen` covers its slots, so a reader must load `chosen` first.
     epochs: Mutex<Arc<Epochs>>,
 }
 
@@ -35,20 +35,23 @@ struct Shared {
 struct Epochs(Vec<(Slot, Epoch)>);
 
 impl Epochs {
-    /// Whether `entry` is the chosen one in its slot, which must be chosen. One that is older than the
-    /// table can only be checked for being so. It was checked in full when it was written here or on a
-    /// peer, and whoever applies it checks the running checksum.
+    /// Whether `entry` is the one that was chosen in its slot. The caller knows that the slot is chosen.
+    ///
+    /// If the slot is older than the table, all that can be checked is that the entry's epoch is older too.
+    /// That is enough: the entry was checked in full when it was first written, here or on a peer, and the
+    /// store that applies it checks the running checksum.
     fn fits(&self, entry: &Entry) -> bool {
         self.at(entry.slot).map_or_else(|oldest| entry.epoch < oldest, |epoch| entry.epoch == epoch)
     }
 
-    /// As [`Base::shares_chosen`].
+    /// Answers the same question as [`Base::shares_chosen`], from this copy of the table.
     fn shares_chosen(&self, slot: Slot, epoch: Epoch) -> bool {
         self.at(slot)
             .map_or_else(|oldest| epoch < oldest && !oldest.is_forced_since(epoch), |own| own == epoch)
     }
 
-    /// The epoch of a slot; or if that is forgotten, the oldest epoch that is not.
+    /// Returns the epoch of a slot. If the table no longer reaches back that far, the error is the oldest
+    /// epoch that it still has.
     fn at(&self, slot: Slot) -> Result<Epoch, Epoch> {
         let started = self.0.partition_point(|&(start, _)| start <= slot);
         match (self.0[..started].last(), self.0.first()) {
@@ -67,7 +70,7 @@ impl HistoryFiles {
         history
     }
 
-    /// Makes it end at `base`, which is saved.
+    /// Restarts history from `base`, after an opening or a skip. The base must already be saved.
     pub(crate) fn restart_from(&self, base: &Base) {
         let starts = base.epochs.iter().map(|start| (start.slot, start.epoch));
         *self.0.epochs.lock() = Arc::new(Epochs(starts.collect()));
@@ -75,7 +78,7 @@ impl HistoryFiles {
         self.set_saved(base);
     }
 
-    /// Adds the slots up to `chosen`, among which `epochs` start.
+    /// Extends history to the slot `chosen`. `epochs` are the epoch records among the new slots.
     pub(crate) fn extend_to(&self, chosen: Slot, epochs: impl IntoIterator<Item = (Slot, Epoch)>) {
         for start in epochs {
             Arc::make_mut(&mut self.0.epochs.lock()).0.push(start);
@@ -99,7 +102,8 @@ impl HistoryFiles {
         Outcomes::open(self.0.folder.clone(), self.0.cluster, self.clone())
     }
 
-    /// Whether the entry that `epoch` wrote in `slot` is part of history, be it here or in a hole.
+    /// Whether the entry that `epoch` wrote in `slot` is part of this node's history, even if its file is
+    /// missing.
     pub fn includes(&self, slot: Slot, epoch: Epoch) -> bool {
         slot <= self.chosen() && self.epochs().shares_chosen(slot, epoch)
     }
@@ -114,7 +118,7 @@ impl HistoryFiles {
         Slot(self.0.chosen.load(Ordering::Acquire))
     }
 
-    /// A reader of its own for the caller.
+    /// Makes a new reader, which keeps its own place in the files.
     pub fn reader(&self) -> HistoryReader {
         HistoryReader { history: self.clone(), reader: self.0.segments.reader() }
     }
@@ -125,12 +129,12 @@ impl HistoryFiles {
         Scrubber { reader, next: Base::FOUNDING_SLOT.next(), last: self.chosen() }
     }
 
-    /// A way to put entries from a peer into a hole.
+    /// Makes a writer that puts entries from a peer into a hole.
     pub fn filler(&self) -> Filler {
         Filler { history: self.clone(), patch: None }
     }
 
-    /// What is known to be missing, in order. The first hole is usually what has been trimmed.
+    /// The spans that are known to be missing, in order. The first is usually the part that has been trimmed.
     pub fn holes(&self) -> Vec<Span> {
         let chosen = self.chosen().0;
         let holes =
@@ -138,8 +142,9 @@ impl HistoryFiles {
         holes.filter(|hole| !hole.is_empty() && hole.after.index < chosen).collect()
     }
 
-    /// The positions in the files, as stretches that each run from after one through another.
-    /// Nothing beyond `chosen` is included, since the entries there may yet be cut.
+    /// The positions that the files hold, as pairs `(after, through)`: each stretch begins just after the
+    /// first and includes the second. Nothing beyond `chosen` is listed, since the entries there may yet be
+    /// cut.
     pub fn positions(&self, chosen: Position) -> Vec<(Position, Position)> {
         let mut stretches: Vec<(Position, Position)> = Vec::new();
         for span in self.held() {
@@ -153,7 +158,7 @@ impl HistoryFiles {
         stretches
     }
 
-    /// What is believed to be here, file by file. The last may reach beyond what is chosen.
+    /// The span of each file, less any damage found so far. The last may reach beyond what is chosen.
     pub fn held(&self) -> Vec<Span> {
         self.0.segments.held()
     }
@@ -163,7 +168,7 @@ impl HistoryFiles {
         self.0.segments.list()
     }
 
-    /// The disk that they lie on.
+    /// The size and the free space of the disk that holds the files.
     pub fn space(&self) -> io::Result<Space> {
         self.0.folder.space()
     }
@@ -190,7 +195,7 @@ pub enum Read {
     End,
 }
 
-/// Reads history. Going on from where the last read stopped costs no seek.
+/// Reads chosen entries. A read that continues where the last one stopped needs no seek.
 pub struct HistoryReader {
     history: HistoryFiles,
     reader: Reader,
@@ -272,7 +277,8 @@ impl Filler {
         patch.append_with(span.through.key, |buffer| point::encode(entry, buffer))
     }
 
-    /// Writes out what it has, so that live commits never queue behind a whole file.
+    /// Syncs the entries so far. Call it every few megabytes, so that a commit's fsync never queues behind a
+    /// whole file.
     pub fn sync(&mut self) -> io::Result<()> {
         self.patch.as_mut().map_or(Ok(()), Patch::sync)
     }

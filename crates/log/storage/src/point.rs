@@ -3,7 +3,7 @@
 use synod_segments::{Point, Record, Span};
 use synod_types::{Base, Batch, Entry};
 
-/// Where every history starts. The founding membership has a slot but no entry.
+/// The point at which every history starts. The founding membership has a slot but no entry.
 pub const FOUNDING: Point = Point { index: Base::FOUNDING_SLOT.0, key: 0 };
 
 /// The stretch of the log that one entry takes.
@@ -23,7 +23,8 @@ pub(crate) fn encode(entry: &Entry, buffer: &mut Vec<u8>) {
     postcard::to_io(entry, buffer).expect("writing to memory cannot fail");
 }
 
-/// The entry in a record, if it is one, and belongs there. This checks a batch's chain again.
+/// Decodes a record. Returns `None` if it is not an entry, or not the entry for that place in the log.
+/// Decoding a batch checks its running checksum again.
 pub(crate) fn decode(record: &Record) -> Option<Entry> {
     postcard::from_bytes(&record.payload).ok().filter(|entry| span_of(entry) == record.span)
 }

@@ -29,7 +29,7 @@ pub struct Receipt {
     pub end: (Slot, Epoch),
 }
 
-/// Which save of the state it was.
+/// Identifies one save of the state files.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct StateVersion {
     node: NodeId,
@@ -44,7 +44,7 @@ impl StateVersion {
     }
 }
 
-/// What a receipt says of a disk.
+/// Whether a disk is up to date, as far as its receipt tells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Freshness {
     /// The disk holds all that the receipt names.
@@ -87,7 +87,8 @@ impl Receipts {
         if has_state && has_log { Freshness::Current } else { Freshness::Old }
     }
 
-    /// Replaces the receipt, or withdraws it. What it names must be durable.
+    /// Replaces the receipt, or withdraws it if given `None`. Everything that it names must be durable
+    /// already.
     pub fn put(&mut self, receipt: Option<Receipt>) -> io::Result<()> {
         self.last = receipt;
         let Ok(memory) = &self.memory else { return Ok(()) };

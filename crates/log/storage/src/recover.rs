@@ -51,11 +51,11 @@ impl fmt::Display for Reincarnation {
 
 /// An open folder, and what was in it.
 pub struct Opened {
-    /// For writing to it.
+    /// The handle for writing to the folder.
     pub storage: Storage,
-    /// For starting the core.
+    /// What the Paxos core starts from.
     pub recovered: Recovered,
-    /// Set if it has just lost its vote.
+    /// Why the folder has just been given a new incarnation, and so lost its vote, if it has.
     pub reincarnation: Option<Reincarnation>,
 }
 
@@ -114,7 +114,8 @@ impl Storage {
         let history = HistoryFiles::new(folder, options.cluster, log.segments().clone(), &durable.base);
         let mut storage = Storage::new(log, state, saved, receipts, history, &durable.base, lock);
         if is_mixed {
-            // Written afresh, or the next restart might pick the other log's entries for these slots.
+            // The entries are written again, or the next restart might pick the other log's entries for these
+            // slots.
             storage.write(&Write::Append(entries.clone()))?;
         } else {
             entries.iter().for_each(|entry| storage.note(entry));

@@ -30,10 +30,11 @@ const REWRITE_EVERY: u64 = 1024;
 pub struct StateCopy {
     pub cluster: ClusterId,
     sequence: u64,
-    /// This file's own inode and birth time. Its change time would also show a copy made in place,
-    /// but `chown` and `touch` move that too. Such a copy is a rollback, and is caught as one.
+    /// This file's own inode number and birth time, which differ in a copy of it. Its change time would also
+    /// expose a copy made in place, but `chown` and `touch` change that too. Such a copy is a rollback, and
+    /// is caught in the same way as any other.
     file: [u64; 2],
-    /// Set while a skip is under way: the log is to be cut here, and to go on from the base.
+    /// While a skip is under way, the point at which the log is to be cut before it goes on from the base.
     pub skip_from: Option<Point>,
     pub durable: Durable,
 }
@@ -67,7 +68,7 @@ impl FoundState {
         Ok(Self { copies: [read(NAMES[0])?, read(NAMES[1])?] })
     }
 
-    /// The copies that are whole.
+    /// The copies that passed their checksums.
     pub fn whole(&self) -> impl Iterator<Item = &StateCopy> {
         self.copies.iter().flatten().map(|(_, saved)| saved)
     }
@@ -91,7 +92,8 @@ impl FoundState {
         self.newest().map_or(0, |saved| saved.sequence)
     }
 
-    /// Makes the folder this process's own. The next save completes that.
+    /// Opens both copies for writing. The next save records these files' identities, and so makes them the
+    /// originals.
     pub fn take_over(self, folder: &dyn Folder, cluster: ClusterId) -> io::Result<StateFiles> {
         let sequence = self.sequence();
         // The newest copy is overwritten last: it may be the only one, or have been acted upon.
@@ -100,7 +102,8 @@ impl FoundState {
         let mut files = Vec::new();
         for (name, copy) in copies {
             files.push(match copy {
-                // It may exist only in the page cache, and must last while the other is overwritten.
+                // This copy may exist only in the page cache, and must survive a power cut while the other is
+                // overwritten.
                 Some((file, _)) => {
                     file.write_at(&file.read_all()?, 0)?;
                     file.sync()?;
@@ -116,7 +119,7 @@ impl FoundState {
 
 pub struct StateFiles {
     files: Vec<Arc<dyn File>>,
-    /// What this process last wrote to each.
+    /// The bytes that this process last wrote to each copy.
     written: [Vec<u8>; 2],
     cluster: ClusterId,
     sequence: u64,

@@ -12,7 +12,7 @@ use crate::receipt::{Receipt, Receipts, StateVersion};
 use crate::state::{FoundState, StateFiles};
 use crate::{Error, HistoryFiles};
 
-/// An empty file. A folder that has it takes a new incarnation when it is opened.
+/// The name of an empty marker file. A folder that has it takes a new incarnation when it is opened.
 pub(crate) const REVOKED: &str = "revoked";
 
 /// Whose folder it is, and how it is kept.
@@ -47,7 +47,7 @@ pub struct Storage {
     history: HistoryFiles,
     /// The saved base's point and epoch, then each later entry's: all the places where the log may be cut.
     points: VecDeque<(Point, Epoch)>,
-    /// The slots of the epoch records that are not yet history.
+    /// The epoch records that are written but not yet marked as chosen.
     epochs: Vec<(Slot, Epoch)>,
     failed: bool,
     _lock: FolderLock,
@@ -67,7 +67,7 @@ impl Storage {
         Ok(Receipts::open(&*folder, options).put(Some(Receipt { state, end }))?)
     }
 
-    /// Has a folder that is not in use take a new incarnation when it is next opened.
+    /// Marks a folder that is not in use, so that it takes a new incarnation when it is next opened.
     pub fn revoke_vote(folder: &dyn Folder) -> Result<(), Error> {
         let _lock = lock(folder)?;
         folder.create(REVOKED)?;
@@ -176,7 +176,7 @@ impl Storage {
         self.log.flush()
     }
 
-    /// Takes account of an entry that is in the log.
+    /// Updates `points` and `epochs` for an entry that is in the log.
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.points.push_back((span_of(entry).through, entry.epoch));
         if let Record::Epoch { .. } = entry.record {
@@ -208,7 +208,8 @@ impl Storage {
         self.put_receipt()
     }
 
-    /// The first save commits the skip: opening the folder finishes one that is under way.
+    /// Skips ahead to the base of `durable`. The first save commits the skip, because opening the folder
+    /// finishes one that is under way.
     fn skip(&mut self, keep: Slot, durable: &Durable) -> io::Result<()> {
         let kept = self.offset_of(keep);
         let (keep, resume) = (self.points[kept].0, end_of(&durable.base));

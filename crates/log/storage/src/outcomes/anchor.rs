@@ -1,4 +1,4 @@
-//! What ties outcomes to the log that they came from.
+//! Ties a set of outcomes to the log that they came from.
 //!
 //! A chosen entry stays chosen, unless an operator forces the cluster to go on without it. The forced
 //! log has every entry that any of its members knows to be chosen. So outcomes stay true as long as
@@ -14,7 +14,8 @@ use synod_types::{Epoch, Slot};
 
 use crate::HistoryFiles;
 
-/// The last entry that some outcomes draw on. A log that has this entry has all the earlier ones too.
+/// The last log entry from which a set of outcomes has IDs. A log that has this entry has all the earlier
+/// ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Anchor {
     pub slot: Slot,

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
-/// Where a new folder's clock starts. It leaves room for a peer's pages, which were closed earlier.
+/// The reading at which a new folder's clock starts. It is not zero, because pages imported from a peer must
+/// be dated before the folder existed.
 const START: Duration = Duration::from_secs(1 << 31);
 
 pub struct UptimeClock {
     reading: Duration,
-    /// This process's monotonic time at the last look.
+    /// This process's monotonic time when the clock was last advanced.
     looked_at: Option<Duration>,
 }
 
@@ -20,7 +21,7 @@ impl UptimeClock {
         Self { reading: reading.max(START), looked_at: None }
     }
 
-    /// Adds the time that has passed since the last look, and returns the reading.
+    /// Adds the time that has passed since the last call, and returns the new reading.
     pub fn advance(&mut self, now: Duration) -> Duration {
         self.reading += self.looked_at.replace(now).map_or(Duration::ZERO, |last| now.saturating_sub(last));
         self.reading

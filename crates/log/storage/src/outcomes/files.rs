@@ -37,7 +37,8 @@ pub struct Files {
 }
 
 impl Files {
-    /// A damaged index reads as an empty one, since all of it can be worked out or fetched again.
+    /// Reads the index. A damaged one counts as empty, since the outcomes can be gathered again from the log
+    /// or from a peer.
     pub fn read_index(&self) -> io::Result<Index> {
         Ok(self.read(INDEX)?.unwrap_or_default())
     }
@@ -59,7 +60,8 @@ impl Files {
         self.folder.sync()
     }
 
-    /// Removes every page up to number `last` but these, which are in order of number.
+    /// Removes every page file up to number `last`, except those in `summaries`, which must be in order of
+    /// number.
     pub fn keep_only(&self, summaries: &[PageSummary], last: u64) -> io::Result<()> {
         for (name, _) in self.folder.list()? {
             let number = name.strip_prefix(PAGE_PREFIX).and_then(|number| number.parse::<u64>().ok());

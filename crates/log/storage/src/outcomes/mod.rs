@@ -1,13 +1,13 @@
 //! Which transactions were chosen, kept long after their entries are trimmed.
 //!
-//! Every ID in here is chosen in this node's own log (see [`anchor`]), so sets from any source and in
-//! any order can simply be added up.
-//! What needs care is saying that an ID is *absent*, and one [`Completeness`] carries all of that: every
-//! ID up to its point is in some page, unless it is no higher than the highest that has expired.
+//! Every ID in here is chosen in this node's own log (see [`anchor`]), so sets of IDs from any source can be
+//! merged in any order. Saying that an ID is *absent* needs more care, and rests on one [`Completeness`]:
+//! every ID chosen up to its point is in some page, unless it is no higher than the highest ID that has
+//! expired.
 //!
-//! New IDs go into one open page in memory. Full pages go to disk and leave only an outline, so
-//! memory does not grow with the rate. A page that turns out damaged moves the point back to before
-//! it, and the IDs are gathered again, from history or from a peer.
+//! New IDs go into one open page in memory. A full page is written to disk and leaves only a small summary in
+//! memory, so memory hardly grows with the commit rate. If a page turns out to be damaged, the point moves
+//! back to before it, and its IDs are gathered again from history or from a peer.
 
 mod anchor;
 mod clock;
@@ -32,13 +32,16 @@ pub use page::Page;
 use page::PageSummary;
 pub use transfer::{Export, ExportHeader, GapRepair, Import};
 
-/// A lookup reads a page or two, of about 128 KiB at worst. A day at 30,000/s is 2,500 pages.
+/// The number of IDs at which a page is full. A lookup reads a page or two, each of about 128 KiB at worst,
+/// and a day at 30,000 commits a second takes 2,500 pages.
 const PAGE_IDS: u64 = 1 << 20;
 
-/// A quiet page is closed after this part of the retention, so that it too expires about on time.
+/// A page that fills slowly is closed after the retention divided by this, so that its IDs too expire about
+/// on time.
 const PAGES_PER_RETENTION: u64 = 24;
 
-/// Trimming asks for a save five times in the second that may pass between two saves of the log's base.
+/// The most indexes that wait for the log's base to be saved. That can take a second, in which trimming asks
+/// for five saves. Beyond this many, a new index replaces the newest one that waits.
 const MAX_PENDING_INDEXES: usize = 8;
 
 /// What is known of one transaction ID.
@@ -70,13 +73,14 @@ impl Default for Completeness {
     }
 }
 
-/// The outcomes of one log node. Only [`record`](Self::record) and the getters never touch the disk.
+/// The outcomes of one log node. [`record`](Self::record) and the getters return at once; the other methods
+/// may wait for the disk.
 pub struct Outcomes {
     files: Files,
     history: HistoryFiles,
-    /// Never held across I/O: the commit path takes it.
+    /// This lock is never held across I/O, because the commit path takes it.
     state: Mutex<State>,
-    /// Held while pages are written or removed.
+    /// This lock is held while files are written or removed.
     saving: Mutex<Saving>,
 }
 
@@ -84,10 +88,11 @@ pub struct Outcomes {
 struct State {
     anchor: Anchor,
     completeness: Completeness,
-    /// A run recorded beyond a gap. `completeness` advances over it once the gap has closed.
+    /// A span of entries that was recorded beyond a gap. `completeness` advances over it once the gap has
+    /// closed.
     ahead: Option<Span>,
     open: Option<Page>,
-    /// The former open page, until its file is written.
+    /// A page that has been closed, and is kept here until its file is written.
     closing: Option<Arc<Page>>,
     summaries: Vec<PageSummary>,
     saved: Point,
@@ -105,7 +110,7 @@ struct Saving {
     last_number: u64,
     /// When a save first saw the open page.
     open_since: Option<u64>,
-    /// What was to be saved earlier, but had to wait for the log. The oldest comes first.
+    /// The indexes that cannot be written until the log's saved base has caught up with them, oldest first.
     waiting: Vec<PendingIndex>,
     /// The number of expiries whose files have been removed.
     swept: u64,
@@ -153,22 +158,23 @@ impl Outcomes {
         Ok(Self { files, history, state: state.into(), saving: saving.into() })
     }
 
-    /// How far they are complete.
+    /// The point in the log up to which no chosen ID is missing.
     pub fn through(&self) -> Point {
         self.state.lock().completeness.through
     }
 
-    /// How many pages have proved damaged since they were opened.
+    /// How many pages have proved damaged since the outcomes were opened.
     pub fn losses(&self) -> u64 {
         self.state.lock().losses
     }
 
-    /// How far they are complete on disk, and so how far history may be trimmed.
+    /// The point up to which the outcomes on disk are complete, and so the point up to which history may be
+    /// trimmed.
     pub fn saved(&self) -> Point {
         self.state.lock().saved
     }
 
-    /// Adds a chosen entry. Entries may repeat, and may jump ahead of some that come later.
+    /// Adds the IDs of a chosen entry. An entry may be recorded twice, and before earlier ones.
     pub fn record(&self, entry: &Entry) {
         let (span, state) = (span_of(entry), &mut *self.state.lock());
         if span.through <= state.completeness.through {
@@ -205,8 +211,8 @@ impl Outcomes {
         })
     }
 
-    /// Lets pages older than `retention` expire, and makes the rest durable, as far as the log is.
-    /// `now` is this process's monotonic time, from any origin: only the time between two calls counts.
+    /// Lets pages older than `retention` expire, and makes the rest durable, but never beyond the log's saved
+    /// base. `now` is this process's monotonic time, from any origin: only the time between two calls counts.
     pub fn save(&self, now: Duration, retention: Duration) -> io::Result<()> {
         let saving = &mut *self.saving.lock();
         let clock = saving.clock.advance(now);
@@ -221,8 +227,8 @@ impl Outcomes {
             }
             (state.pending(saving), state.losses)
         };
-        // Under load the log's saved base is always a little behind, so drafts queue up, and the
-        // newest that the log has caught up with is written.
+        // Under load the log's saved base is always a little behind, so indexes queue up, and the newest that
+        // the log has caught up with is written.
         saving.waiting.retain(|pending| pending.losses == losses);
         saving.waiting.truncate(MAX_PENDING_INDEXES - 1);
         saving.waiting.push(fresh);
@@ -301,7 +307,8 @@ impl State {
         self.changed = true;
     }
 
-    /// While there are pages the clock is saved too, or an idle node's restarts would keep them young.
+    /// Notes the clock's reading. While there are pages it must be saved even if nothing else has changed, or
+    /// they would never expire on an idle node that restarts now and then.
     fn set_clock(&mut self, clock: Duration) {
         self.changed |= clock > self.clock && (self.open.is_some() || !self.summaries.is_empty());
         self.clock = clock;
@@ -324,7 +331,8 @@ impl State {
         self.expiries += u64::from(highest.is_some());
     }
 
-    /// A page that has merely expired since it was looked up is no loss.
+    /// Drops a page that could not be read, and moves the completeness back to before it. If the page has
+    /// expired since the caller found it, nothing was lost.
     fn lose(&mut self, page: &PageSummary) {
         if let Some(at) = self.summaries.iter().position(|summary| summary.number == page.number) {
             self.summaries.remove(at);

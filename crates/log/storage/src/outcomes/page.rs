@@ -1,4 +1,5 @@
-//! Pages: compressed sets of transaction IDs, each with a few bytes that say what it may hold.
+//! A page is a compressed set of transaction IDs. Its summary is a few bytes that tell which IDs it may hold,
+//! so that a lookup reads only a page or two.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use synod_types::{Entry, Epoch, TxnId};
 
 use crate::span_of;
 
-/// An outline names the blocks of 65,536 numbers that its page touches.
+/// A summary lists the blocks of 65,536 numbers in which its page has IDs.
 const BLOCK_BITS: u32 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,9 +27,9 @@ impl Ids {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
     ids: Ids,
-    /// From the lowest to the highest of its entries. It need not hold all those in between.
+    /// The span from the lowest to the highest of its entries. The page need not hold all those in between.
     pub(super) span: Span,
-    /// When it was last added to, in seconds on its folder's clock; zero while it still is.
+    /// When it was closed, in seconds on its folder's clock. It is zero while the page is open.
     pub(super) closed_at: u64,
 }
 
@@ -75,7 +76,7 @@ impl Page {
         for (&epoch, numbers) in &self.ids.0 {
             let mut touched = RoaringTreemap::new();
             for block in numbers.iter().map(|number| number >> BLOCK_BITS) {
-                // Refused for all but the first number of each block.
+                // The push fails for a block that is listed already, which is harmless.
                 let _ = touched.try_push(block);
             }
             touched.optimize();
@@ -89,7 +90,7 @@ impl Page {
 /// What stays in memory of a page on disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PageSummary {
-    /// Names its file.
+    /// The number in the name of the page's file.
     pub number: u64,
     pub span: Span,
     pub closed_at: u64,

@@ -1,4 +1,8 @@
-//! Hands outcomes from one log node to another, a page at a time.
+//! Copies outcomes from one log node to another, a page at a time.
+//!
+//! The sender makes an [`Export`], and sends its header, its pages and last its completeness. The receiver
+//! begins a [`GapRepair`] and turns it into an [`Import`]. It calls no ID absent on the sender's word until
+//! it has every page, so a transfer that breaks off does no harm.
 
 use std::io;
 use std::sync::Arc;
@@ -13,7 +17,8 @@ use super::page::PageSummary;
 use super::{Completeness, Outcomes, Page};
 
 impl Outcomes {
-    /// What a peer lacks whose outcomes are complete up to `after`. Reading it all is a scrub.
+    /// Exports the pages that a peer needs if its own outcomes are complete up to `after`. Each page is
+    /// checked as it is read, so the scrubber uses this too.
     pub fn export(self: &Arc<Self>, after: Point) -> Export {
         let state = self.state.lock();
         Export {
@@ -31,14 +36,14 @@ impl Outcomes {
         }
     }
 
-    /// Starts to take over what a peer has beyond the point reached here.
+    /// Starts an attempt to get the outcomes that are missing here.
     pub fn begin_repair(self: &Arc<Self>) -> GapRepair {
         let state = self.state.lock();
         GapRepair { outcomes: self.clone(), after: state.completeness.through, losses: state.losses }
     }
 }
 
-/// What the receiver of a [`Export`] must know before its pages.
+/// What the receiver of an [`Export`] must know before its pages.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ExportHeader {
     anchor: Anchor,
@@ -56,12 +61,12 @@ pub struct Export {
 }
 
 impl Export {
-    /// To be sent first.
+    /// The header, which is sent before the pages.
     pub fn header(&self) -> ExportHeader {
         self.header
     }
 
-    /// How complete the pages are. It holds only once all are read, since one may prove damaged.
+    /// How complete the pages are. Ask only after the last page, since a damaged one moves the answer back.
     pub fn completeness(&self) -> Completeness {
         self.completeness
     }
@@ -78,7 +83,7 @@ impl Export {
     }
 }
 
-/// An attempt to close a gap with what peers have.
+/// An attempt to close a gap in the outcomes, by importing a peer's or else by giving the missing ones up.
 pub struct GapRepair {
     outcomes: Arc<Outcomes>,
     after: Point,
@@ -86,18 +91,18 @@ pub struct GapRepair {
 }
 
 impl GapRepair {
-    /// The point to ask the peer's snapshot from.
+    /// The point after which the peer should export.
     pub fn after(&self) -> Point {
         self.after
     }
 
-    /// Whether this node's log has every entry that a snapshot draws on. It soon will if the peer is
-    /// a little ahead, and never if the peer holds entries that a forced recovery gave up.
+    /// Whether this node's log has every entry from which the export has IDs. It soon will if the peer is a
+    /// little ahead, and never if the peer holds entries that a forced recovery gave up.
     pub fn can_import(&self, header: ExportHeader) -> bool {
         header.anchor.is_chosen_in(&self.outcomes.history)
     }
 
-    /// Starts to receive the snapshot that begins with `header`, if it [can](Self::can_import).
+    /// Starts to receive the export that begins with `header`, if it [can](Self::can_import).
     pub fn import(self, header: ExportHeader) -> Option<Import> {
         self.can_import(header).then(|| {
             self.draw_on(header.anchor);
@@ -105,8 +110,9 @@ impl GapRepair {
         })
     }
 
-    /// Goes on to `through` without the IDs in between, which nobody can supply and whose epochs are
-    /// at most `epoch`, the epoch of that slot. From then on no ID of those epochs is called absent.
+    /// Skips ahead to `through`, because nobody can supply the IDs in between. `epoch` is the epoch of that
+    /// slot, so no skipped ID has a higher one. From then on, an unknown ID of that epoch or an earlier one
+    /// is reported as forgotten, and never as absent.
     pub fn give_up(self, through: Point, epoch: Epoch) {
         self.draw_on(Anchor { slot: Slot(through.index), epoch });
         self.finish(Completeness { through, forgotten: Some(TxnId { epoch, number: u64::MAX }) });
@@ -126,14 +132,14 @@ impl GapRepair {
     }
 }
 
-/// The receiving end of a [`Export`]. Abandoning it midway is harmless.
+/// The receiving end of an [`Export`]. Abandoning it midway is harmless.
 pub struct Import {
     repair: GapRepair,
     header: ExportHeader,
 }
 
 impl Import {
-    /// Adds one of the snapshot's pages, which keeps its age. `now` is as for [`Outcomes::save`].
+    /// Adds one of the export's pages, which keeps its age. `now` is as for [`Outcomes::save`].
     pub fn add_page(&self, page: Page, now: Duration) -> io::Result<()> {
         let outcomes = &self.repair.outcomes;
         let saving = &mut *outcomes.saving.lock();
@@ -146,7 +152,8 @@ impl Import {
         outcomes.add_page(saving, page, closed_at)
     }
 
-    /// Takes over the snapshot's completeness, after all its pages, unless a page was lost meanwhile.
+    /// Takes over the export's completeness. Call it after the last page. It does nothing if a page here has
+    /// proved damaged meanwhile.
     pub fn finish(self, completeness: Completeness) {
         self.repair.finish(completeness);
     }
