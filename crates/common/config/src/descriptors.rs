@@ -8,7 +8,8 @@ use rustix::process::{Resource, getrlimit};
 /// The most files that the engine keeps open. It reopens the others as they are needed.
 const ENGINE_FILES: usize = 4096;
 
-/// For the binlog, the scrubber, checkpoints, metrics, and the ports that the cluster uses.
+/// The descriptors kept for the binlog, the scrubber, checkpoints, metrics, and the ports that the cluster
+/// uses.
 const OTHER_FILES: usize = 1024;
 
 /// The most descriptors that each part of a store may hold.
@@ -18,7 +19,7 @@ pub struct Descriptors {
     pub engine: usize,
     /// Clients that have not logged in yet.
     pub logins: usize,
-    /// Clients that have.
+    /// Clients that have logged in.
     pub sessions: usize,
     /// Connections that are over, but stay open until their clients have read the last answers.
     pub closing: usize,

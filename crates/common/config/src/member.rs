@@ -32,7 +32,7 @@ pub struct Config {
     pub log: LogConfig,
     /// The store.
     pub store: StoreConfig,
-    /// Without it nothing is encrypted, and everything must listen on loopback.
+    /// The member's certificate. Without it nothing is encrypted, and everything must listen on loopback.
     pub tls: Option<TlsFiles>,
     /// Who may log in over SQL. With none, anyone may, and SQL must listen on loopback.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -145,14 +145,15 @@ pub(crate) mod default {
     pub fn lease() -> Duration {
         Duration::from_secs(1)
     }
-    /// Covers the rebuild of a 2 TB store at peak load: see docs/scale.md.
+    /// The default covers the rebuild of a 2 TB store at peak load: see docs/scale.md.
     pub fn retention_budget() -> u64 {
         512 * GIB
     }
     pub fn retention_minimum() -> u64 {
         256 * MIB
     }
-    /// Holds the write buffers of a store with default settings, and a small compaction beside them.
+    /// The default has room for the write buffers of a store with default settings, and a small compaction
+    /// beside them.
     pub fn disk_reserve() -> u64 {
         GIB
     }

@@ -103,7 +103,8 @@ impl TryFrom<String> for PasswordHash {
     }
 }
 
-/// Refuses an `address` that other machines can reach, unless `guarded` by what `guard` names.
+/// Refuses an `address` that other machines can reach, unless it is `guarded`. `guard` names the missing
+/// protection in the error.
 pub(crate) fn check_exposure(
     key: &str,
     address: SocketAddr,

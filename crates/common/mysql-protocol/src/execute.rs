@@ -34,7 +34,7 @@ impl Prepared {
     }
 }
 
-/// How a client writes one parameter. It may say so only at the first execution.
+/// The type in which a client sends one parameter. The client may state it at the first execution only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ParameterType {
     kind: u8,

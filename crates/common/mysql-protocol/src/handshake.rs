@@ -25,7 +25,8 @@ pub struct Greeting {
 }
 
 impl Greeting {
-    /// Ends the version if the session will be one on the primary. The router relays no other.
+    /// The suffix of the version if the session will be one on the primary. The router relays only such
+    /// sessions.
     pub const PRIMARY: &str = "-primary";
 
     /// Appends the payload.

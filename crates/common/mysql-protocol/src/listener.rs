@@ -70,7 +70,7 @@ impl ClientListener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        // Accepted sockets inherit it.
+        // Accepted sockets inherit these options.
         tune(&socket)?;
         Ok(Self {
             socket: socket.listen(MAX_PENDING as u32)?,

@@ -116,7 +116,7 @@ impl Inbox {
 #[derive(Debug, Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
-    /// How many of them a send that was cancelled has written.
+    /// How many of the bytes were already written by a send that was then cancelled.
     pub(crate) sent: usize,
     sequence: u8,
 }

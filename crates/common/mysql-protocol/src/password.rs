@@ -46,7 +46,7 @@ impl Challenge {
             Err(_) if proof.is_empty() => sha1(&[]),
             Err(_) => return false,
         };
-        // Looks at every byte, so that the time taken tells nothing.
+        // Every byte is compared, so that the time taken tells an attacker nothing.
         xor(sha1(&[&secret]), hash).iter().fold(0, |differences, byte| differences | byte) == 0
     }
 }

@@ -29,7 +29,7 @@ pub struct Certificate {
     pub key: String,
 }
 
-/// What a certificate says besides who holds it.
+/// What to put in a new certificate, besides its holder's identity.
 ///
 /// It is valid from 1975 on, so a clock that has been set back locks nobody out.
 #[derive(Clone, Debug)]
@@ -121,7 +121,7 @@ impl Authority {
 }
 
 impl CertificateOptions {
-    /// The terms of the certificate that replaces the one in `pem`: its hosts, and the next serial.
+    /// The options for a certificate that replaces the one in `pem`: the same hosts, and the next serial.
     pub fn renewing(pem: &str) -> Result<Self, Error> {
         use x509_parser::extensions::GeneralName;
         let (_, block) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).map_err(unusable("certificate"))?;

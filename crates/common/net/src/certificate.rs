@@ -31,7 +31,7 @@ impl fmt::Display for AuthorityId {
     }
 }
 
-/// The fields of a certificate that revocation and rotation go by.
+/// The fields of a certificate that matter for revocation and rotation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertificateInfo {
     /// Its place among its holder's certificates.
@@ -63,9 +63,9 @@ impl CertificateInfo {
 /// The certificate that a process uses now, and the authorities that it trusts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertificateStatus {
-    /// Its own. The expiry is its issuer's, if that comes first.
+    /// The process's own certificate. The expiry is its issuer's, if that comes first.
     pub own: CertificateInfo,
-    /// One, or more while the authority is being replaced.
+    /// The trusted authorities. There is more than one only while the authority is being replaced.
     pub trusted: Vec<AuthorityId>,
 }
 

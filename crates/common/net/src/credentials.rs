@@ -30,7 +30,7 @@ use crate::{CertificateInfo, CertificateStatus, Error, revocation_list};
 pub struct Credentials {
     cluster: ClusterId,
     identity: Identity,
-    /// None without TLS.
+    /// This is `None` without TLS.
     trust: Option<Arc<Mutex<Trust>>>,
 }
 
@@ -120,8 +120,8 @@ impl Credentials {
         Ok(())
     }
 
-    /// What a server does with its credentials: it reloads them at every SIGHUP, and shows their
-    /// expiry as a metric. Must be called inside a Tokio runtime.
+    /// Reloads the credentials at every SIGHUP, and shows their expiry as a metric. Servers call this once,
+    /// inside a Tokio runtime.
     pub fn maintain(&self, metrics: &Metrics) -> Result<(), Error> {
         let (Some(_), mut hangups) = (&self.trust, signal(SignalKind::hangup())?) else { return Ok(()) };
         let (measured, reloaded) = (self.clone(), self.clone());

@@ -1,9 +1,9 @@
-//! Calling another process.
+//! Connects to another process.
 //!
-//! TCP backs off exponentially, so after a long partition it would leave a link dead for about as
-//! long again. Two things prevent that: a connection can be given a TCP *user timeout*, after which it
-//! fails and is dialled anew, and a dial sends fresh connection attempts at a steady pace instead
-//! of waiting for the kernel to repeat the first.
+//! TCP backs off exponentially, so after a long partition it would leave a link dead for about as long again.
+//! Two things prevent that. A connection can be given a TCP *user timeout*, after which it fails and is
+//! dialled anew. And a dial starts fresh connection attempts at a steady pace, instead of waiting for the
+//! kernel to repeat the first.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -20,8 +20,8 @@ const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
 
 /// Calls `address` (`host:port`), where `member`, or else any member, must be listening.
 ///
-/// With `user_timeout`, the connection fails once sent bytes have waited that long to be taken; leave
-/// it out where the other end may rightly stop reading. Gives up after five seconds.
+/// With `user_timeout`, the connection fails once sent bytes have waited that long to be taken. Leave it out
+/// where the other end may rightly stop reading. The dial itself gives up after five seconds.
 pub async fn dial<P: Purpose>(
     credentials: &Credentials,
     address: &str,

@@ -80,7 +80,7 @@ impl Hello {
     }
 }
 
-/// An accepted stream that has cost next to nothing so far: TLS comes next.
+/// An accepted stream that has finished the cheap steps before TLS.
 pub(crate) struct Greeted {
     pub queue: Queue,
     stream: TcpStream,
@@ -95,7 +95,8 @@ struct Secured {
     certificate: Option<CertificateDer<'static>>,
 }
 
-/// How long the steps may take in all: ample for a slow link, since a stalled attempt blocks no other.
+/// How long the whole handshake may take. It can be generous enough for a slow link, since a stalled attempt
+/// blocks no other.
 pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn call<P: Purpose>(

@@ -26,7 +26,8 @@ use crate::handshake::{self, Greeted};
 use crate::preauth::Queue;
 use crate::{Caller, Credentials, Error, Identity, Purpose, connection};
 
-/// The kernel's queue: enough for a burst of routers that all call a restarted node at once.
+/// The length of the kernel's queue. It is enough for a burst of routers that all call a restarted node at
+/// once.
 const BACKLOG: u32 = 4096;
 
 /// The most handshakes under way before pre-authentication, and in each queue after it. All that
@@ -41,7 +42,7 @@ const STRANGER_EVERY: Duration = Duration::from_millis(20);
 /// A caller whose turn is further off than this is hung up on, since it would give up anyway.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
-/// Open connections of all routers together, and of each other identity.
+/// The most open connections of all routers together, and of each other identity.
 const MAX_ROUTER_CONNECTIONS: usize = 50_000;
 const MAX_CONNECTIONS: usize = 1024;
 
@@ -105,12 +106,12 @@ fn listen(addresses: &[SocketAddr]) -> std::io::Result<std::net::TcpListener> {
     addresses.iter().fold(none, |found, &address| found.or_else(|_| listen_on(address)))
 }
 
-/// `most`, or that fraction of the process's file descriptors if it is less.
+/// Returns `most`, or the process's limit on file descriptors divided by `one_in` if that is less.
 fn within_descriptors(most: usize, one_in: u64) -> usize {
     getrlimit(Resource::Nofile).current.map_or(most, |limit| most.min((limit / one_in) as usize)).max(1)
 }
 
-/// Tasks that each hold a descriptor.
+/// Handshakes that are under way. Each holds a file descriptor.
 struct Handshakes {
     /// Each address's tasks and when they began, oldest first.
     by_caller: HashMap<IpAddr, VecDeque<(Instant, JoinHandle<()>)>>,
@@ -268,7 +269,7 @@ impl<P: Purpose> Handshaker<P> {
     ) -> Option<T> {
         match timeout_at(deadline, step).await {
             Ok(Ok(outcome)) => return Some(outcome),
-            // Port probes and abandoned dials are not worth a line.
+            // Port scans and abandoned dials are not worth logging.
             Ok(Err(Error::Closed | Error::Io(_))) | Err(_) => {}
             Ok(Err(error)) => self.complain(format_args!("refused a connection from {from}: {error}")),
         }

@@ -31,7 +31,7 @@ pub(crate) enum Queue {
 pub(crate) struct Secret(Vec<u8>);
 
 impl Secret {
-    /// What the authority with that private key gives to `holder`.
+    /// The secret that the authority with that private key gives to `holder`.
     pub fn issue(authority_key: &[u8], holder: Identity) -> Self {
         let members = Self(authority_key.into()).derive("members");
         if holder == Identity::Router { members.derive("routers") } else { members }
@@ -53,7 +53,7 @@ impl Secret {
         hmac::sign(&self.key(), challenge).as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
-    /// Where a member that holds this secret puts the caller who gave that response.
+    /// Picks the queue for a caller that gave this response. `self` must be the members' secret.
     pub fn judge(&self, challenge: &Challenge, response: &Response) -> Queue {
         let fits = |secret: &Self| hmac::verify(&secret.key(), challenge, response).is_ok();
         if fits(self) {

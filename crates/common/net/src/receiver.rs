@@ -16,7 +16,7 @@ use crate::frame::{self, BadFrame};
 /// The least room offered to one read: a TLS record.
 const READ_BYTES: usize = 16 << 10;
 
-/// A buffer that one large frame blew up beyond this is given back once it is drained.
+/// A buffer that a large frame has grown beyond this size is freed once it is empty.
 const KEEP_BYTES: usize = 4 << 20;
 
 /// Reads messages.

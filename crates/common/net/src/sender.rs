@@ -34,7 +34,7 @@ pub struct Sender(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
-    /// Told whenever the background task has written something, and when the stream fails.
+    /// This is notified whenever the background task has written something, and when the stream fails.
     progress: Notify,
 }
 
@@ -42,7 +42,7 @@ struct State {
     stream: WriteHalf,
     queued: Vec<u8>,
     written: usize,
-    /// What comes after `queued`.
+    /// The large messages that are still being encoded, which follow the bytes in `queued`.
     large: VecDeque<Large>,
     /// The socket is full or a frame is not ready, and the background task will be woken for it.
     blocked: bool,
@@ -175,7 +175,7 @@ impl State {
         } else if unwritten < self.written
             && (unwritten <= frame::LARGE_BYTES || self.written > frame::MAX_BODY_BYTES)
         {
-            // Moving the rest to the front is put off while that would take long.
+            // The unsent bytes are moved to the front of the buffer only when that is cheap.
             self.queued.drain(..std::mem::take(&mut self.written));
         }
     }

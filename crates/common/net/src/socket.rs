@@ -12,15 +12,15 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
-/// Clones are the same socket, which closes when the last is dropped.
+/// A shared handle on a socket, which closes when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Socket(Arc<Mutex<State>>);
 
-/// Does not keep the socket open.
+/// A handle that can cut a socket, but does not keep it open.
 pub(crate) struct WeakSocket(Weak<Mutex<State>>);
 
 struct State {
-    /// Missing only after a failed move.
+    /// This is `None` only after a move to another runtime has failed.
     stream: Option<TcpStream>,
     is_cut: bool,
     /// Its share of the caller's quota of connections.

@@ -1,4 +1,4 @@
-//! One reading of a process's three PEM files, made ready for handshakes.
+//! The TLS configuration of a process, built from its three PEM files. A reload builds a new one.
 
 use std::sync::Arc;
 
@@ -66,7 +66,7 @@ impl Tls {
             .expect("ring has TLS 1.3")
             .with_root_certificates(roots)
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own.clone())));
-        // Connections are long-lived, and each shows its certificate afresh.
+        // Session resumption is off. Connections are long-lived, and each must show its certificate afresh.
         (server.send_tls13_tickets, client.resumption) = (0, Resumption::disabled());
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
         Ok(Self { connector, acceptor, secret: Secret::from_pem(key), status, own, verifier })

@@ -26,7 +26,8 @@ pub const WORD: usize = 8;
 /// What a disk writes whole or not at all.
 pub const SECTOR_BYTES: u64 = 512;
 
-/// A seek reads at most this much before its record. A 64 MiB segment's index takes 6 KiB.
+/// The distance between the locations of the sparse index, and so the most that a seek reads before its
+/// record. A 64 MiB segment's index takes 6 KiB.
 const INDEX_STRIDE: u64 = 256 << 10;
 
 const LOCATION_BYTES: usize = 24;
@@ -35,7 +36,8 @@ pub fn preamble() -> Vec<u8> {
     SEGMENT.wrap(&[])
 }
 
-/// Refuses a segment of another version. A damaged preamble passes: records vouch for themselves.
+/// Refuses a segment of another version. A damaged preamble is let through, because each record has its own
+/// checksum.
 pub fn check_preamble(file: &dyn File) -> io::Result<()> {
     let mut bytes = [0; PREAMBLE_BYTES as usize];
     file.read_at(&mut bytes, 0)?;
@@ -57,7 +59,7 @@ impl Salt {
         hasher.finalize()
     }
 
-    /// Whitens whole words, or undoes that.
+    /// Whitens whole words, by XOR with the mask. Doing it again restores them.
     pub fn whiten(self, bytes: &mut [u8]) {
         let mask = self.mask();
         for word in bytes.as_chunks_mut::<WORD>().0 {
@@ -76,7 +78,7 @@ impl Salt {
     }
 }
 
-/// What stands before each payload.
+/// The header before each record's payload.
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
     pub span: Span,
@@ -163,7 +165,7 @@ impl SparseIndex {
         self.0.retain(|location| location.point <= through);
     }
 
-    /// Becomes equal to `other`, which has grown or been truncated since the last call.
+    /// Updates this index to match `other`, which has grown or been truncated since the last call.
     pub fn catch_up(&mut self, other: &Self) {
         self.0.truncate(other.0.len());
         self.0.extend_from_slice(&other.0[self.0.len()..]);
@@ -211,11 +213,11 @@ impl SparseIndex {
 /// The part that a segment plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SegmentKind {
-    /// Being appended to. Its name says only where it starts.
+    /// The segment that is being appended to. Its name says only where it starts.
     Tail,
-    /// A former tail.
+    /// A segment that is no longer appended to.
     Sealed,
-    /// Fills a hole.
+    /// A segment that fills a hole.
     Patch,
     /// A patch that is not finished.
     Draft,
@@ -233,7 +235,8 @@ impl SegmentKind {
         }
     }
 
-    /// Names say what files hold, so that opening a log needs no more than a listing.
+    /// The name of a file that holds this span. The span is part of the name, so that opening a log needs
+    /// only a listing of the folder.
     pub fn name(self, Span { after, through }: Span) -> String {
         let (start, extension) = (format!("{:012}_{}", after.index, after.key), self.extension());
         match self {

@@ -104,7 +104,8 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    /// The words from `offset`, no longer whitened: at least `length` bytes, unless the file ends first.
+    /// Returns the bytes from `offset` on, with the whitening undone. There are at least `length` of them,
+    /// unless the file ends first.
     fn fetch(&mut self, offset: u64, length: usize) -> io::Result<Bytes> {
         let window_end = self.window_offset + self.window.len() as u64;
         if offset < self.window_offset || offset + length as u64 > window_end {

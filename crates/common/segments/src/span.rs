@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub struct Point {
     /// The record's index. Indexes count from 1 and leave no gaps.
     pub index: u64,
-    /// The record's key. It holds the keys above its predecessor's, up to this one.
+    /// The record's key. A record covers all the keys above its predecessor's, up to and including its own.
     pub key: u64,
 }
 

@@ -25,8 +25,8 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::Metrics;
 
-/// Scrapers and health checks are few. A newcomer beyond this many evicts the oldest connection,
-/// so that idle sockets cannot make a healthy primary look dead to its load balancer.
+/// The most open connections. Scrapers and health checks are few. A newcomer beyond this many evicts the
+/// oldest connection, so that idle sockets cannot make a healthy primary look dead to its load balancer.
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8192;
 /// A connection carries one request, and is closed after this long however far it has got.

@@ -15,14 +15,16 @@ use std::time::{Duration, Instant};
 
 use tracing::level_filters::LevelFilter;
 
-/// A failover takes a few lines, so this covers a long stall in about 200 KiB.
+/// The most lines that wait to be written. A failover takes only a few, so this covers a long stall, in about
+/// 200 KiB.
 const QUEUED_LINES: usize = 1024;
 /// How long a process that is ending waits for a reader that may never come.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Names the file that standard error is appended to, where no service manager keeps that small.
 pub const ROTATE_VARIABLE: &str = "SYNOD_LOG_ROTATE";
-/// About 150,000 lines. With the one older file that is kept, a process's messages take twice this.
+/// The size at which the file is rotated, which is about 150,000 lines. One older file is kept, so a
+/// process's messages take up to twice this.
 const ROTATE_AT_BYTES: u64 = 16 << 20;
 
 static QUEUE: OnceLock<Queue> = OnceLock::new();

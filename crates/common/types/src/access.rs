@@ -81,7 +81,8 @@ impl Revocations {
         self.revoke_before(holder, self.oldest_valid(holder).next_generation());
     }
 
-    /// The revocations that at least two of `lists` hold, for a reader who may not trust any one of them.
+    /// The revocations that at least two of `lists` agree on. This is for a reader that cannot trust any
+    /// single list.
     pub fn seconded(lists: &[&Self]) -> Self {
         let is_seconded = |&(holder, serial): &(Identity, Serial)| {
             lists.iter().filter(|list| list.oldest_valid(holder) >= serial).count() >= 2

@@ -28,7 +28,7 @@ pub enum Closing {
     Forgotten,
 }
 
-/// A chosen prefix of the log, summed up. The default is an empty disk's: it knows nothing.
+/// A summary of a chosen prefix of the log. The default is that of an empty disk, which knows nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Base {
     /// The last slot covered.
@@ -45,9 +45,9 @@ impl Base {
     /// The slot of the founding membership. No entry is stored for it: it exists only in bases.
     pub const FOUNDING_SLOT: Slot = Slot(1);
 
-    /// The rows of the epoch table, which take about 16 KiB on disk. That is years of failovers, or a
-    /// quarter of an hour of a cluster that elects once a second. Who returns from before them is told
-    /// that they are forgotten, and is never given a guess.
+    /// How many rows the epoch table keeps. They take about 16 KiB on disk, and cover years of failovers, or
+    /// a quarter of an hour of a cluster that elects once a second. A member that asks about an older epoch
+    /// is told that it is forgotten, and is never given a guess.
     pub const EPOCHS_KEPT: usize = 1024;
 
     /// The log of a cluster that has just been created.
@@ -55,7 +55,7 @@ impl Base {
         Self { slot: Self::FOUNDING_SLOT, membership, ..Self::default() }
     }
 
-    /// Covers one more chosen entry.
+    /// Extends the base over the next chosen entry.
     pub fn advance(&mut self, entry: &Entry) {
         assert_eq!(entry.slot, self.slot.next(), "a base advances one slot at a time");
         self.slot = entry.slot;
@@ -73,12 +73,12 @@ impl Base {
         }
     }
 
-    /// Drops the rows before the last `kept`, as far as a majority's stores have
-    /// `flushed` their transactions.
+    /// Drops all but the last `kept` rows of the epoch table, but only rows whose transactions a majority's
+    /// stores have `flushed`.
     ///
-    /// A member that returns from before the table must discard the entries that it has accepted and
-    /// does not know to be chosen, since nothing can bear them out. For that member it is the same as
-    /// trimming them, and so it is safe on the same condition.
+    /// A member whose log is older than the table must discard the entries that it has accepted and does not
+    /// know to be chosen, since nothing can confirm them. That has the same effect as trimming them, and so
+    /// it is safe on the same condition.
     pub fn forget_epochs(&mut self, kept: usize, flushed: Position) {
         let spare = self.epochs.len().saturating_sub(kept);
         if spare > 0 {
@@ -146,8 +146,8 @@ impl Base {
         self.epochs.get(self.epochs.partition_point(|start| start.epoch <= epoch))
     }
 
-    /// A position that no transaction of `epoch` lies beyond, if the log alone tells. It does once
-    /// the epoch is closed, however long ago, and also while it is open but has no primary.
+    /// An upper bound on the position of any transaction of `epoch`, if the log alone gives one. It does once
+    /// the epoch is closed, however long ago, and also while the epoch is open but has no primary.
     pub fn last_chance(&self, epoch: Epoch) -> Option<Position> {
         let vacant = self.epochs.last().filter(|start| start.epoch == epoch && start.primary.is_none());
         self.first_after(epoch).or(vacant).map(|start| start.after)

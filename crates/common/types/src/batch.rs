@@ -15,7 +15,8 @@ pub const MAX_TXN_BYTES: usize = 144 << 20;
 /// The largest batch body: one transaction of the largest size, and 4 MiB of others.
 pub const MAX_BATCH_BYTES: usize = MAX_TXN_BYTES + (4 << 20);
 
-/// Before each payload: the transaction's number (8 bytes) and the payload's length (4).
+/// The size of the header before each payload: the transaction's number (8 bytes) and the payload's length
+/// (4).
 const TXN_HEADER_BYTES: usize = 12;
 
 /// Where a chain of transactions ends. The default is the empty chain.
@@ -25,7 +26,8 @@ pub struct Tip {
     pub position: Position,
     /// The last transaction's ID.
     pub id: TxnId,
-    /// Covers the ID and payload of every transaction so far, however they were batched.
+    /// A running checksum of the ID and payload of every transaction so far. It does not depend on how they
+    /// were batched.
     pub checksum: Checksum,
 }
 

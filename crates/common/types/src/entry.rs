@@ -13,16 +13,17 @@ pub enum Record {
         /// The epoch of the slot before. It links the two epochs, so that parts of different logs are
         /// never mistaken for one log.
         previous: Epoch,
-        /// Whose store holds the lease. Without one the epoch is *vacant*.
+        /// The member whose store holds the lease. Without one the epoch is *vacant*.
         primary: Option<MemberId>,
     },
-    /// Governs from the moment it is in a node's log, chosen or not.
+    /// A new membership. A node acts on it from the moment that it is in that node's log, chosen or not.
     Membership(Membership),
     /// Transactions.
     Batch(Batch),
 }
 
-/// A record in its place. Two entries with the same slot and epoch are equal, as is all before them.
+/// A record, with its place in the log. If two logs have an entry with the same slot and epoch, those entries
+/// are equal, and so are all the entries before them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// Its index.

@@ -1,8 +1,8 @@
-//! Deciding whether, and with what, a cluster that has lost its majority can be forced to go on.
+//! Decides whether a cluster that has lost its majority can be forced to go on, and with which members and
+//! which log.
 //!
-//! Each member that is left gives an account of itself, a [`Survivor`]. From those alone,
-//! [`Recovery::plan`] works out what the operator is told, and who is kept. The command and the
-//! simulator both go by it.
+//! Each member that is left describes itself in a [`Survivor`]. From those alone, [`Recovery::plan`] works
+//! out which members are kept and what the operator is told. The command and the simulator both use it.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ use crate::{Base, Closing, Epoch, Holdings, MemberId, NodeId, Position, Slot, Ti
 pub struct Survivor {
     /// Its member and disk.
     pub node: NodeId,
-    /// It casts no vote until other members have vouched for its disk.
+    /// Whether it is still surveying, and so casts no vote.
     pub is_waiting: bool,
     /// Its whole log, summed up as if all of it were chosen.
     pub log: Base,
@@ -83,7 +83,8 @@ impl Recovery {
         let membership = &best.log.membership;
         let kept: Vec<_> = survivors.iter().filter(|it| it.can_follow(best)).collect();
 
-        // Members that wait are no majority, unless all are here and so about to vouch for each other.
+        // Members that are still surveying do not count toward a majority, unless every voter is present. In
+        // that case their surveys are about to finish.
         let is_here = |voter: NodeId| kept.iter().any(|it| it.node.member == voter.member);
         let is_all_here = membership.voters().all(is_here);
         let votes_now = |it: &&&Survivor| membership.is_voter(it.node) && (is_all_here || !it.is_waiting);
@@ -134,19 +135,22 @@ impl Survivor {
         Position(self.log.tip.position.0.saturating_sub(self.unchosen.len() as u64))
     }
 
-    /// The stretch of its unchosen transactions that `log` has too. The rest will be cut.
+    /// The stretch of this member's unchosen transactions that `log` has too. The rest will be cut.
     fn unchosen_in(&self, log: &Base) -> (Position, Position) {
         let after = self.chosen_position();
         let tips = self.unchosen.iter().zip(after.next().0..);
         let tips = tips.map(|(&id, position)| Tip { id, position: Position(position), ..Tip::default() });
-        // Only a chosen transaction can be vouched for without its row of the epoch table.
+        // If the epoch table has forgotten a transaction's epoch, an unchosen one cannot be shown to be in
+        // the log.
         let is_in_log = |tip: &Tip| log.closing(tip.id.epoch) != Closing::Forgotten && log.includes(*tip);
         (after, tips.take_while(is_in_log).last().map_or(after, |tip| tip.position))
     }
 
-    /// Whether it is a member of `best`'s log, and all that it takes for chosen is in that log. An
-    /// earlier forced recovery may have left it with other entries. And its own log must be no higher,
-    /// as that of a removed member can be, or the election would adopt that one.
+    /// Whether this member can be kept if the cluster goes on from `best`'s log.
+    ///
+    /// It must be a member there. Everything that it knows as chosen must be in that log, which an earlier
+    /// forced recovery may have made false. And its own log must be no higher, or the election would adopt
+    /// that one instead; the log of a removed member can be.
     fn can_follow(&self, best: &Self) -> bool {
         best.log.membership.get(self.node.member).is_some()
             && self.height() <= best.height()

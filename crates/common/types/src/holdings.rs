@@ -13,7 +13,8 @@ use crate::{DiskSpace, Position};
 pub struct Holdings {
     /// Its store has flushed everything up to here. Zero if it has no store that answers.
     pub flushed: Position,
-    /// The stretches of its log, in order. Each runs from just after its first position through its second.
+    /// The stretches of its log, in order, as pairs `(after, through)`: each begins just after the first
+    /// position and includes the second.
     pub log: Vec<(Position, Position)>,
 }
 
@@ -61,7 +62,7 @@ pub struct HistoryStatus {
     pub bytes: u64,
     /// The disk that they lie on, if it could be measured.
     pub disk: Option<DiskSpace>,
-    /// Some positions from the first held to the last, each with the bytes that follow it.
+    /// A sample of positions across the files, each with the number of bytes that follow it.
     pub profile: [(Position, u64); 32],
 }
 

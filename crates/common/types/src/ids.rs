@@ -73,7 +73,7 @@ number! {
 }
 
 number! {
-    /// One life of a log node's disk. A disk that is empty, old or damaged starts a new one.
+    /// Tells the disks of one member apart. A disk that is empty, old or damaged is given a new incarnation.
     Incarnation, "{:x}"
 }
 
@@ -98,11 +98,11 @@ impl Epoch {
         Self((self.0 / 10 + 1).saturating_mul(10).saturating_add(proposer.0.into()))
     }
 
-    /// The epoch with which `proposer` forces a recovery, this being the highest that it knows of.
+    /// The epoch with which `proposer` forces a recovery, where `self` is the highest epoch that it knows of.
     ///
-    /// It must lie above every epoch of the members that are given up, or a transaction ID could be
-    /// used twice. They cannot be asked, and may have been forced themselves. So the era is at least
-    /// the number of the present second, which no cluster can have reached by elections.
+    /// It must lie above every epoch of the members that are given up, or a transaction ID could be used
+    /// twice. They cannot be asked, and may have been forced themselves. So the era is at least the number of
+    /// seconds since 2026, which no cluster can have reached by elections.
     pub fn forced_for(self, proposer: MemberId, since_1970: Duration) -> Self {
         let second = since_1970
             .as_secs()
@@ -140,7 +140,7 @@ impl MemberId {
     pub const MAX: u8 = 9;
     const WANTED: &str = "a member number from 1 to 9";
 
-    /// For numbers known to be in range; input goes through `try_from` or `parse`.
+    /// Makes an ID from a number that is known to be in range. Use `try_from` or `parse` for input.
     pub const fn new(number: u8) -> Self {
         assert!(number >= 1 && number <= Self::MAX, "member number out of range");
         Self(number)

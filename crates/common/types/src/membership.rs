@@ -56,12 +56,12 @@ impl Membership {
         self.members.iter().filter_map(|member| Some(NodeId { member: member.id, incarnation: member.vote? }))
     }
 
-    /// Whether that very identity votes.
+    /// Whether that member votes, and with that incarnation.
     pub fn is_voter(&self, node: NodeId) -> bool {
         self.voters().any(|voter| voter == node)
     }
 
-    /// This membership with `member` added, or put in the place of its namesake.
+    /// This membership with `member` added. It replaces any member that has the same number.
     pub fn with(&self, member: Member) -> Self {
         let mut changed = self.without(member.id);
         let at = changed.members.partition_point(|other| other.id < member.id);

@@ -9,9 +9,9 @@ use crate::{MemberId, Tip};
 /// The answer to "did this transaction commit?".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// It is chosen. Final.
+    /// It is chosen. This answer is final.
     Committed,
-    /// It is applied nowhere, and never will be. Final.
+    /// It is applied nowhere, and never will be. This answer is final.
     Aborted,
     /// It could not be settled in time. Ask again.
     Pending,
@@ -32,14 +32,14 @@ impl fmt::Display for Outcome {
 
 /// Why one send added nothing to the log.
 ///
-/// This is never a verdict on the transactions: an earlier or later send of them may still get
-/// in. They are *refused* only once a later epoch's record is chosen without them.
+/// This does not decide the transactions' outcome: an earlier or later send of them may still get in. They
+/// are *refused* only once a later epoch's record is chosen without them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum TurnedAway {
     /// The sender is not the primary of the epoch that this node leads.
     #[error("not the primary")]
     NotPrimary {
-        /// Who is, as far as this node knows.
+        /// The primary, as far as this node knows.
         primary: Option<MemberId>,
     },
     /// The sender was the primary, but its lease ran out or was released.

@@ -24,7 +24,8 @@ pub enum Bug {
     ForgetPromise,
     /// Let the outcomes run ahead of the node's own log, on disk and when they come from a peer.
     OutcomesAhead,
-    /// Let a forced recovery take all that the survivors know of for held, holes or not.
+    /// Let a forced recovery count every transaction that the survivors know of as safe, even if it lies in a
+    /// hole.
     ForceIgnoresHoles,
     /// Change the voters without asking which of them hold the data.
     VoteIsACopy,

@@ -4,34 +4,36 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Base, Entry, Epoch, Incarnation, MemberId, NodeId, Slot};
 
-/// How far a node has got: its promise, and then a slot it holds under that promise.
-/// An honest disk never goes below a mark that it has announced.
+/// How far a node has got: its promise, and a slot that it holds under that promise. Marks compare in that
+/// order. A disk that is below a mark which it once announced has been rolled back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Mark {
     /// The highest epoch promised.
     pub promised: Epoch,
-    /// Durable under that promise.
+    /// The last slot that is durable under that promise.
     pub slot: Slot,
 }
 
-/// What has been seen of one node. Peers keep it and pass it on, to catch a disk that goes back.
+/// What peers have seen of one node's disk. They save it and pass it on, to detect a disk that has been
+/// rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Witness {
-    /// Whom it is about.
+    /// The node that it describes.
     pub node: NodeId,
     /// The highest boot count seen.
     pub boot: u64,
-    /// Drawn at random for that boot: two boots with one count mean that the disk went back.
+    /// A number drawn at random for that boot. Two boots with the same count and different nonces mean that
+    /// the disk was rolled back.
     pub nonce: u64,
     /// What the disk held at that boot.
     pub began: Mark,
-    /// The furthest it has announced since.
+    /// The highest mark that the node has announced since.
     pub reached: Mark,
-    /// The disk is known to have gone back.
+    /// Whether the disk is known to have been rolled back.
     pub old: bool,
 }
 
-/// All that a log node keeps on disk beside its entries. Saved atomically.
+/// All that a log node keeps on disk beside its entries. It is saved atomically.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Durable {
     /// The disk's identity.
@@ -111,7 +113,7 @@ pub enum Write {
         /// The new state.
         durable: Box<Durable>,
     },
-    /// With the changes so far, the disk has made up for anything that it may have forgotten. It
+    /// Records that, with the changes so far, the disk has caught up on anything that it may have lost. It
     /// opens as [verified](Recovered::verified) from now on, until its machine reboots.
     Verified,
 }

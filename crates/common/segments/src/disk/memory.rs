@@ -1,4 +1,4 @@
-//! A little memory that outlives a process, but not its machine's boot, and is on no disk.
+//! A small piece of memory that survives a restart of the process but not a reboot, and that is on no disk.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -31,7 +31,8 @@ impl SharedMemory {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
         let file = options.open(path)?;
-        // Any user may create files there, and could otherwise speak for ours.
+        // Any user may create files there, so the owner is checked. Otherwise another user could forge the
+        // contents.
         let metadata = file.metadata()?;
         if metadata.uid() != user || metadata.mode() & 0o022 != 0 || metadata.nlink() != 1 {
             return Err(io::Error::new(ErrorKind::PermissionDenied, format!("others can write to {path}")));

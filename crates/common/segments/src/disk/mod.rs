@@ -55,7 +55,7 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Makes its bytes and its size durable.
     fn sync(&self) -> io::Result<()>;
-    /// What tells this file from a copy of it.
+    /// The inode number and birth time, which tell this file from a copy of it.
     fn identity(&self) -> io::Result<FileIdentity>;
     /// Drops a range from the page cache, so that the next read of it reaches the disk.
     fn uncache(&self, _offset: u64, _length: u64) {}
@@ -69,7 +69,7 @@ pub trait File: Send + Sync {
     }
 }
 
-/// What the file system knows of a file, and no copying tool can carry over.
+/// What the file system knows of a file that no copying tool can carry over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FileIdentity {
     /// Its inode number.

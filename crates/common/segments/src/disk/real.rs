@@ -118,7 +118,8 @@ impl File for RealFile {
                 Ok(0) => break,
                 Ok(read) => filled += read,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                // A sector that cannot be read is damage like any other: the file seems to end.
+                // An unreadable sector is treated like any other damage: to the caller, the file seems to end
+                // there.
                 Err(error) if error.raw_os_error() == Some(libc::EIO) => break,
                 Err(error) => return Err(failed("read", &self.path)(error)),
             }

@@ -13,10 +13,12 @@ use crate::{File, Point, Span};
 /// Buffered records are written once they reach this size, which also bounds the idle buffer.
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// The most zeros written ahead at once. One sync in many pays for them, in about a millisecond.
+/// The most zeros that are written ahead at once, to allocate blocks. Only one sync in many has to write
+/// them, which takes about a millisecond.
 const MAX_ZEROS_BYTES: u64 = 1 << 20;
 
-/// A sync of more than this is bound by bandwidth, which writing zeros first would halve.
+/// Zeros are written ahead only for syncs up to this size. Larger ones are limited by bandwidth, which
+/// writing everything twice would halve.
 const MAX_SMALL_SYNC_BYTES: u64 = MAX_ZEROS_BYTES / 4;
 
 const BLOCK_BYTES: u64 = 4096;
@@ -25,12 +27,12 @@ pub struct Appender {
     pub file: Arc<dyn File>,
     pub salt: Salt,
     pub index: SparseIndex,
-    /// After the last record, written or buffered.
+    /// The location after the last record, whether it is written or still buffered.
     pub end: Location,
     buffer: Vec<u8>,
     /// The file's durable size. Most of it is sparse.
     size: u64,
-    /// How far the file has blocks.
+    /// The offset up to which the file has blocks allocated.
     allocated: u64,
     segment_bytes: u64,
 }
@@ -60,7 +62,7 @@ impl Appender {
         self.end.offset >= self.segment_bytes && !self.span().is_empty()
     }
 
-    /// Leaves nothing but durable zeros after the end.
+    /// Makes sure that everything after the last record is zeros, durably.
     pub fn clear_ahead(&mut self) -> io::Result<()> {
         self.file.set_size(self.end.offset)?;
         (self.size, self.allocated) = (self.end.offset, self.end.offset);

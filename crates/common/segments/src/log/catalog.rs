@@ -22,7 +22,8 @@ pub struct Segment {
     /// The damaged spans, in order. They are not stored: after a restart the damage is found again, and
     /// any patch for it is still there.
     pub damage: Vec<Span>,
-    /// Set while it has no footer, or its name is about to change.
+    /// The open file and its index. They are kept here while the segment has no footer, or is about to be
+    /// renamed.
     pub open: Option<(Arc<dyn File>, SparseIndex)>,
 }
 
@@ -42,7 +43,7 @@ pub struct SegmentCatalog {
     pub segments: Vec<Segment>,
     /// How far records have been written.
     pub end: Point,
-    /// Not yet collected by [`Segments::take_damage`].
+    /// The reports of damage that [`Segments::take_damage`] has not collected yet.
     found: Vec<(String, Span)>,
     last_id: u64,
 }
@@ -115,7 +116,7 @@ impl Segments {
         Salt { owner: self.options.owner, after }
     }
 
-    /// A reader of its own for the caller. It holds no file and no buffer between reads.
+    /// Makes a new reader. It holds no file and no buffer between reads.
     pub fn reader(&self) -> Reader {
         Reader::new(self.clone())
     }

@@ -23,7 +23,8 @@ pub use reader::{Found, Reader, Record};
 /// How a log is kept.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Goes into every checksum, so that files of another owner read as damaged.
+    /// Identifies the log's owner. It goes into every checksum, so that files of another owner read as
+    /// damaged.
     pub owner: u64,
     /// A segment is sealed once it is this large. It is the unit of trimming, and the most that
     /// opening has to read.
@@ -57,7 +58,7 @@ impl Log {
         &self.segments
     }
 
-    /// Just after the last record appended.
+    /// The point just after the last record that was appended.
     pub fn end(&self) -> Point {
         self.tail.end.point
     }
@@ -68,8 +69,8 @@ impl Log {
         self.watermark.certain
     }
 
-    /// Whether two segments, patches aside, claim the same record beyond `point`. One log never
-    /// writes such files: those of another have been copied among them.
+    /// Whether two segments other than patches claim the same record beyond `point`. One log never writes
+    /// such files, so the files of another log must have been copied into the folder.
     pub fn is_mixed_after(&self, point: Point) -> bool {
         let catalog = self.segments.catalog();
         let own = catalog.segments.iter().filter(|segment| segment.kind != SegmentKind::Patch);
@@ -110,8 +111,8 @@ impl Log {
         self.watermark.write(&*self.watermark_file, self.segments.options.owner)
     }
 
-    /// Starts a new tail if someone has removed the file of this one, whose records become a hole.
-    /// Until then, writes to it succeed and reach no disk.
+    /// Starts a new tail if someone has deleted the file of this one, whose records then become a hole.
+    /// Without this check, writes to the deleted file would succeed and be lost at the next restart.
     pub fn check_tail(&mut self) -> io::Result<()> {
         if self.segments.folder.open(&SegmentKind::Tail.name(self.tail.span()))?.is_some() {
             return Ok(());

@@ -10,10 +10,10 @@ use crate::format::{self, HEADER_BYTES, Location, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Seek, Span};
 
-/// Small reads still fetch this much, since a seek may have to walk over earlier records.
+/// The least that a read fetches, since a seek may have to walk over earlier records.
 const MIN_READ_AHEAD: usize = 16 << 10;
 
-/// Large ones fetch this much at a time, since a payload that is kept pins its whole buffer.
+/// The most that a read fetches at a time, since a payload that is kept pins its whole buffer.
 const MAX_READ_AHEAD: usize = 1 << 20;
 
 /// A record that has passed its checksum.
@@ -36,7 +36,7 @@ pub enum Found {
     End,
 }
 
-/// Reads a log. Going on from where the last read stopped costs no seek.
+/// Reads a log. A read that continues where the last one stopped needs no seek.
 pub struct Reader {
     segments: Segments,
     /// The segment last read, and the location reached in it.
@@ -57,7 +57,8 @@ impl Reader {
     /// Reads from the record that `from` names, until it has `max_bytes` or the index `through`.
     /// Records up to `through` must not be cut while this reader lives.
     pub fn read(&mut self, from: Seek, through: u64, max_bytes: usize) -> io::Result<Found> {
-        // Each round returns, or marks the record as damaged in one more of the files that hold it.
+        // The loop ends, because each round either returns or marks the record as damaged in one more of the
+        // files that hold it.
         loop {
             let segment = {
                 let catalog = self.segments.catalog();

@@ -52,7 +52,8 @@ pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
     Ok(log)
 }
 
-/// The watermark, or the best guess at it; durable either way before anything is built on it.
+/// Reads the watermark, or makes the best guess at it if it is lost. Either way it is made durable before
+/// anything depends on it.
 fn recover_watermark(segments: &Segments) -> io::Result<(Arc<dyn File>, Watermark)> {
     let (folder, owner) = (&segments.folder, segments.options.owner);
     let mut files = segments.catalog().segments.clone();
@@ -122,11 +123,11 @@ fn rewrite(file: &dyn File, from: u64, to: u64) -> io::Result<()> {
 /// What a scan of the tail segment found.
 struct TailScan {
     end: Location,
-    /// Whether what follows the end was never synced.
+    /// Whether it is certain that whatever follows the end was never synced.
     is_end_clean: bool,
     index: SparseIndex,
     damage: Vec<Span>,
-    /// The highest among its records.
+    /// The highest generation among its records.
     generation: u32,
 }
 
@@ -134,7 +135,7 @@ struct TailScan {
 struct Break {
     at: Location,
     is_torn: bool,
-    /// Where records go on; at the last break, nowhere.
+    /// The point at which valid records resume, or `None` at the last break.
     resumes: Option<Point>,
 }
 

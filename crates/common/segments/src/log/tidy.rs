@@ -10,10 +10,11 @@ use crate::format::{Location, Salt, SegmentKind, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Point, Seek, Span};
 
-/// About one stride of the sparse index.
+/// How much to read at a time when looking for a record. It is about one stride of the sparse index.
 const READ_AHEAD: usize = 256 << 10;
 
-/// Leaves nothing beyond `sealed` but patches and the segment `spare`.
+/// Removes or shortens every segment that reaches beyond `sealed`, except for patches and the segment with
+/// the ID `spare`.
 pub fn enforce(segments: &Segments, sealed: Point, spare: Option<u64>) -> io::Result<()> {
     let overhangs = |segment: &&Segment| match segment.kind {
         SegmentKind::Tail => Some(segment.id) != spare,
@@ -33,7 +34,8 @@ pub fn enforce(segments: &Segments, sealed: Point, spare: Option<u64>) -> io::Re
     Ok(())
 }
 
-/// Ends a segment at `through`. If damage hides where that is, only its name will say so.
+/// Makes a segment end at `through`. If damage hides that record's offset, the file keeps its length and only
+/// its name changes.
 fn shorten(segments: &Segments, mut segment: Segment, through: Point) -> io::Result<()> {
     let Some(file) = segments.folder.open(&segment.name())? else {
         segments.catalog().remove(segment.id);
@@ -54,11 +56,11 @@ fn shorten(segments: &Segments, mut segment: Segment, through: Point) -> io::Res
     rename_sealed(segments, id, span, file.size()?)
 }
 
-/// Gives a segment that is read through its handle the name of a sealed one that holds `span`.
+/// Renames a segment as a sealed one that holds `span`. Readers must be using its open handle meanwhile.
 pub fn rename_sealed(segments: &Segments, id: u64, span: Span, bytes: u64) -> io::Result<()> {
     let Some(name) = segments.catalog().get(id).map(|segment| segment.name()) else { return Ok(()) };
     match segments.folder.rename(&name, &SegmentKind::Sealed.name(span)) {
-        // Someone removed it. The first read will find the hole.
+        // Someone has deleted the file. The first read will find the hole.
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         renamed => renamed?,
     }

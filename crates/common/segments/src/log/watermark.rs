@@ -4,7 +4,7 @@
 //! itself synced then. So it costs no disk write on the commit path and never claims too much; it
 //! is exact unless the power failed. Up to it, records that cannot be read are known to be lost.
 //!
-//! Synced, it is also the single step that commits a cut, a skip or the move to a new tail.
+//! When it is synced, it is also the single step that commits a cut, a skip or the move to a new tail.
 
 use std::io;
 
@@ -19,7 +19,8 @@ const BODY_BYTES: usize = 70;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Watermark {
-    /// Rises at every opening, cut and new tail. Beyond `synced`, older records are dead.
+    /// This rises at every opening, cut and new tail. Beyond `synced`, records of an older generation are not
+    /// part of the log.
     pub generation: u32,
     /// Where the sealed segments end. Whatever they hold beyond this has been cut.
     pub sealed: Point,
@@ -27,9 +28,11 @@ pub struct Watermark {
     pub tail: Point,
     /// How far the tail is durable.
     pub synced: Location,
-    /// The tail exists, and what is not a record in it is zeros. No record is added until it is so.
+    /// Whether the tail's file exists, and holds only zeros after its records. No record is added until this
+    /// is true.
     pub ready: bool,
-    /// False from when synced records may have been lost without trace, until the next cut or skip.
+    /// Whether the end of the log is certain. It becomes false when synced records may have been lost without
+    /// trace, and stays so until the next cut or skip.
     pub certain: bool,
 }
 

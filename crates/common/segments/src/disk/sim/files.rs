@@ -9,7 +9,7 @@ use rand::Rng;
 use super::{Inode, SimDisk, State};
 use crate::{File, FileIdentity, Folder, FolderLock, MEMORY_BYTES, Memory, Space};
 
-/// What a disk without a capacity reports.
+/// The size that a disk reports if no capacity has been set.
 const ROOMY: u64 = 1 << 40;
 
 impl fmt::Display for SimDisk {

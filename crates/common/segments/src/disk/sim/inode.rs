@@ -44,7 +44,7 @@ impl Inode {
         }
     }
 
-    /// As on Linux: the pages stay readable, but no later sync will write them.
+    /// Fails a sync as Linux does: the dirty pages stay readable, but no later sync will write them.
     pub fn fail_sync(&mut self) {
         self.unsynced.retain(|change| matches!(change, Change::Resize(_)));
     }

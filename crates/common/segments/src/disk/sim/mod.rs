@@ -18,7 +18,7 @@ use inode::Inode;
 #[derive(Clone, Debug)]
 pub struct SimDisk(Arc<Mutex<State>>);
 
-/// Points names at inodes, or at nothing, in one atomic step.
+/// One atomic change to the folder. Each name is linked to an inode, or removed.
 type Relink = Vec<(String, Option<u64>)>;
 
 #[derive(Clone, Debug)]
@@ -30,7 +30,7 @@ struct State {
     unsynced_names: Vec<Relink>,
     /// Ticks for every new file, and serves as both the time and the next inode number.
     clock: u64,
-    /// Files opened before the last crash or kill are dead.
+    /// Counts crashes and kills. A file that was opened before the last of them can no longer be used.
     restarts: u64,
     lock: Weak<()>,
     operations: u64,
@@ -65,9 +65,9 @@ impl SimDisk {
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// Cuts the power. Any part of what was not synced is lost: single sectors of a write, in any
-    /// order, and single creations, renames and removals. So is the machine's memory. Then as
-    /// [`kill`](Self::kill).
+    /// Cuts the power. Any part of what was not synced may be lost: single sectors of a write, in any order,
+    /// and single creations, renames and removals. The machine's memory is cleared, and the process ends as
+    /// in [`kill`](Self::kill).
     pub fn crash(&self) {
         self.kill();
         let state = &mut *self.0.lock();
@@ -237,7 +237,8 @@ impl State {
     }
 }
 
-/// Some crashes keep everything, some nothing, and the rest a part.
+/// Draws the chance that each unsynced change survives a crash. Some crashes keep everything, some nothing,
+/// and the rest a part.
 fn draw_luck(random: &mut SmallRng) -> f64 {
     [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)]
 }
