@@ -10,7 +10,7 @@ use synod_types::{
     Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip, TxnId,
 };
 
-/// `Err` says which property broke.
+/// The result of a check. An error says which property was violated.
 pub type Verdict = Result<(), String>;
 
 macro_rules! ensure {
@@ -37,20 +37,20 @@ pub struct Oracle {
     stale: BTreeSet<MemberId>,
 }
 
-/// The promises that an operator has taken back.
+/// What a forced recovery has changed about the true log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct ForcedRecovery {
     /// No epoch above this had been opened.
     after: Epoch,
     voters: BTreeSet<NodeId>,
-    /// These were chosen, and are no longer.
+    /// The transactions that were chosen, and that the recovery gave up.
     lost: BTreeSet<TxnId>,
-    /// Of all that were not chosen, only these may now be.
+    /// The only unchosen transactions that the recovery may commit.
     in_doubt: BTreeSet<TxnId>,
 }
 
 impl Oracle {
-    /// For a cluster that has just been created.
+    /// Makes the oracle for a cluster that has just been created.
     pub fn new(founders: Membership) -> Self {
         let (entries, ids, led, reads, forced, stale) = Default::default();
         Self { base: Base::founding(founders.clone()), founders, entries, ids, led, reads, forced, stale }
@@ -108,17 +108,17 @@ impl Oracle {
         self.forced.iter().flat_map(|forced| forced.lost.iter().chain(&forced.in_doubt)).copied()
     }
 
-    /// That member was given up, so its log may differ from the true one until it joins a leader.
+    /// Notes that a member was given up, so its log may differ from the true one until it joins a leader.
     pub fn expect_stale(&mut self, member: MemberId) {
         self.stale.insert(member);
     }
 
-    /// Whether it has yet to join one.
+    /// Whether that member was given up and has not joined a leader since.
     pub fn is_stale(&self, member: MemberId) -> bool {
         self.stale.contains(&member)
     }
 
-    /// A strong read begins.
+    /// Notes that a strong read begins.
     pub fn read(&mut self, member: MemberId, ticket: Ticket) {
         self.reads.insert((member, ticket), self.base.tip.position);
     }
@@ -128,7 +128,7 @@ impl Oracle {
         self.reads.keys().any(|(reader, _)| *reader == member)
     }
 
-    /// That member's log node has died, and its reads with it.
+    /// Forgets the reads of a member whose log node has died.
     pub fn forget_reads(&mut self, member: MemberId) {
         self.reads.retain(|(reader, _), _| *reader != member);
     }

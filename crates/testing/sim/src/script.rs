@@ -197,7 +197,7 @@ impl Cluster {
         }
     }
 
-    /// A step in which nothing is called.
+    /// Polls the member's core without calling anything first.
     pub fn poll(&mut self, member: MemberId) {
         self.step(member, |_, _| ());
     }
@@ -207,7 +207,8 @@ impl Cluster {
         for Machine { core, .. } in self.machines.values_mut() {
             core.leader().into_iter().for_each(|leader| core.handle_peer_down(self.now, leader));
         }
-        // Each attempt is one round higher than the last. Only the last is heard of.
+        // Each attempt picks an epoch one round higher than the last. Only the last attempt's messages are
+        // kept.
         let highest = self.machines.values().map(|machine| machine.core.promised()).max().unwrap_or_default();
         let sent_before = self.in_flight.len();
         let is_too_low = |(_, sent): &(_, Envelope)| matches!(sent.message, Message::Prepare { epoch, .. } if epoch <= highest);

@@ -19,7 +19,7 @@ use crate::{PaymentKind, block_on};
 /// About how much one statement reads.
 const PIECE_BYTES: usize = 2 << 20;
 
-/// The first few faults say what is wrong; millions would only hide it.
+/// The most faults that are reported. The first few say what is wrong, and millions would only hide it.
 const MAX_FAULTS: usize = 10;
 
 type ResultRows = [Vec<Value>];

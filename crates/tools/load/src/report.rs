@@ -12,13 +12,13 @@ use crate::tally::{Tally, milliseconds};
 use crate::workload::Workload;
 use crate::{Args, CheckResult, PaymentKind, Skew, Style};
 
-/// Raised when a field of the JSON changes its meaning or goes.
+/// The version of the JSON. Raise it when a field changes its meaning or is removed.
 const VERSION: u32 = 1;
 
 /// One run. Apart from `series` and `check`, it leaves out the warm-up.
 #[derive(Clone, Debug, Serialize)]
 pub struct LoadReport {
-    /// Of this layout.
+    /// The version of this layout.
     pub version: u32,
     /// What each payment wrote.
     pub payment: PaymentKind,
@@ -28,7 +28,7 @@ pub struct LoadReport {
     pub style: Style,
     /// How many connections sent them.
     pub connections: u32,
-    /// Gives the same payments again.
+    /// The seed, which gives the same payments again.
     pub seed: u64,
     /// What the names of the run's tables start with.
     pub tables: String,
@@ -61,7 +61,7 @@ pub struct LoadReport {
     pub scans: u64,
     /// What reading everything back showed.
     pub check: CheckResult,
-    /// Second by second.
+    /// The figures for each second.
     pub series: Vec<Second>,
 }
 

@@ -16,7 +16,7 @@ use crate::{Args, Target, block_on};
 
 const OWN_DATABASE: &str = "synod_load";
 
-/// How long a wrong address takes to be reported.
+/// How long to look for a server at the start, and so how long a wrong address takes to be reported.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long making or checking the tables waits for a cluster that is in trouble.
@@ -42,7 +42,7 @@ pub mod code {
 #[derive(Clone)]
 pub struct Servers {
     addresses: watch::Receiver<Vec<String>>,
-    /// The same for every server, apart from the address.
+    /// The options for logging in, which are the same for every server apart from the address.
     login: Options,
     /// The index of the one that took writes at the start.
     pub first: usize,
@@ -91,7 +91,7 @@ impl Servers {
         .await
     }
 
-    /// Tries all at once, so that a frozen server delays nothing.
+    /// Finds a server that takes writes. All are tried at once, so that a frozen one delays nothing.
     async fn primary(&self, limit: Duration) -> anyhow::Result<(usize, Connection)> {
         let (deadline, mut attempts) = (Instant::now() + limit, JoinSet::new());
         let attempt = |index| {
@@ -173,7 +173,8 @@ impl<'a> RetryingClient<'a> {
         }
     }
 
-    /// A duplicate key means that an attempt whose answer was lost got in.
+    /// Runs an insert. A duplicate key counts as success, since it means that an attempt whose answer was
+    /// lost got in.
     pub async fn insert(&mut self, sql: &str) -> anyhow::Result<()> {
         match self.query(sql).await {
             Err(error) if error.downcast_ref().and_then(Error::code) != Some(code::DUPLICATE_KEY) => {
@@ -184,7 +185,7 @@ impl<'a> RetryingClient<'a> {
     }
 }
 
-/// Treats silence as a broken connection.
+/// Runs `request`, and reports a broken connection if there is no answer within `limit`.
 pub async fn within<T>(limit: Duration, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(limit, request).await.map_err(|_| Error::Io(std::io::ErrorKind::TimedOut.into()))?
 }

@@ -42,7 +42,7 @@ impl Tally {
         self.microseconds.record_n(latency.as_micros() as u64, payments).expect("the histogram grows");
     }
 
-    /// No payment was acknowledged between these two times.
+    /// Records that no payment was acknowledged between these two times.
     pub fn record_gap(&mut self, from: Duration, to: Duration) {
         let gap = to.saturating_sub(from);
         self.longest_gap = self.longest_gap.max(gap);

@@ -1,5 +1,5 @@
-//! Finding a store that greets as the primary. The client has been sent nothing yet, so any number
-//! of attempts may fail without its noticing.
+//! Connects to a store whose greeting says that it is the primary. The client has been sent nothing yet, so
+//! any number of attempts may fail without its noticing.
 
 use std::future::pending;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::route::Route;
 /// How often a primary that is not ready yet is tried. This adds little to the pause of a switchover.
 const RETRY: Duration = Duration::from_millis(2);
 
-/// A greeting has about a hundred bytes.
+/// The largest greeting that is accepted. A real one has about a hundred bytes.
 const MAX_GREETING_BYTES: usize = 1024;
 
 /// A connection to the primary, on which only the greeting has been read.

@@ -150,7 +150,8 @@ impl Term for RowTerm {
     }
 }
 
-/// The calls above fail only with a fault, or because the store is closed. The latter stops the process.
+/// Converts an error of the calls above. They fail only with a fault, or because the store is closed, which
+/// stops the process.
 fn fault(error: impl Into<store::Error>) -> Fault {
     match error.into() {
         store::Error::Fault(store::Fault::Corrupt(why)) => Fault::Corrupt(why),

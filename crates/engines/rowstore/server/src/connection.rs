@@ -185,7 +185,7 @@ impl Connection {
         let refused = |error| errors::from_sql(&error);
         match command {
             command::STMT_PREPARE => statements.prepare(body, session, &mut answer).await?,
-            // These two have no answer.
+            // The protocol has no answer to these two commands.
             command::STMT_SEND_LONG_DATA => statements.add_long_data(body, session),
             command::STMT_CLOSE => statements.close(body),
             command::STMT_RESET => {

@@ -28,9 +28,9 @@ const GATHER_BYTES: usize = 16 << 20;
 pub enum End {
     /// The client left, or the connection broke.
     Gone,
-    /// The client is told this first.
+    /// The server ends it, after sending this error.
     Refused(ServerError),
-    /// Everything that will be answered has been.
+    /// The server ends it, and has already written every answer.
     Answered,
 }
 

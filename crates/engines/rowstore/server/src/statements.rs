@@ -11,10 +11,12 @@ use synod_sql::{Charge, Prepared, Session, Value};
 use crate::errors;
 use crate::sink::AnswerWriter;
 
-/// Well above any driver's cache. A client that gets here is leaking statements, and is told so.
+/// The most prepared statements on one connection. It is well above any driver's cache, so a client that
+/// reaches it is leaking statements, and is told so.
 const MAX_STATEMENTS: usize = 4096;
 
-/// All the values that a connection has sent ahead may weigh as much as one request.
+/// The most bytes that a connection may have sent ahead, in all its statements together. It is the size of
+/// the largest request.
 const MAX_LONG_DATA_BYTES: usize = MAX_PACKET_BYTES;
 
 /// What a piece may cost beyond its bytes: even an empty one can add an entry to a map.
@@ -47,7 +49,7 @@ struct LongData {
 }
 
 impl LongData {
-    /// Empties this, and takes its weight off `total`.
+    /// Takes the values out, and subtracts their size from `total`.
     fn take(&mut self, total: &mut usize) -> Self {
         *total -= self.by_parameter.values().map(Vec::len).sum::<usize>();
         std::mem::take(self)

@@ -7,7 +7,8 @@ use synod_types::TxnId;
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
-/// Clients keep 512 bytes of a message, and a value in it may be 64 MiB long.
+/// The most of a value that an error quotes. Clients keep 512 bytes of a message, and a value may be 64 MiB
+/// long.
 const QUOTED_BYTES: usize = 128;
 
 /// A failed statement, as the MySQL protocol reports it.
@@ -18,7 +19,7 @@ pub struct Error {
     pub code: u16,
     /// The five characters of the SQLSTATE.
     pub state: &'static str,
-    /// For people.
+    /// The message for a person to read.
     pub message: String,
 }
 

@@ -26,7 +26,7 @@ impl Node {
     }
 
     pub fn start(disk: Recovered) -> Self {
-        // One entry a message, so that a follower can hold any prefix of the leader's log.
+        // Each message carries one entry, so that a follower can hold any prefix of the leader's log.
         let config = Config { slice_bytes: 1, ..Config::new(Duration::from_secs(1)) };
         let nonce = disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
         let mut core = Core::new(config, disk.clone(), nonce, NOW);

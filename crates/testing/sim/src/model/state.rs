@@ -7,7 +7,8 @@ use super::Bounds;
 use super::node::{NOW, Node, Shared};
 use crate::Oracle;
 
-/// How often a leader backs up for one follower. Each resend can be reordered again, without end.
+/// How often a leader may go back and resend to one follower. Without a bound, each resend could be reordered
+/// and cause another, without end.
 const MAX_BACK_UPS: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,18 +18,18 @@ pub enum Action {
     Stand(MemberId),
     Append(MemberId),
     Read(MemberId),
-    /// So many of the unsynced writes survive.
+    /// The member loses power, and this many of its unsynced writes survive.
     Crash(MemberId, usize),
     Wipe(MemberId),
-    /// The first adds the second, or removes it if it is a member.
+    /// The first member adds the second to the cluster, or removes it if it is a member.
     Toggle(MemberId, MemberId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     nodes: Vec<Shared<Node>>,
-    /// In order of hash, so that the order of sending leaves no trace. If the bounds keep that
-    /// order, they are sorted by connection only.
+    /// The messages in flight. They are sorted by hash, so that states which differ only in the order of
+    /// sending are equal. With `in_order` they are sorted by connection only.
     messages: Vec<Shared<(MemberId, Envelope)>>,
     oracle: Shared<Oracle>,
     left: Bounds,
@@ -107,13 +108,13 @@ impl State {
         next.apply(action).map(|()| next)
     }
 
-    /// `None` if the core turns the action down, so that it uses up no bound.
+    /// Takes one step. Returns `None` if the core turns the action down, so that it uses up no bound.
     fn apply(&mut self, action: Action) -> Option<()> {
         match action {
             Action::Deliver(at) => {
                 let message = self.messages.remove(at);
                 if self.left.in_order {
-                    // The messages that it has passed are lost.
+                    // On an ordered connection, the messages that this one has overtaken are lost.
                     let first =
                         self.messages.partition_point(|other| connection(other) < connection(&message));
                     self.messages.drain(first..at);
@@ -261,7 +262,7 @@ impl State {
             Message::Reject { epoch, .. } | Message::Fetch { epoch, .. } | Message::Fetched { epoch, .. } => {
                 *epoch >= promised
             }
-            // It can only make a leader resign, which is no different from its falling silent.
+            // This message can only make a leader resign, which is no different from its falling silent.
             Message::Preempted { .. } => false,
             _ => true,
         }

@@ -1,4 +1,4 @@
-//! Checking that a vote is never mistaken for a copy.
+//! Checks that the data really is on enough disks, whatever the votes say.
 //!
 //! After every step: whichever minority of the voters is lost, the others must be able to rebuild
 //! every chosen transaction from what is durable in their logs and stores. A member that has lost a
@@ -26,7 +26,7 @@ pub(super) struct DiskContents {
     /// The epoch and position of each later entry. Some may never be chosen, and some are not synced.
     tail: Vec<(Epoch, Position)>,
     synced: usize,
-    /// It has lost data, none of which lay beyond this position.
+    /// If the member has lost data, a position that none of the lost data lay beyond.
     pub lost_through: Option<Position>,
 }
 
@@ -78,7 +78,7 @@ impl World {
         machine.contents.stretches = process.upkeep.history.positions(Position(u64::MAX));
     }
 
-    /// That member's log or store is about to lose data.
+    /// Notes that a member's log or store is about to lose data.
     pub(super) fn note_loss(&mut self, member: MemberId) {
         let chosen = self.oracle.base().tip.position;
         let contents = &mut self.machine(member).contents;

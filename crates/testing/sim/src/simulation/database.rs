@@ -1,4 +1,5 @@
-//! A stand-in for the database beside a log node, with worse manners than a real one.
+//! A stand-in for the database beside a log node. It behaves worse than a real one, to test the log's append
+//! check.
 //!
 //! It sends each batch from a random earlier point, cut at a random place. It goes on appending
 //! and renewing after its lease has ended, until it learns that its epoch is closed.

@@ -1,4 +1,4 @@
-//! Losing a majority for good, and forcing the rest to go on.
+//! Loses a majority for good, and forces the rest to go on.
 //!
 //! The operator here follows the runbook, and decides with the same [`Recovery::plan`] as the command.
 //! What that plan says is held against the true log and the true disks. Then the members that were
@@ -19,15 +19,15 @@ use super::{RECOVERY_PERIODS, demand_progress};
 use crate::Verdict;
 use crate::oracle::ensure;
 
-/// Longer than any run.
+/// The length of a fault that never ends: it is longer than any run.
 const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
 
 /// The time of day at which every run begins, in 2027.
 const BEGAN: Duration = Duration::from_secs(1_800_000_000);
 
 impl World {
-    /// Brings `fault_plan` back for a while, takes a majority away, and forces. Returns whether the
-    /// cluster goes on.
+    /// Injects the faults of `fault_plan` again for a while, takes a majority away, and forces a recovery.
+    /// Returns whether the cluster goes on.
     pub(super) fn lose_majority_and_force(&mut self, fault_plan: Plan) -> Result<bool, String> {
         let up = self.lose_majority(fault_plan)?;
         let survivors: Vec<_> = up.iter().filter_map(|&member| self.survivor(member)).collect();
@@ -37,8 +37,8 @@ impl World {
                 self.note(|| format!("force is refused: {refusal}"));
                 if let ForceRefused::Incomplete { needed, .. } = refusal {
                     self.counts.forces_refused += 1;
-                    // A store that is ahead of every log holds it all, but cannot be gone on from.
-                    // Nor is a member asked that some log has removed.
+                    // A store that is ahead of every log has all the data, but the cluster cannot go on from
+                    // it. And a member that some log has removed is not asked at all.
                     let is_listed = |member, it: &Survivor| {
                         it.log.slot == Slot(0) || it.log.membership.get(member).is_some()
                     };
@@ -115,7 +115,8 @@ impl World {
         Some(Survivor { store, ..process.core.survivor(files) })
     }
 
-    /// Takes back what the source's log lacks, and checks that the operator was told the truth.
+    /// Removes from the true log what the source's log lacks, and checks that the operator was told the
+    /// truth.
     fn accept_the_loss(&mut self, recovery: &Recovery, source: &Survivor, kept: &[MemberId]) -> Verdict {
         for member in self.members().into_iter().filter(|member| !kept.contains(member)) {
             self.inject(member, Fault::PowerCut(FOR_GOOD))?;
@@ -170,7 +171,7 @@ impl World {
             self.inject(member, Fault::LoseDisk(DiskFault::Empty, FOR_GOOD))?;
             self.machine(member).lose_store();
         } else if self.random.random_bool(0.3) {
-            // As the command does with a folder that is within its reach.
+            // The vote is revoked, as the command does for a folder that it can reach.
             let machine = self.machine(member);
             machine.disk.fail_after(u64::MAX / 2);
             Storage::revoke_vote(&machine.disk).map_err(|error| error.to_string())?;

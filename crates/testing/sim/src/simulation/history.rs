@@ -1,4 +1,4 @@
-//! Running a log node's history: the real trimming, filling, scrubbing and keeping of outcomes.
+//! Runs a log node's history: the real trimming, filling, scrubbing and keeping of outcomes.
 
 use std::io;
 use std::pin::Pin;
@@ -51,7 +51,8 @@ fn poll_once<T>(task: &mut Task<T>) -> Option<T> {
 }
 
 impl World {
-    /// Call it after a poll, once the core's writes have been handed to the disk.
+    /// Lets the core and history exchange what they know, if that is due. Call it after a poll, once the
+    /// core's writes have been handed to the disk.
     pub(super) fn exchange_with_history(&mut self, member: MemberId) -> Verdict {
         let (true_now, everyone) = (self.now, self.members());
         let machine = self.machine(member);
@@ -112,7 +113,7 @@ impl World {
         self.schedule(self.now + delay, Step::Call(call));
     }
 
-    /// A call reaches the end of its way, or is sent again while its caller still waits.
+    /// Delivers a call or its reply. One that cannot get through is sent again while its caller still waits.
     pub(super) fn carry_call(&mut self, mut call: Call) -> Verdict {
         let (now, caller, callee) = (self.now, call.from, call.connection.lock().to);
         let (from, to) = if call.reply.is_some() { (callee, caller) } else { (caller, callee) };

@@ -51,7 +51,7 @@ pub(super) struct Call {
     pub from: MemberId,
     pub connection: Arc<Mutex<Connection>>,
     pub request: Option<Request>,
-    /// Set for the way back.
+    /// The reply, once the call is on its way back.
     pub reply: Option<Reply>,
 }
 

@@ -54,7 +54,7 @@ impl Clock {
 pub(super) struct Process {
     pub core: Core,
     pub storage: Storage,
-    /// Waiting for the disk to finish what it is doing.
+    /// The writes that wait for the disk to finish its current sync.
     pub queued: Vec<(WriteId, Write)>,
     pub is_syncing: bool,
     pub wakes_at: Duration,

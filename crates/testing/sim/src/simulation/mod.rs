@@ -41,7 +41,8 @@ pub use self::plan::{LEASE, Plan};
 pub use self::world::{Counts, World};
 use crate::Verdict;
 
-/// How long a healed cluster gets. Elections back off to four periods under slow disks.
+/// How many lease periods a healed cluster gets to make progress. Under slow disks, elections back off to
+/// four periods each.
 const RECOVERY_PERIODS: u32 = 30;
 
 /// Runs one seed, and says what happened in it or what broke.

@@ -1,4 +1,4 @@
-//! Looking transactions up, and holding each answer against the true log.
+//! Looks transactions up, and checks each answer against the true log.
 
 use std::time::Duration;
 
@@ -56,7 +56,8 @@ impl World {
         Ok(())
     }
 
-    /// A chosen ID, or one soon after it, which may well have been refused, or one that was forced.
+    /// Draws an ID to look up: a chosen one, a slightly higher one that may well have been refused, or one
+    /// whose outcome a forced recovery changed.
     fn draw_id(&mut self) -> Option<TxnId> {
         if self.oracle.fates_changed().next().is_some() && self.random.random() {
             return self.oracle.fates_changed().choose(&mut self.random);

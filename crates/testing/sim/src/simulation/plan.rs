@@ -61,7 +61,7 @@ pub struct Plan {
     /// The chance of a fault right after a step that matters, such as a promise or a choice.
     pub(super) targeting: f64,
     pub(super) loses_majority_of_disks: bool,
-    /// Every disk that is lost is rolled back, so that such faults meet each other.
+    /// Whether every lost disk comes back rolled back, so that several rollbacks overlap.
     pub(super) only_rollbacks: bool,
     pub(super) loss: f64,
     pub(super) duplication: f64,
@@ -187,7 +187,7 @@ pub(super) fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
     *choices.choose(random).expect("there is a choice")
 }
 
-/// Anything from nothing to twice `mean`.
+/// Draws a duration between zero and twice `mean`.
 pub(super) fn around(random: &mut SmallRng, mean: Duration) -> Duration {
     mean.mul_f64(random.random_range(0.0..2.0))
 }

@@ -21,7 +21,7 @@ use crate::oracle::ensure;
 pub(super) struct Store {
     pub applied: Position,
     pub flushed: Position,
-    /// It has been level with its log node since it started, so it may stand, and be a donor.
+    /// Whether it has caught up with its log node since it started. Only then may it stand, or be a donor.
     has_caught_up: bool,
     rebuild: Option<Rebuild>,
 }

@@ -1,4 +1,4 @@
-//! Making the payments: a few threads send, and this one collects their figures once a second.
+//! Makes the payments. A few threads send them, and the calling thread collects their figures once a second.
 
 mod pace;
 mod payer;
@@ -31,16 +31,16 @@ pub struct Run {
     pub workload: Arc<Workload>,
     pub servers: Servers,
     start: OnceLock<Instant>,
-    /// In nanoseconds. Nothing falls due from here on.
+    /// When the run ends, in nanoseconds. No payment falls due after that.
     end: AtomicU64,
-    /// In nanoseconds.
+    /// When a payment was last acknowledged, in nanoseconds.
     last_acknowledged: AtomicU64,
     connected: AtomicU64,
     /// Why a connection last failed to open.
     last_refusal: Mutex<String>,
     /// One for each thread: what it has counted since the last collection.
     tallies: Vec<Mutex<Tally>>,
-    /// Payments reported as duplicates although every earlier attempt was refused.
+    /// How many payments the server reported as duplicates although it had refused every earlier attempt.
     resurrected: AtomicU64,
 }
 
@@ -97,7 +97,7 @@ impl Run {
         if connected < wanted {
             self.end_now();
         }
-        // Far enough ahead for every thread to have seen it.
+        // The start lies far enough ahead for every thread to have seen it by then.
         self.start.get_or_init(|| Instant::now() + 3 * POLL_EVERY);
         if connected < wanted {
             bail!(

@@ -1,4 +1,4 @@
-//! When each payment is due, and waking up then.
+//! Works out when each payment is due, and wakes up then.
 //!
 //! Tokio's timers tick in milliseconds. Pacing by them would send bursts, and add half a
 //! millisecond of our own to every latency; a kernel timer is good to some tens of microseconds.

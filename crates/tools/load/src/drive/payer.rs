@@ -21,7 +21,7 @@ const BACK_OFF: Duration = Duration::from_millis(10);
 
 pub struct Payer {
     worker: Rc<Worker>,
-    /// It stays here across failures and reconnections until it has committed.
+    /// The payment in hand. It stays here across failures and reconnections until it has committed.
     payment: Option<DuePayment>,
     sql: Vec<u8>,
     has_connected: bool,
@@ -44,7 +44,7 @@ impl Payer {
         }
     }
 
-    /// Pays over one connection for as long as it is of use.
+    /// Makes payments over one connection, until that fails or the run ends.
     async fn use_server(&mut self, server: usize) {
         let run = &self.worker.run;
         match run.servers.connect(server).await {

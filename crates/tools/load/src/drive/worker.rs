@@ -21,7 +21,7 @@ use crate::tally::{PaymentState, PaymentStates, Tally};
 /// Payments due within this long of each other share one wake-up. The delay counts against them.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 
-/// How long after the end a backlog is still sent.
+/// How long after the end of the run the payments that are overdue are still sent.
 const BACKLOG_GRACE: Duration = Duration::from_secs(1);
 
 /// How long after that the payments in flight are tried, before they are left unknown.
@@ -30,8 +30,8 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// When nothing has been acknowledged for this long, the other servers are asked if they take writes.
 const SUSPICIOUS: Duration = Duration::from_millis(30);
 
-/// A silence this long is an outage and no failover, so the servers are asked less often. Each time
-/// takes a connection, and a closed connection holds one of this machine's ports for a minute.
+/// A silence this long is an outage and not a failover, so the servers are asked less often. Each question
+/// takes a new connection, and a closed connection holds one of this machine's ports for a minute.
 const OUTAGE: Duration = Duration::from_secs(2);
 const ASK_IN_OUTAGE_EVERY: Duration = Duration::from_millis(100);
 
@@ -99,8 +99,8 @@ impl Worker {
         self.backlog.is_closed()
     }
 
-    /// Waits until the server that refused a connection takes writes, or the run ends. One scout
-    /// asks for all connections, which between them would use up this machine's ports in seconds.
+    /// Waits until the server that refused a connection takes writes, or the run ends. One task polls it on
+    /// behalf of all connections, which would otherwise use up this machine's ports in seconds.
     pub async fn wait_for_server(&self) {
         self.is_awaited.set(true);
         while timeout(ASK_IN_OUTAGE_EVERY, self.reopened.notified()).await.is_err() && self.is_awaited.get() {
@@ -164,7 +164,8 @@ impl Worker {
         Ok(self.abandon(released, rate))
     }
 
-    /// Charges each payment that was never sent with its wait so far, or overload would look fast.
+    /// Records each payment that was never sent, with its wait so far as its latency. Otherwise an overloaded
+    /// run would look fast.
     fn abandon(&self, released: u64, rate: u64) -> u64 {
         let (now, unsent) = (self.run.now(), self.taken.get()..released);
         let group = (unsent.end - unsent.start).div_ceil(UNSENT_GROUPS).max(1);

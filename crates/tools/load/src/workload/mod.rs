@@ -41,7 +41,7 @@ pub struct Payment {
 }
 
 impl Payment {
-    /// They add up to nothing.
+    /// The change to each account's balance. The changes add up to zero.
     pub fn changes(&self) -> impl Iterator<Item = (u64, i64)> + use<> {
         self.changes.into_iter().filter(|&(_, change)| change != 0)
     }

@@ -90,7 +90,7 @@ impl Zipf {
         }
     }
 
-    /// From 1, for the most popular.
+    /// The rank that `fraction` selects. Rank 1 is the most popular.
     fn rank(&self, fraction: f64) -> u64 {
         match fraction {
             _ if fraction < self.first => 1,

@@ -12,16 +12,17 @@ pub const OPENING_BALANCE: i64 = 1_000_000;
 
 const ROWS_PER_INSERT: u64 = 1000;
 
-/// Accounts are kept when they take long to make, and then they take long to read as well.
+/// How many accounts of a kept table are checked. A table is kept because it takes long to make, and it would
+/// take long to read as well.
 const KEPT_ACCOUNTS_CHECKED: u64 = 200_000;
 
-/// Their names.
+/// The names of a run's tables.
 pub struct Tables {
     pub prefix: String,
     pub accounts: String,
     pub payments: String,
     pub entries: String,
-    /// What large transactions change.
+    /// The table that large transactions change.
     pub bulk: String,
 }
 

@@ -13,7 +13,7 @@ use synod_types::{Batch, Epoch, Position};
 /// The first byte of every record.
 const VERSION: u8 = 1;
 
-/// Files kept although all in them is chosen: the tail, and the last full one.
+/// How many files are kept even if everything in them is chosen: the tail, and the last full one.
 const KEEP_FILES: usize = 2;
 
 const READ_BYTES: usize = 1 << 20;
@@ -32,9 +32,10 @@ impl Files {
         Ok(Self { folder, options, log, chosen: Position(0), damage })
     }
 
-    /// Reads everything, and names the last epoch in which this store sequenced a transaction.
+    /// Reads the whole binlog, and returns the last epoch in which this store sequenced a transaction.
     ///
-    /// A binlog that is damaged is emptied: the log holds what was agreed, and the rest had to go.
+    /// A damaged binlog is emptied. That loses nothing: the log holds what was agreed, and the rest had to be
+    /// discarded anyway.
     pub fn audit(&mut self) -> io::Result<Option<Epoch>> {
         self.log.flush()?;
         let oldest = self.log.segments().list().first().map_or(Point::default(), |file| file.span.after);
@@ -66,12 +67,13 @@ impl Files {
         }
         let found = self.log.segments().reader().read(Seek::Key(closed.next().0), u64::MAX, 1)?;
         let Found::Records(records) = found else {
-            // Trimmed as chosen, so the log was forced back since.
+            // These transactions were trimmed because they were chosen, so a forced recovery must have given
+            // them up since.
             return self.empty().map(|()| last.since(closed));
         };
         let first = decode(&records[0])?;
         let unagreed = last.since(closed.max(first.after().position));
-        // Said first, since after the cut no later start could tell how many there were.
+        // This is logged before the cut, because after it no later start could tell how many there were.
         tracing::info!("discarding {unagreed} unagreed transactions of epoch {}", first.epoch());
         synod_telemetry::logging::flush();
         self.log.cut(records[0].span.after)?;
@@ -84,7 +86,8 @@ impl Files {
 
     pub fn append(&mut self, batch: &Batch, chosen: Position) -> io::Result<()> {
         if batch.after().position.0 < self.log.end().key {
-            // Only after `member force` lost commits: what is here is of a chain that was given up.
+            // This happens only after `member force` has lost commits. The binlog then holds a chain that was
+            // given up.
             self.empty()?;
         }
         self.chosen = chosen;

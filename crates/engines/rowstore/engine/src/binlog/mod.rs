@@ -22,7 +22,8 @@ use tokio::sync::oneshot;
 
 use self::files::Files;
 
-/// The binlog is read whole at each rejoin, and two or three files of this size take milliseconds.
+/// The size of one file. The binlog is read whole at each rejoin, and two or three files of this size take
+/// milliseconds.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// Commits wait while this much is queued. It is some seconds of commits at peak, enough to ride out a slow
@@ -96,7 +97,8 @@ impl Binlog for FileBinlog {
 }
 
 impl FileBinlog {
-    /// Never returns if the disk fails: the process is stopping then.
+    /// Runs a job on the binlog's thread and returns its result. If the disk fails this never returns,
+    /// because the process is then stopping.
     async fn ask<T: Send + 'static>(
         &self,
         job: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
@@ -110,7 +112,7 @@ impl FileBinlog {
     }
 
     fn send(&self, command: Command) {
-        // The thread has reported why, if it is gone.
+        // If the thread has ended, it has already reported why.
         let _ = self.commands.send(command);
     }
 }

@@ -26,7 +26,7 @@ pub struct Sessions(Arc<Registry>);
 
 struct Registry {
     shared: Arc<SharedLimits>,
-    /// By order of arrival.
+    /// The open sessions, in order of arrival.
     open: Mutex<BTreeMap<u64, Arc<Control>>>,
     arrivals: AtomicU64,
     /// Wakes the watchdog, which sleeps while there is no session.

@@ -1,4 +1,5 @@
-//! Steps: the pieces of a statement that compute, and neither wait nor touch anything shared.
+//! Runs and meters *steps*: the pieces of a statement that only compute, and neither wait nor touch anything
+//! shared.
 //!
 //! Parsing, planning, evaluating a row and sorting are steps. How long one takes cannot be told
 //! beforehand: ten kilobytes of SQL can copy gigabytes of one row. So a step is first tried on the
@@ -162,7 +163,7 @@ fn panicked() -> Error {
 async fn build_on_own_thread<T>(mut work: impl FnMut() -> Result<T>) -> Result<(T, Charge)> {
     let session = Control::current().expect("steps are run only for a request");
     let _thread = session.shared.long_step_threads.acquire().await;
-    // A runtime with a single thread, as in a test, cannot spare it.
+    // A runtime with a single thread, as in a test, cannot give that thread up to a long step.
     let has_threads = Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
     let core = session.shared.long_step_cores.clone().acquire_owned().await.ok().filter(|_| has_threads);
     let run = || {

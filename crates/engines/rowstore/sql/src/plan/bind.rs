@@ -16,9 +16,10 @@ use crate::{ColumnType, Value};
 /// A value that a statement works out once, and that its expressions then refer to by index.
 #[derive(Debug)]
 pub enum Register<'q> {
-    /// Filled by the session before any row is read. The argument uses earlier registers only.
+    /// A function call, which the session evaluates before any row is read. The argument uses earlier
+    /// registers only.
     Call(Function, Option<Expr<'q>>),
-    /// Filled after the last row.
+    /// An aggregate, whose value is known after the last row.
     Aggregate(Aggregate, Option<Expr<'q>>),
 }
 
@@ -26,7 +27,7 @@ pub struct Binder<'c, 'q> {
     pub context: &'c Context<'c, 'q>,
     /// The table whose columns are in scope, and its alias.
     pub source: Option<(&'c Table, Option<&'q str>)>,
-    /// Named by errors.
+    /// The clause that is being bound, which errors name.
     pub clause: &'static str,
     pub allows_aggregates: bool,
     /// Whether a column has been used outside any aggregate.

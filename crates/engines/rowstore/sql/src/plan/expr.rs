@@ -19,7 +19,7 @@ pub enum Expr<'q> {
     /// A function's or an aggregate's value; see [`Register`](super::Register).
     Register(usize),
     Unary(Unary, Box<Expr<'q>>),
-    /// With its text, for errors.
+    /// An arithmetic operation, with its text for error messages.
     Arithmetic(Arithmetic, Box<[Expr<'q>; 2]>, &'q [u8]),
     Compare(Comparison, Box<[Expr<'q>; 2]>),
     List(Listed, Vec<Expr<'q>>),
@@ -56,7 +56,7 @@ fn logical(truth: Option<bool>) -> Value<'static> {
 impl Expr<'_> {
     pub fn evaluate<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
         let value = self.compute(scope)?;
-        // This also pays for whatever is done with the value next, which at worst reads all of it.
+        // The cost includes whatever is done with the value next, which at worst reads all of it.
         work::spend(work::NODE + value.string_bytes())?;
         Ok(value)
     }
@@ -134,7 +134,8 @@ pub fn order_of_like(left: &Value<'_>, right: &Value<'_>) -> Ordering {
     known.unwrap_or_else(|| right.is_null().cmp(&left.is_null()))
 }
 
-/// `OR` if `decisive` is true, `AND` if it is false.
+/// Evaluates `OR` if `decisive` is true, and `AND` if it is false: the first term that equals `decisive`
+/// decides the result.
 fn any_is(decisive: bool, terms: impl Iterator<Item = Result<Option<bool>>>) -> Result<Option<bool>> {
     let mut known = true;
     for term in terms {

@@ -12,7 +12,8 @@ use crate::limits::work;
 use crate::syntax::ast::{self, Action, Aggregate, Count, ExprKind, Item, Selection, Source};
 use crate::{Column, ColumnType, Value};
 
-/// As many as MySQL allows in a table; the protocol counts them in 16 bits.
+/// The most columns in a result. It is as many as MySQL allows in a table, and the protocol counts them in 16
+/// bits.
 pub const MAX_COLUMNS: usize = 4096;
 
 /// Which rows of a table a statement wants.
@@ -33,7 +34,7 @@ pub struct Select<'q> {
     pub registers: Vec<Register<'q>>,
     /// How many of a row's leading columns are worth decoding.
     pub width: usize,
-    /// One row sums up all that match. `rows.order` is then only a hint: see [`extreme`].
+    /// Whether the result is one row of aggregates. `rows.order` is then only a hint: see [`extreme`].
     pub aggregated: bool,
 }
 

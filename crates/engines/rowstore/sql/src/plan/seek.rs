@@ -16,7 +16,8 @@ use crate::limits::work;
 use crate::syntax::ast::{Comparison, Listed};
 use crate::value::Number;
 
-/// `IN` lists on several columns multiply. Past this, later columns are left to the filter.
+/// The most spans in one plan. `IN` lists on several columns multiply, so beyond this the later columns are
+/// left to the filter.
 const MAX_SPANS: usize = 100_000;
 
 /// Below this, a double that equals an integer equals no other.
@@ -30,7 +31,7 @@ pub enum KeySpan {
 
 #[derive(Debug)]
 pub struct SeekPlan {
-    /// In the order in which to read them.
+    /// The spans, in the order in which to read them.
     pub spans: Vec<KeySpan>,
     pub direction: Direction,
     /// Whether that is also the order that the statement asked for.
@@ -156,7 +157,8 @@ enum Side {
     After,
 }
 
-/// A place between values. With cuts for ends, open and closed intervals need no separate cases.
+/// A place between two values of a key column. With boundaries for ends, open and closed intervals need no
+/// separate cases.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Boundary {
     Lowest,
@@ -287,8 +289,8 @@ impl Narrower<'_> {
         }))
     }
 
-    /// The cuts just below and just above `value`, which are one and the same if no key can equal
-    /// it. `None` if the comparison does not follow the key's order.
+    /// The boundaries just below and just above `value`, which are the same if no key can equal it. Returns
+    /// `None` if the comparison does not follow the key's order.
     fn locate(&self, value: &Value<'_>) -> Result<Option<Interval>> {
         work::allocate(size_of::<Interval>() + value.string_bytes())?;
         let scale = match (self.column.kind, value) {

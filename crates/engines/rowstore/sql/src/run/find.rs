@@ -56,7 +56,7 @@ pub(super) struct Cursor<'c> {
     spans: std::vec::IntoIter<KeySpan>,
     direction: Direction,
     scan: Option<Scan>,
-    /// For the rows that it has read. They are kept for as long as the client takes over its answer.
+    /// The memory of the rows that it has read, which are kept until the client has taken its answer.
     charge: Charge,
 }
 

@@ -11,7 +11,8 @@ use crate::syntax::ast::{Aggregate, Arithmetic};
 use crate::value::{Decimal, calculate};
 use crate::{MAX_PACKET_BYTES, Sink, Status, Value};
 
-/// A row is buffered whole. This is room for any stored row, but not for thousands of copies of it.
+/// The largest row of a result, which is buffered whole. There is room for any stored row, but not for
+/// thousands of copies of it.
 const MAX_ROW_BYTES: usize = 2 * MAX_PACKET_BYTES;
 
 pub struct Output<'o, S> {
@@ -124,7 +125,7 @@ fn evaluate_row<'v>(outputs: &'v [Expr<'_>], scope: Scope<'v>) -> Result<Vec<Val
         if bytes > MAX_ROW_BYTES {
             return Err(Error::result_too_large());
         }
-        // The sink is about to copy it.
+        // The value is charged for, because the sink is about to copy it.
         work::allocate(value.string_bytes())?;
         row.push(value);
     }

@@ -171,7 +171,7 @@ fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: us
     }
 }
 
-/// Pays for the row that is about to be made of `values`.
+/// Charges the session for the memory of the row that is about to be made of `values`.
 fn allocate_row(values: &[Stored]) -> Result<()> {
     work::allocate(values.iter().map(|value| size_of::<Stored>() + Value::from(value).string_bytes()).sum())
 }

@@ -15,8 +15,8 @@ use super::transaction::State;
 use crate::error::Error;
 use crate::syntax::ast::Statement;
 
-/// What a failure could cost. It is noted before a statement runs, so it stays true even if the
-/// statement is cancelled and takes its transaction with it.
+/// What a failure would take with it. This is noted before a statement runs, so it stays true even if the
+/// statement is cancelled and its transaction is dropped.
 #[derive(Clone, Copy)]
 pub(super) enum AtRisk {
     /// No transaction is open, or the statement ends it in any case.

@@ -16,12 +16,12 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(5);
 /// The longest wait that a session can set. It is short enough to add to any instant without overflow.
 const MAX_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
-/// Bounds what a session can make the server remember.
+/// The longest value that is kept for a variable, which bounds what a session can make the server remember.
 const MAX_KEPT_BYTES: usize = 1024;
 
 const SQL_MODE: &str = "ONLY_FULL_GROUP_BY,STRICT_ALL_TABLES,STRICT_TRANS_TABLES,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
 
-/// Modes that concern only what the subset does not have.
+/// The SQL modes that have no effect here, because they concern features that the store does not have.
 const IDLE_MODES: &str = "TRADITIONAL,NO_ZERO_DATE,NO_ZERO_IN_DATE,NO_AUTO_CREATE_USER,NO_AUTO_VALUE_ON_ZERO,\
                           IGNORE_SPACE,PIPES_AS_CONCAT";
 
@@ -37,9 +37,10 @@ enum VariableKind {
     OnReplica,
     /// Cannot be set.
     Fixed(Initial),
-    /// Keeps its value, but may be set to anything that the function says means the same.
+    /// A variable whose value is fixed, but which may be set to anything that the function accepts as meaning
+    /// the same.
     Agreed(&'static str, fn(&str) -> bool),
-    /// Remembered and shown; there is nothing in the store for it to steer.
+    /// A variable that is remembered and shown, but has no effect on the store.
     Kept(Initial),
 }
 
@@ -164,7 +165,7 @@ pub struct Variables {
     pub min_position: Position,
     pub wait: Duration,
     lock_wait: Option<Duration>,
-    /// Zero leaves these two to the store's limits, which they cannot raise.
+    /// The session's own timeouts. Zero means the store's limits, which they cannot exceed.
     execution_time: Duration,
     idle_in_transaction: Duration,
     idle: Duration,

@@ -10,8 +10,8 @@ use crate::Value;
 use crate::error::{Error, Result};
 use crate::limits::work;
 
-/// Parsing, binding, evaluating and dropping all recurse, on a stack of 2 MiB. Chains of `AND`
-/// and `OR` are flat and do not count.
+/// The deepest nesting of an expression. Parsing, binding, evaluating and dropping all recurse, on a stack of
+/// 2 MiB. Chains of `AND` and `OR` are flat and do not count.
 const MAX_HEIGHT: u16 = 128;
 
 /// Bounds a statement's tree to a few hundred MB, whatever a 64 MiB packet holds. There is room

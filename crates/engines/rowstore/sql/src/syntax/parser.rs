@@ -10,7 +10,7 @@ use crate::error::{Error, Result, quote};
 /// How much of a query is parsed ahead of running it: any payment, but not a whole dump.
 const AHEAD_BYTES: usize = 4096;
 
-/// As in MySQL. It also bounds what a name adds to a key or a change record.
+/// The longest name, as in MySQL. It also bounds what a name adds to a key or a change record.
 const MAX_NAME_CHARS: usize = 64;
 
 /// How much of the query a syntax error quotes.
@@ -38,7 +38,7 @@ pub struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
-    /// For a text query.
+    /// Makes a parser for a text query.
     pub fn new(text: &'a [u8]) -> Self {
         let mut lexer = Lexer::new(text);
         let token = lexer.next();

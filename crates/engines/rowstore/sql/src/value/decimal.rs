@@ -17,7 +17,7 @@ const GROUP: u8 = 9;
 /// Digits beyond this are cut from intermediate results. No result shows more than 38.
 const MAX_SCALE: u8 = 54;
 
-/// What 256 bits can always hold.
+/// The most digits that 256 bits can always hold.
 const MAX_DIGITS: usize = 76;
 
 /// `units` times ten to the minus `scale`. Equality is by value: `1.0` equals `1.00`.
@@ -159,7 +159,7 @@ impl Decimal {
     }
 }
 
-/// Keeps the one value that cannot be negated out of every decimal.
+/// Refuses the lowest 256-bit number, which cannot be negated, so that negating a decimal never fails.
 fn bounded(units: I256) -> Option<I256> {
     (units != I256::MIN).then_some(units)
 }

@@ -16,7 +16,7 @@ use crate::{Catalog, Fault, TableId};
 pub(super) struct Prefix {
     pub tip: Tip,
     pub catalog: Arc<Catalog>,
-    /// The engine, frozen where `unwritten` begins.
+    /// A view of the engine, frozen at the position where `unwritten` begins.
     pub base: Arc<dyn ReadView>,
     pub unwritten: VecDeque<Unwritten>,
     /// The snapshot at `tip`, once someone has asked for it.

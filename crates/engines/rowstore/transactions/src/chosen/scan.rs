@@ -31,7 +31,7 @@ pub struct Scan {
 
 struct ScanPlan {
     snapshot: Snapshot,
-    /// Sequenced after the snapshot, oldest first.
+    /// The layers that were sequenced after the snapshot, oldest first.
     unchosen: Vec<Arc<Layer>>,
     /// The transaction's own writes within the range, in scan order.
     own: Vec<ScanEntry>,

@@ -28,7 +28,7 @@ pub(super) struct View {
 
 pub(super) struct Sources {
     pub engine: Arc<dyn ReadView>,
-    /// Oldest first; each hides what is under it.
+    /// The layers over the engine, oldest first. A row in a later one hides the same row in earlier ones.
     pub layers: Vec<Arc<Layer>>,
 }
 

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{BadValue, Column, ColumnType, Decimal, Key, KeyRange, Row, Value};
 use crate::{Error, Result};
 
-/// As in MySQL. Every change record repeats the column names, so they have to be bounded.
+/// The most columns in a table, as in MySQL. Every change record repeats the column names, so they have to be
+/// bounded.
 const MAX_COLUMNS: usize = 4096;
 const MAX_NAME_BYTES: usize = 256;
 
@@ -75,7 +76,7 @@ fn misfit(column: &Column, why: BadValue) -> Error {
     Error::BadValue { column: column.name.clone(), why }
 }
 
-/// What a reader of the log needs to know of a table to make sense of its rows.
+/// What a reader of the log needs to know of a table to make sense of its rows, like MySQL's table map event.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TableMap<'a> {
     pub id: TableId,
@@ -90,7 +91,7 @@ pub(crate) struct TableMap<'a> {
 pub struct Table {
     id: TableId,
     schema: Schema,
-    /// Encoded once, because every change record carries it.
+    /// Its [`TableMap`], which is encoded once because every change record carries it.
     table_map: Vec<u8>,
 }
 

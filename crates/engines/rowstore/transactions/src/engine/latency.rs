@@ -33,7 +33,7 @@ impl ReadLatency {
         result
     }
 
-    /// Threads that race lose each other's samples, which an average can spare.
+    /// Adds a sample. Threads that race may overwrite each other's, which hardly affects the average.
     fn observe(&self, nanos: u64) {
         self.0.store((self.0.load(Relaxed) * (WINDOW - 1) + nanos.min(LONGEST_NANOS)) / WINDOW, Relaxed);
     }

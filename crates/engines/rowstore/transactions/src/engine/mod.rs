@@ -28,7 +28,7 @@ pub(crate) trait ReadView: Send + Sync + 'static {
     /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
     fn is_quick(&self) -> bool;
 
-    /// The way to read on another thread.
+    /// The gate through which reads go to another thread, which bounds their memory.
     fn gate(&self) -> &ReadGate;
 
     /// Reads a row if that needs no file.

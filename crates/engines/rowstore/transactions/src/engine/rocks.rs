@@ -187,7 +187,7 @@ impl OpenDb {
         options
     }
 
-    /// Gives `None` if the options forbid the disk and the row is not to be had without it.
+    /// Reads a row. Gives `None` if the options forbid reading the disk and the row is not in memory.
     fn get(&self, key: &Key, options: &ReadOptions) -> Result<Option<Version>, Fault> {
         match self.db.get_pinned_opt(key.as_bytes(), options) {
             Ok(None) => Ok(Some(Version::default())),

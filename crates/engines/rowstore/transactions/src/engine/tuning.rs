@@ -58,7 +58,7 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db
 }
 
-/// A cache too small to stand between the scrubber and the disk.
+/// The options for a scrub. Its cache is tiny, so that its reads really go to the files.
 pub(super) fn for_scrub() -> rocksdb::Options {
     let mut db = common(64);
     db.set_block_based_table_factory(&tables(1 << 20));

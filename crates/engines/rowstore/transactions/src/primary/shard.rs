@@ -19,7 +19,8 @@ const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 3 / 2 + 32;
 /// How many slots each sweep looks at in each queue. It is more than one, so that the queues shrink.
 const SWEEP_STEPS: usize = 4;
 
-/// Every slot that has ever been released is in one of the two queues, by its hash.
+/// One part of the row table, with a lock of its own. Every slot that has ever been released is listed, by
+/// its hash, in one of the two queues.
 #[derive(Default)]
 pub(super) struct Shard {
     slots: HashTable<RowSlot>,
@@ -120,7 +121,7 @@ impl Shard {
             };
             self.evict_or_keep(hash, written);
         }
-        // Only keeping counts as a step, so that a large row can push out many small ones.
+        // Only a slot that is kept counts as a step, so that one large row can push out many small ones.
         let mut kept = 0;
         while self.bytes > budget && kept < SWEEP_STEPS {
             let Some(hash) = self.regulars.pop_front() else { break };

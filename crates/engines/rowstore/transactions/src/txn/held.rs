@@ -24,17 +24,20 @@ pub const MAX_CHANGED_BYTES: usize = 64 << 20;
 /// and lengths.
 const SPARE_ROW_BYTES: usize = 32;
 
-/// Locks cost memory too. This leaves room to lock rows that are only read.
+/// The most rows that one transaction may lock, since locks cost memory too. It leaves room to lock rows that
+/// are only read.
 const MAX_LOCKED_ROWS: usize = 4 * MAX_CHANGED_ROWS;
 const MAX_LOCKED_BYTES: usize = 4 * MAX_CHANGED_BYTES;
 
-/// Keys are copied into indexes and queues. MySQL's limit is 3,072 bytes, before escaping.
+/// The longest key. It is bounded because keys are copied into indexes and queues. MySQL's limit is 3,072
+/// bytes, before escaping.
 const MAX_KEY_BYTES: usize = 16 << 10;
 
 /// Up to this many locks are searched one by one, which is cheaper than hashing.
 const UNINDEXED_ROWS: usize = 16;
 
-/// Rows read ahead are searched one by one too, and must fit in the step of memory that is free.
+/// The most rows that are read ahead. They are searched one by one, and must fit in the memory that a
+/// transaction gets without drawing on the budget.
 const MAX_READ_AHEAD: usize = 16;
 
 /// Memory is drawn from the primary's budget in steps of this size. The first is free, so that a
