@@ -19,9 +19,9 @@ const USER_TIMEOUT: Duration = Duration::from_secs(1);
 type Reply = Result<Answer, Refusal>;
 
 #[derive(Default)]
-pub(crate) struct Queries(tokio::sync::Mutex<Option<Arc<Line>>>);
+pub(crate) struct Queries(tokio::sync::Mutex<Option<Arc<QueryConnection>>>);
 
-struct Line {
+struct QueryConnection {
     sender: Sender,
     open: Arc<Mutex<OpenQuestions>>,
 }
@@ -37,27 +37,28 @@ struct OpenQuestions {
 
 impl Queries {
     pub async fn ask(&self, endpoint: &Endpoint, question: &Question) -> Result<Answer, Error> {
-        let line = self.line(endpoint).await?;
-        line.sender.drain_to(0).await?;
+        let connection = self.connection(endpoint).await?;
+        connection.sender.drain_to(0).await?;
         let (reply, replied) = oneshot::channel();
-        let number = line.open.lock().register(reply)?;
-        let _waiting = Waiting { open: &line.open, number };
-        line.sender.post(&(number, question));
+        let number = connection.open.lock().register(reply)?;
+        let _waiting = Waiting { open: &connection.open, number };
+        connection.sender.post(&(number, question));
         match replied.await {
             Ok(reply) => reply.map_err(Error::from),
-            Err(_) => Err(line.open.lock().ended.clone().unwrap_or_else(Error::unexpected_answer)),
+            Err(_) => Err(connection.open.lock().ended.clone().unwrap_or_else(Error::unexpected_answer)),
         }
     }
 
-    async fn line(&self, endpoint: &Endpoint) -> Result<Arc<Line>, Error> {
+    async fn connection(&self, endpoint: &Endpoint) -> Result<Arc<QueryConnection>, Error> {
         let mut current = self.0.lock().await;
-        if let Some(line) = current.as_ref().filter(|line| line.open.lock().ended.is_none()) {
-            return Ok(line.clone());
+        if let Some(connection) = current.as_ref().filter(|connection| connection.open.lock().ended.is_none())
+        {
+            return Ok(connection.clone());
         }
         let Connection { receiver, sender, .. } = endpoint.dial(Call::Ask, Some(USER_TIMEOUT)).await?;
         let open = Arc::<Mutex<OpenQuestions>>::default();
         tokio::spawn(hand_out_replies(receiver, open.clone()));
-        Ok(current.insert(Arc::new(Line { sender, open })).clone())
+        Ok(current.insert(Arc::new(QueryConnection { sender, open })).clone())
     }
 }
 

@@ -107,7 +107,7 @@ async fn import_from_peers(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked>
     let mut answered = Vec::new();
     for address in &peers {
         let Some(peer) = PeerConnection::dial(shared, address).await else { continue };
-        answered.extend(adopt_from(shared, peer).await?.then_some(address.0));
+        answered.extend(import_from(shared, peer).await?.then_some(address.0));
         if shared.outcomes.through() != before {
             tracing::info!("took over the outcomes of member {}", address.0);
             shared.outcomes_are_unobtainable.store(false, Relaxed);
@@ -125,7 +125,7 @@ async fn import_from_peers(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked>
     })
 }
 
-async fn adopt_from<H: Host>(shared: &Shared<H>, mut peer: PeerConnection<H>) -> io::Result<bool> {
+async fn import_from<H: Host>(shared: &Shared<H>, mut peer: PeerConnection<H>) -> io::Result<bool> {
     let repair = shared.outcomes.begin_repair();
     let request = Request::Outcomes { after: repair.after() };
     let Some(Response::Header(header)) = peer.ask(request).await else { return Ok(false) };

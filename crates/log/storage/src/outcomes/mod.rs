@@ -225,7 +225,7 @@ impl Outcomes {
             if !std::mem::take(&mut state.changed) && saving.waiting.is_empty() {
                 return Ok(());
             }
-            (state.pending(saving), state.losses)
+            (state.pending_index(saving), state.losses)
         };
         // Under load the log's saved base is always a little behind, so indexes queue up, and the newest that
         // the log has caught up with is written.
@@ -314,7 +314,7 @@ impl State {
         self.clock = clock;
     }
 
-    fn pending(&self, saving: &Saving) -> PendingIndex {
+    fn pending_index(&self, saving: &Saving) -> PendingIndex {
         let Self { anchor, completeness, clock, losses, expiries, .. } = *self;
         let Saving { last_number, open_since, .. } = *saving;
         let (summaries, open) = (self.summaries.clone(), self.open.clone());
