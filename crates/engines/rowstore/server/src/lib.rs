@@ -17,6 +17,7 @@ mod peer;
 mod server;
 mod sink;
 mod statements;
+mod throttle;
 mod tls;
 
 pub use server::{Server, StartError};

@@ -80,10 +80,13 @@ impl Client {
             link.flush().await?;
             login.proof = link.receive().await?.payload.into();
         }
+        let attempt = self.shared.denials.attempt(&login.user, self.host, link.stream.socket()).await;
+        let attempt = attempt.ok_or(End::Gone)?;
         let Some(access) = self.authenticate(&login, challenge) else {
             self.shared.denials.deny(&login.user, self.host).await;
             return Err(errors::access_denied(&login.user, self.host, !login.proof.is_empty()).into());
         };
+        attempt.refund();
         link.inbox.set_limit(MAX_PACKET_BYTES);
 
         let (user, host) = (login.user.into(), self.host.to_string());
