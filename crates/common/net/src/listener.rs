@@ -224,15 +224,8 @@ impl<P: Purpose> Handshaker<P> {
     }
 
     async fn accept_forever(self: &Arc<Self>, socket: TcpListener) {
-        let (mut unclassified, mut last_accept) = (Handshakes::new(), Instant::now());
-        // A flood waits in the kernel's queue, where it costs this process nothing.
-        let mut pace = tokio::time::interval(Duration::from_micros(500));
+        let mut unclassified = Handshakes::new();
         loop {
-            pace.tick().await;
-            if pace.period() * 100 < last_accept.elapsed() {
-                pace.reset();
-            }
-            last_accept = Instant::now();
             match socket.accept().await {
                 Ok((stream, from)) => unclassified.spawn(from.ip(), self.clone().greet(stream, from)),
                 Err(error) => {
