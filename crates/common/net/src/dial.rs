@@ -16,7 +16,7 @@ use crate::{Connection, Credentials, Error, Identity, Purpose, connection, hands
 
 /// How often a dial starts a new attempt: a tenth of the default lease. Earlier attempts stay alive, so a
 /// slower link still connects.
-const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
+pub(crate) const ATTEMPT_EVERY: Duration = Duration::from_millis(100);
 
 /// Calls `address` (`host:port`), where `member`, or else any member, must be listening.
 ///

@@ -23,6 +23,7 @@ mod receiver;
 pub mod revocation_list;
 mod sender;
 mod socket;
+mod syn_filter;
 mod tls;
 
 pub use authority::{Authority, Certificate, CertificateOptions};

@@ -2,6 +2,7 @@
 //!
 //! - **Time.** Handshakes run on a thread of their own. Those of routers and of strangers are paced, each
 //!   in a [`Queue`] that [pre-authentication](crate::preauth) chooses, and members never wait for either.
+//!   An address that floods the port is [blocked in the kernel](crate::syn_filter) for most of the time.
 //! - **Pending handshakes.** When too many handshakes hang, the address that has most loses its *oldest*.
 //!   So a prompt caller gets in, and so does a distant one unless it shares its address with the crowd.
 //! - **Descriptors.** Each identity has its own quota of open connections, and all that routers and
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::dial::resolve;
 use crate::handshake::{self, Greeted};
 use crate::preauth::Queue;
+use crate::syn_filter::{Call, SynFilter};
 use crate::{Caller, Credentials, Error, Identity, Purpose, connection};
 
 /// The length of the kernel's queue. It is enough for a burst of routers that all call a restarted node at
@@ -77,7 +79,11 @@ impl<P: Purpose> Listener<P> {
         };
         std::thread::Builder::new().name("handshakes".into()).spawn(move || {
             runtime.block_on(async {
-                tokio::select! { () = handshaker.accept_forever(socket) => {}, () = handshaker.admit.closed() => {} }
+                tokio::select! {
+                    () = handshaker.accept_forever(&socket) => {}
+                    () = handshaker.filter.enforce(&socket) => {}
+                    () = handshaker.admit.closed() => {}
+                }
             });
         })?;
         Ok(Self { address, admitted })
@@ -203,6 +209,7 @@ impl Pace {
 struct Handshaker<P> {
     credentials: Credentials,
     admit: mpsc::Sender<(Caller, P)>,
+    filter: Arc<SynFilter>,
     members: Mutex<Pace>,
     routers: Mutex<Pace>,
     strangers: Mutex<Pace>,
@@ -215,6 +222,7 @@ impl<P: Purpose> Handshaker<P> {
         Self {
             credentials,
             admit,
+            filter: SynFilter::new(metrics),
             members: Pace::new("members", Duration::ZERO, metrics),
             routers: Pace::new("routers", ROUTER_EVERY, metrics),
             strangers: Pace::new("strangers", STRANGER_EVERY, metrics),
@@ -223,11 +231,14 @@ impl<P: Purpose> Handshaker<P> {
         }
     }
 
-    async fn accept_forever(self: &Arc<Self>, socket: TcpListener) {
+    async fn accept_forever(self: &Arc<Self>, socket: &TcpListener) {
         let mut unclassified = Handshakes::new();
         loop {
             match socket.accept().await {
-                Ok((stream, from)) => unclassified.spawn(from.ip(), self.clone().greet(stream, from)),
+                Ok((stream, from)) => {
+                    let call = self.filter.call(from.ip());
+                    unclassified.spawn(from.ip(), self.clone().greet(stream, from, call));
+                }
                 Err(error) => {
                     // Most likely no file descriptor is left.
                     unclassified.forget_finished();
@@ -239,13 +250,14 @@ impl<P: Purpose> Handshaker<P> {
         }
     }
 
-    async fn greet(self: Arc<Self>, stream: TcpStream, from: SocketAddr) {
+    async fn greet(self: Arc<Self>, stream: TcpStream, from: SocketAddr, mut call: Call) {
         let deadline = Instant::now() + handshake::TIME_LIMIT;
         let greeting = async {
             connection::tune(&stream)?;
             handshake::greet(stream, &self.credentials).await
         };
         let Some(greeted) = self.attempt(from, deadline, greeting).await else { return };
+        call.queue = greeted.queue;
         let pace = match greeted.queue {
             Queue::Members => &self.members,
             Queue::Routers => &self.routers,

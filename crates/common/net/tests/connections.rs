@@ -159,3 +159,31 @@ async fn a_flood_does_not_push_out_a_distant_member_before_its_preauth() {
     });
     call(&authority.credentials(TWO).unwrap(), &through).await.unwrap();
 }
+
+/// The member has not called before, so nothing tells its address from the flood's, which is the same.
+#[tokio::test]
+async fn a_flooding_address_is_blocked_but_a_member_at_that_address_gets_in() {
+    let authority = Authority::generate(CLUSTER).unwrap();
+    let address = echo_server(authority.credentials(ONE).unwrap()).await;
+    let is_answered = async |address: &str| {
+        let attempt = tokio::time::timeout(Duration::from_millis(200), TcpStream::connect(address)).await;
+        // A reset leaves no port in TIME_WAIT.
+        attempt.map(|stream| stream.unwrap().set_zero_linger().unwrap()).is_ok()
+    };
+    let mut flood = tokio::task::JoinSet::new();
+    for address in vec![address.clone(); 200] {
+        flood.spawn(async move {
+            loop {
+                is_answered(&address).await;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+    let blocked = async {
+        while is_answered(&address).await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), blocked).await.expect("the flood was never blocked");
+    call(&authority.credentials(TWO).unwrap(), &address).await.unwrap();
+}
