@@ -92,9 +92,12 @@ async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> 
         return link.close(End::Answered).await;
     };
     let client = Client { shared, admission, host, id, challenge: Challenge::random() };
-    let (mut link, login) = client.greet(link).await?;
+    let (mut link, login, handshake) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login).await.and_then(|session| {
+        if let Some(handshake) = handshake {
+            handshake.refund();
+        }
         let permit = SessionPermit::take(&client, session.access())?;
         Ok((session, permit))
     });

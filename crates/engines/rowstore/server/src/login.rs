@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use crate::errors;
 use crate::link::{End, Link};
 use crate::server::Shared;
+use crate::throttle::Attempt;
 
 /// The most that a client can make the server buffer before it has logged in. A login is a few hundred
 /// bytes.
@@ -36,8 +37,9 @@ pub fn new_link(socket: TcpStream) -> Link {
 }
 
 impl Client {
-    /// Greets the client and reads its login. Gives nothing if the connection ended instead.
-    pub async fn greet(&self, mut link: Link) -> Option<(Link, Login)> {
+    /// Greets the client and reads its login. Gives nothing if the connection ended instead. The attempt
+    /// is that of the TLS handshake, if there was one.
+    pub async fn greet(&self, mut link: Link) -> Option<(Link, Login, Option<Attempt>)> {
         let offered = self.offered_capabilities();
         let role = if self.admission.primary().is_some() { Greeting::PRIMARY } else { "" };
         let version = format!("{SERVER_VERSION}{role}");
@@ -46,18 +48,19 @@ impl Client {
         link.outbox.packet(|out| greeting.encode(out));
         link.flush().await.ok()?;
 
-        let mut first = link.receive_exactly().await;
+        let (mut first, mut handshake) = (link.receive_exactly().await, None);
         if let (Ok(packet), Some(tls)) = (&first, &self.shared.tls)
             && Login::asks_for_tls(&packet.payload)
             && let Stream::Plain(socket) = link.stream
         {
-            link.stream = Stream::Tls(Box::new(tls.accept(socket).await.ok()?.into()));
+            let (secured, attempt) = tls.accept(socket, self.host).await?;
+            (link.stream, handshake) = (Stream::Tls(Box::new(secured.into())), Some(attempt));
             first = link.receive().await;
         }
         match first
             .and_then(|packet| Ok(Login::decode(&packet.payload, offered).map_err(errors::bad_handshake)?))
         {
-            Ok(login) => Some((link, login)),
+            Ok(login) => Some((link, login, handshake)),
             Err(end) => link.close(end).await,
         }
     }

@@ -77,7 +77,8 @@ impl Server {
     /// Serves clients until `shutdown`, which should come after the runtime has ended its sessions.
     pub async fn serve(self, runtime: RowRuntime, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
         let Self { listener, config } = self;
-        let tls = runtime.credentials().and_then(|it| it.server_certificate()).map(tls::Handshaker::start);
+        let certificate = runtime.credentials().and_then(|it| it.server_certificate());
+        let tls = certificate.map(|certificate| tls::Handshaker::start(certificate, metrics));
         let descriptors = Descriptors::of_this_process();
         let mut listener = listener.with_max_pending(descriptors.logins);
         let limit = config.store.max_connections.min(descriptors.sessions).min(u32::MAX as usize);

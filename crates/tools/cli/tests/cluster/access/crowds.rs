@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use synod_client::Client;
+use synod_mysql_protocol::{Login, Outbox, capability};
 use synod_net::frame;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -108,4 +109,38 @@ async fn handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments() 
     // On a busy machine a thread that gives way may take a while to get back to sleep.
     let has_worked = async || thread_named(&cluster, store(1), "sql-handshakes").0 > before;
     wait_until("that thread to have worked", has_worked).await;
+}
+
+/// Asks a MySQL port for TLS again and again, and each time hangs up after `patience`.
+async fn sql_flood(address: SocketAddr, patience: Duration) {
+    let mut request = Outbox::default();
+    request.set_sequence(1);
+    request.packet(|out| Login::encode_preamble(capability::USUAL | capability::SSL, out));
+    loop {
+        let ask = async {
+            let mut stream = TcpStream::connect(address).await?;
+            stream.read_u8().await?;
+            stream.write_all(&[request.bytes(), b"\x16\x03\x01"].concat()).await?;
+            stream.read_to_end(&mut Vec::new()).await
+        };
+        let _ = tokio::join!(tokio::time::timeout(patience, ask), tokio::time::sleep(patience));
+    }
+}
+
+#[tokio::test]
+async fn a_flood_through_a_router_gets_200_handshakes_a_second_and_that_routers_clients_still_log_in() {
+    let cluster = Cluster::of(1).start().await;
+    let (began, mut strangers) = (Instant::now(), JoinSet::new());
+    for patience in [100, 1000].map(Duration::from_millis) {
+        (0..100).for_each(|_| drop(strangers.spawn(sql_flood(cluster.ports.router(), patience))));
+    }
+    let handshakes = async || cluster.metric(store(1), "synod_sql_handshakes_total").await;
+    wait_until("the flood", async || handshakes().await > 400.0).await;
+
+    for _ in 0..3 {
+        assert!(logs_in_trusting(&cluster, &cluster.folder.path().join("tls/admin/ca.pem")).await);
+    }
+    // The first 64 need not wait, and the three that succeeded do not count.
+    let (served, seconds) = (handshakes().await, began.elapsed().as_secs_f64());
+    assert!(served <= 200.0 * seconds + 64.0 + 3.0, "{served} handshakes in {seconds} s");
 }
