@@ -9,6 +9,7 @@ mod bad_messages;
 mod copies;
 mod disks;
 mod elections;
+mod every_message;
 mod forcing;
 mod forgotten_epochs;
 mod implausible;
