@@ -5,7 +5,7 @@
 //! leaves from [`Core::poll_follower`] after they are synced.
 
 use synod_types::planted::{self, Bug};
-use synod_types::{Base, Epoch, Mark, MemberId, Slot, Write};
+use synod_types::{Base, Entry, Epoch, Mark, MemberId, Slot, Write};
 
 use crate::log::Log;
 use crate::state::State;
@@ -33,6 +33,9 @@ pub(crate) enum Mismatch {
     /// The slice contradicts an entry that this node knows to be chosen, or that a forced
     /// recovery has given up.
     Diverged,
+    /// No sound peer can have sent the slice: it breaks the chain, or it contradicts what the same
+    /// leader has sent before.
+    Unsound,
 }
 
 impl Core {
@@ -52,6 +55,7 @@ impl Core {
                 self.local.send(leader, Message::Reject { epoch, attempt, hint });
             }
             Err(Mismatch::Diverged) => self.local.out.push(Output::Halt(self.divergence())),
+            Err(Mismatch::Unsound) => self.local.emit(Event::Implausible { from: leader }),
         }
     }
 
@@ -118,15 +122,12 @@ impl Core {
         }
         for entry in slice.entries {
             if entry.slot != matched.next() || entry.epoch > self.local.promised {
-                break;
+                return Err(Mismatch::Unsound);
             }
             // Entries that are here already stay, and so does what follows them: this may be a
             // late copy of a slice, and what follows may have been acknowledged since.
             if self.local.log.epoch_at(entry.slot) != Some(entry.epoch) {
-                self.cut(matched)?;
-                if !self.local.log.is_continued_by(&entry) {
-                    break;
-                }
+                self.make_room_for(&entry)?;
                 self.local.log.push(entry.clone());
                 self.local.disk.append(entry);
             }
@@ -135,9 +136,15 @@ impl Core {
         Ok(matched)
     }
 
-    fn cut(&mut self, after: Slot) -> Result<(), Mismatch> {
+    /// Cuts the log back to the slot before `entry`, but only if `entry` can then be taken. What is cut
+    /// may be a copy of a commit that this node does not know to be chosen.
+    fn make_room_for(&mut self, entry: &Entry) -> Result<(), Mismatch> {
+        let after = entry.slot.previous();
         if after < self.local.log.chosen() {
             return Err(Mismatch::Diverged);
+        }
+        if after < self.follower.matched || !self.local.log.could_take(entry) {
+            return Err(Mismatch::Unsound);
         }
         if after < self.local.log.end() {
             self.local.emit(Event::Cut { after, entries: self.local.log.end().since(after) });
@@ -161,10 +168,11 @@ impl Core {
             base.epoch_at(slot).is_some_and(|epoch| self.local.log.epoch_at(slot) == Some(epoch))
         };
         let unchosen = self.local.log.chosen().next().0..=self.local.log.end().min(base.slot).0;
-        if let Some(last) = unchosen.map(Slot).rfind(agrees) {
-            self.local.choose_through(last);
+        let keep = unchosen.map(Slot).rfind(agrees).unwrap_or(self.local.log.chosen());
+        if keep < base.slot && base.slot <= self.follower.matched {
+            return Err(Mismatch::Unsound);
         }
-        let keep = self.local.log.chosen();
+        self.local.choose_through(keep);
         if keep < base.slot {
             self.local.out.push(Output::Skipped { after: keep, through: base.slot });
             self.local.retained.skip_to(base.slot);

@@ -150,8 +150,19 @@ impl Log {
         LogSlice { base: Some(Box::new(self.base.clone())), ..self.marker(self.base.slot) }
     }
 
+    /// Whether `entry` would continue this log, once any unchosen entries in its way were cut.
+    pub fn could_take(&self, entry: &Entry) -> bool {
+        let after = entry.slot.previous();
+        if after >= self.end() {
+            return self.is_continued_by(entry);
+        }
+        let kept = self.unchosen().take_while(|kept| kept.slot <= after);
+        let tip = kept.filter_map(Entry::batch).last().map_or(self.base.tip, |batch| batch.through());
+        after >= self.chosen() && self.epoch_at(after).is_some_and(|epoch| entry.follows(after, epoch, tip))
+    }
+
     /// Whether `entry` continues the slots, the epochs and the chain of transactions.
-    pub fn is_continued_by(&self, entry: &Entry) -> bool {
+    fn is_continued_by(&self, entry: &Entry) -> bool {
         entry.follows(self.end(), self.last_epoch(), self.tip)
     }
 

@@ -67,6 +67,8 @@ pub struct Cluster {
     pub oracle: Oracle,
     /// Unless this is set, probes are lost, so that the only elections are those in the script.
     pub sends_probes: bool,
+    /// If this is set the oracle is not asked, since no promise holds once a member has lied.
+    pub has_liar: bool,
     config: Config,
     machines: BTreeMap<MemberId, Machine>,
     /// Counts starts and new disks, so that no nonce or incarnation is used twice.
@@ -85,7 +87,8 @@ impl Cluster {
         let founders = Membership::founding(members.clone().map(|member| (member, Default::default())));
         let (oracle, base) = (Oracle::new(founders.clone()), Base::founding(founders));
         let (now, in_flight, machines) = Default::default();
-        let mut cluster = Self { now, in_flight, oracle, sends_probes: false, config, machines, drawn: 1 };
+        let mut cluster =
+            Self { now, in_flight, oracle, sends_probes: false, has_liar: false, config, machines, drawn: 1 };
         for member in members {
             let durable = Durable::new(member, Incarnation::FOUNDING, base.clone());
             cluster.start_on(member, Recovered { durable, entries: Vec::new(), verified: true });
@@ -177,7 +180,9 @@ impl Cluster {
             let mut outputs = Vec::new();
             core.handle_coverage(Coverage { after: machine.log_after, as_of: core.base().slot });
             core.poll(now, &mut outputs);
-            self.oracle.observe(core, &outputs).unwrap_or_else(|why| panic!("{why}"));
+            if !self.has_liar {
+                self.oracle.observe(core, &outputs).unwrap_or_else(|why| panic!("{why}"));
+            }
             machine.outputs.extend(outputs.iter().cloned());
             for output in outputs {
                 match output {
@@ -278,7 +283,7 @@ impl Cluster {
 
     /// Delivers messages among these members until none is left. All other messages are lost.
     pub fn settle(&mut self, among: &[MemberId]) {
-        for _ in 0..10_000 {
+        for _ in 0..if self.has_liar { 100 } else { 10_000 } {
             self.in_flight.retain(|(to, sent)| among.contains(to) && among.contains(&sent.from.node.member));
             if self.in_flight.is_empty() {
                 return;
@@ -286,7 +291,9 @@ impl Cluster {
             let (to, envelope) = self.in_flight.remove(0);
             self.receive(to, [envelope]);
         }
-        panic!("the members never stop talking");
+        // A follower that claims entries which it lacks goes on rejecting those that follow them.
+        assert!(self.has_liar, "the members never stop talking");
+        self.in_flight.clear();
     }
 
     /// Lets time pass for these members, which reach each other without delay. The rest are paused.

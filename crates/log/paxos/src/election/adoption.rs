@@ -12,7 +12,7 @@ use crate::follower::Mismatch;
 use crate::local::Local;
 use crate::log::Log;
 use crate::state::State;
-use crate::{Core, Halt, LogSlice, MatchHint, Message, Output, Time};
+use crate::{Core, Event, Halt, LogSlice, MatchHint, Message, Output, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Adoption {
@@ -54,6 +54,11 @@ impl Core {
         let Some(mut adoption) = self.adoption().map(|(adoption, _)| adoption.clone()) else { return };
         if epoch != self.local.promised || source != adoption.source || adoption.is_done(&self.local.log) {
             return;
+        }
+        // Only this candidate can open its epoch, and it has not yet.
+        let mut epochs = slice.entries.iter().map(|entry| entry.epoch).chain([slice.after_epoch]);
+        if matches!(self.state, State::Candidate(_)) && epochs.any(|it| it == epoch) {
+            return self.local.emit(Event::Implausible { from: source });
         }
         let matched = match self.take_slice(now, slice) {
             Ok(matched) => matched,

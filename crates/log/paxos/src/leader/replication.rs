@@ -20,6 +20,7 @@ impl Leader {
     pub(crate) fn handle_ack(&mut self, local: &Local, now: Time, from: Witness, ack: Ack) {
         let live_until = now + local.config.liveness_timeout();
         if ack.matched.max(ack.accepted) <= local.log.end()
+            && ack.round <= self.round
             && let Some(peer) = self.peer_answering(local, &from, ack.epoch)
         {
             peer.record_ack(now, &ack, live_until);

@@ -88,6 +88,8 @@ fn a_position_is_plausible_one_year_ahead_but_not_two() {
     let is_refused_after = |years: u64| {
         let mut accept = accept.clone();
         base(&mut accept.slice).tip.position = Position(years * 365 * 86_400 * 30_000);
+        // The entry would no longer follow the base, and would be refused for that.
+        accept.slice.entries.clear();
         is_refused(&cluster, C, Envelope { message: Message::Accept(accept), ..envelope.clone() })
     };
     assert_eq!([1, 2].map(is_refused_after), [false, true]);

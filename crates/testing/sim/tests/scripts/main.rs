@@ -15,6 +15,7 @@ mod forgotten_epochs;
 mod implausible;
 mod leases;
 mod members;
+mod nearby_numbers;
 mod reads;
 mod replication;
 mod turns;
