@@ -49,3 +49,15 @@ A follower that skips keeps the entries that the leader's base bears out. It che
 the first whose epoch the base had forgotten. So it also dropped the entries *after* that one, which no store had flushed
 and of which it was one of two copies. Only the check of copies could see this, in a seed with a table of three rows, after
 16,000 others had passed. It now looks for the last entry that agrees, which vouches for all before it.
+
+## And one from reading those fixes
+
+A member that a recovery had *kept* could halt for good as diverged. It takes a crash just after the recovery, before the
+chosen point is saved, and a return once the recovery's row is the oldest or gone. Two checks then disagreed. The one for
+members that were given up looks at the log's last epoch, and passed it. The one for a base looks at the last *chosen* epoch,
+found a recovery in the forgotten stretch, and failed it. Now an unchosen entry from after the recovery vouches for the chosen
+ones. No seed had met this: the simulator restarts a kept member within a tenth of a lease period. A script in `forcing.rs` does.
+
+We also read what happens to a cluster that was forced once, long ago. Every table that overflows later has an oldest row of a
+forced era, so a gap in the outcomes that began before that row is given up at once if no voter has it, without waiting for
+members that are away. That answers `forgotten` early for IDs older than the table, and never wrongly, so it stays.

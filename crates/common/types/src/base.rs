@@ -114,7 +114,7 @@ impl Base {
     }
 
     /// Whether `epoch` lies before the horizon, with no forced recovery between them.
-    fn descends_from(&self, epoch: Epoch) -> bool {
+    pub fn descends_from(&self, epoch: Epoch) -> bool {
         self.horizon().is_some_and(|oldest| epoch < oldest.epoch && !oldest.epoch.is_forced_since(epoch))
     }
 

@@ -157,11 +157,6 @@ impl Core {
     /// Moves the chosen point to a peer's base. Entries that agree with the base are kept, and the rest
     /// of the way becomes a hole.
     fn take_base(&mut self, now: Time, base: Base) -> Result<(), Mismatch> {
-        let own = self.local.log.base();
-        let (shorter, longer) = if own.slot <= base.slot { (own, &base) } else { (&base, own) };
-        if !longer.shares_chosen(shorter.slot, shorter.epoch()) {
-            return Err(Mismatch::Diverged);
-        }
         // One entry that the base bears out vouches for all before it, even for those whose epochs the
         // base has forgotten. So the search goes backward.
         let agrees = |&slot: &Slot| {
@@ -169,6 +164,9 @@ impl Core {
         };
         let unchosen = self.local.log.chosen().next().0..=self.local.log.end().min(base.slot).0;
         let keep = unchosen.map(Slot).rfind(agrees).unwrap_or(self.local.log.chosen());
+        if keep == self.local.log.chosen() && !self.local.log.is_in_line_with(&base) {
+            return Err(Mismatch::Diverged);
+        }
         if keep < base.slot && base.slot <= self.follower.matched {
             return Err(Mismatch::Unsound);
         }

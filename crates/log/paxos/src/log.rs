@@ -124,6 +124,18 @@ impl Log {
         if self.epoch_at(hint.end) == Some(hint.last_epoch) { hint.end } else { hint.agreed.min(self.end()) }
     }
 
+    /// Whether this log's chosen entries and those of `other` are sure to be one chain, as far as both go.
+    pub fn is_in_line_with(&self, other: &Base) -> bool {
+        if other.slot < self.chosen() {
+            return self.base.shares_chosen(other.slot, other.epoch());
+        }
+        // A member that a recovery has kept may not have saved that the forced epoch is chosen. If the
+        // table no longer reaches back to it, only its unchosen entries show on which side it was.
+        let is_forgotten = other.epoch_at(self.chosen()).is_none();
+        other.shares_chosen(self.chosen(), self.base.epoch())
+            || (is_forgotten && self.unchosen().any(|entry| other.descends_from(entry.epoch)))
+    }
+
     /// Up to about `bytes` of entries after a slot, or after the base if that slot has left memory.
     pub fn slice(&self, after: Slot, bytes: usize) -> LogSlice {
         let mut slice = if after < self.floor { self.base_slice() } else { self.marker(after) };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use synod_paxos::{Core, Halt, Output};
+use synod_paxos::{Config, Core, Halt, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{Base, MemberId, Position, Recovered, Recovery};
 
@@ -142,4 +142,28 @@ fn word_from_the_forced_leader_ends_a_kept_member_s_survey_once() {
     cluster.restart(C);
     cluster.receive(C, [prepare, word].concat());
     assert!(cluster.core(C).awaited().is_some());
+}
+
+/// C takes part in a recovery, and loses power before it has saved that the forced epoch is chosen. So
+/// its chosen log is from before the recovery, and only its unchosen entries show that it was kept.
+#[test]
+fn a_member_that_was_kept_rejoins_even_once_the_recovery_has_left_the_epoch_table() {
+    for elections in 1..=4 {
+        let mut cluster = Cluster::led_by_a(3, Config { epochs_kept: 3, ..Cluster::config() });
+        cluster.run_for(LEASE, &[A, B, C]);
+        let (voters, now) = ([A, B, C].map(|member| cluster.core(member).node()), cluster.now);
+        for member in [A, B, C] {
+            cluster.step(member, |core, _| core.handle_peer_down(now, A));
+        }
+        cluster.step(B, |core, now| core.force(now, voters.into(), SINCE_1970));
+        cluster.settle(&[A, B, C]);
+        cluster.restart(C);
+        let log = cluster.core(C).survivor(Vec::new()).log;
+        assert!(log.epoch().is_forced_since(cluster.core(C).base().epoch()));
+
+        (0..elections).for_each(|_| cluster.elect(B, &[A, B]));
+        cluster.run_for(LEASE * 3, &[A, B]);
+        cluster.run_for(LEASE / 2, &[A, B, C]);
+        assert!(cluster.core(C).has_joined_leader(), "after {elections} elections");
+    }
 }
