@@ -104,7 +104,12 @@ found it (44922 as of 6749a98).
 Seeds 100,000 to 279,403 were run in stretches, each on the code as mended after the stretch before, and not all again at the end.
 Three failures were real. All three need an epoch table that has overflowed, and are told in [epoch-table](epoch-table.md).
 
-**Two seeds still fail: 260633 and 279403.** Neither gives a wrong answer. In both, a majority of the disks end up without a vote, and
-the cluster rightly waits, where the run demands progress. The simulator loses the next disk once the last one votes again and its
-store has flushed what it lost. Both seeds do that before the first transaction, when there is nothing to flush, and while a disk that was
-rolled back is still to be exposed. The fault is probably in that gate, which has not been changed.
+**Seeds 260633 and 279403 were the simulator's own mistake.** Both ended with a majority that had no vote, and a cluster that
+rightly waited. The traces show three disks of five lost within 92 ms, and two of three within 87 ms. The simulator loses the next
+disk once the last one says that it votes, and its store has flushed what it lost. Our first guess blamed the second test, which is
+empty before the first transaction. That is half of it, and an idle log would do as well. The first test was wrong too. Both disks
+had been moved to another machine, and were then rolled back into the first, whose receipt matched. Such a disk makes no survey. It
+follows a leader, which ignores it, and gives up its vote when the testimony arrives. In that round trip it passed for repaired.
+
+A disk now counts as lost until it has a vote that no running peer would refuse. That holds back only a loss that would leave no
+majority. In seeds 0 to 5,999 the simulator lost 6,833 disks before the change and 6,834 after it, and the planted bugs are all caught.

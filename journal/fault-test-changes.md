@@ -37,3 +37,5 @@ file lists those changes.
 | `scripts/planted` | The search for `CountInherited` starts at seed 106,000, not 44,000, because seeds play out differently. Three bugs were added | As strict: it must still find a seed that fails with the bug and passes without, and all nine are caught. Whether the simulator finds that bug as often as before is not known: it has been seen at 16666, 44922 and 106397, each time in another version |
 | `SimDisk` | It has no change times and no `sync_all`, which nothing uses any more. It has a memory, which a power cut clears | As strict: what a crash tears or loses is the same. Files overwritten in place leave no trace, as in the row on the plan of a seed |
 | simulator, `scripts/planted` | The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0 to 2999 give the same counts | pending |
+| simulator: when the next disk may be lost | Seeds 260633 and 279403 lost a majority of the disks at once and then demanded progress, because a rolled-back disk that was about to be exposed counted as repaired ([checking-the-core](checking-the-core.md)). The old conditions stay, with one more: the disks that are still lost, with the next, must be a minority. A loss that is held back happens later, except for the rollback in `rollback.rs`, which is dropped as it is under the old conditions | pending |
+| `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | pending |

@@ -61,6 +61,14 @@ impl Witnesses {
 }
 
 impl Core {
+    /// Whether this node would find `peer`'s disk to be old, if it heard from it now. This is for a
+    /// checker, which sees every core.
+    pub fn would_distrust(&self, peer: &Self) -> bool {
+        let (mut witnesses, claim) = (self.local.witnesses.clone(), peer.local.own_witness());
+        witnesses.record(claim, self.local.log.membership());
+        !witnesses.trusts(&claim)
+    }
+
     /// Records what an envelope shows of its sender and others. Returns false if the message must be
     /// dropped, because the sender's disk or this node's own is old.
     pub(crate) fn hear_witnesses(&mut self, now: Time, envelope: &Envelope) -> bool {

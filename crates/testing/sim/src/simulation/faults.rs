@@ -9,6 +9,7 @@ use synod_segments::SimDisk;
 use synod_storage::Error;
 use synod_types::MemberId;
 
+use super::machine::Process;
 use super::plan::{FaultKind, LEASE, Plan, around, pick};
 use super::world::{Input, Step, World};
 use crate::Verdict;
@@ -178,7 +179,7 @@ impl World {
 
     fn swap_disk(&mut self, member: MemberId, fault: DiskFault) {
         let (machine, random) = (&mut self.machines[usize::from(member.get() - 1)], &mut self.random);
-        (machine.is_tampered, machine.is_verified) = (true, false);
+        (machine.is_tampered, machine.has_lost_vote, machine.is_verified) = (true, true, false);
         self.counts.rollbacks += u64::from(matches!(fault, DiskFault::RolledBack));
         match (fault, machine.backup.take()) {
             (DiskFault::Copied, Some(backup)) => machine.disk = backup.copy(),
@@ -268,7 +269,7 @@ impl World {
                 return self.back_up_unseen(member);
             }
             FaultKind::LoseDisk if self.machine(member).backup.is_none() => self.draw_backup(time),
-            FaultKind::LoseDisk if self.may_lose_a_disk() => return self.lose_disk(member),
+            FaultKind::LoseDisk if self.may_lose_a_disk(member) => return self.lose_disk(member),
             FaultKind::LoseDisk => {
                 self.schedule(self.now + LEASE / 5, Step::LoseDisk(member));
                 self.draw_backup(time)
@@ -299,7 +300,7 @@ impl World {
         if !self.plan.kinds.contains(&FaultKind::LoseDisk) || self.machine(member).backup.is_none() {
             return Ok(());
         }
-        if !self.may_lose_a_disk() {
+        if !self.may_lose_a_disk(member) {
             self.schedule(self.now + LEASE / 50, Step::LoseDisk(member));
             return Ok(());
         }
@@ -317,11 +318,34 @@ impl World {
 
     /// The promises cover the loss of a minority of disks. Mostly the next goes once the last is
     /// repaired. Rollbacks overlap where the members stay the same, since they may hide each other.
-    fn may_lose_a_disk(&self) -> bool {
+    fn may_lose_a_disk(&self, member: MemberId) -> bool {
         let has_spare = self.plan.only_rollbacks && self.plan.spares == 0 && self.may_lose_another_disk();
-        self.plan.loses_majority_of_disks
-            || has_spare
-            || (self.everyone_votes() && self.every_loss_is_repaired())
+        let is_its_turn = has_spare || (self.everyone_votes() && self.every_loss_is_repaired());
+        self.plan.loses_majority_of_disks || (is_its_turn && self.leaves_a_majority(member))
+    }
+
+    /// Whether a majority of the members would still have their votes if `member` lost its disk too.
+    pub(super) fn leaves_a_majority(&self, member: MemberId) -> bool {
+        let members = self.oracle.base().membership.members();
+        let is_lost = |id: MemberId| id == member || self.machines[usize::from(id.get() - 1)].has_lost_vote;
+        2 * members.iter().filter(|it| is_lost(it.id)).count() < members.len()
+    }
+
+    /// A member's own word that it votes is not enough. A disk that was rolled back together with its
+    /// receipt makes no survey, and follows a leader until some peer's testimony reaches it.
+    pub(super) fn note_restored_votes(&mut self) {
+        for index in 0..self.machines.len() {
+            let machine = &self.machines[index];
+            let Some(Process { core, .. }) = machine.process.as_ref().filter(|_| machine.has_lost_vote)
+            else {
+                continue;
+            };
+            let mut running = self.machines.iter().filter_map(|peer| peer.process.as_ref());
+            let is_restored = self.oracle.base().membership.is_voter(core.node())
+                && core.awaited().is_none()
+                && !running.any(|peer| peer.core.would_distrust(core));
+            self.machines[index].has_lost_vote = !is_restored;
+        }
     }
 
     fn draw_backup(&mut self, time: Duration) -> Fault {

@@ -70,6 +70,8 @@ pub(super) struct Machine {
     pub backup: Option<SimDisk>,
     /// The disk was tampered with, so the node may rightly give up its identity.
     pub is_tampered: bool,
+    /// Its log's disk was lost, and it does not yet have a vote that its peers would count.
+    pub has_lost_vote: bool,
     /// Its disk has been verified since it last lost power, so a start must not wait for peers.
     pub is_verified: bool,
     pub process: Option<Process>,
@@ -96,6 +98,7 @@ impl Machine {
             disk: SimDisk::new(random.random()),
             backup: None,
             is_tampered: member.get() > plan.founders,
+            has_lost_vote: false,
             is_verified: true,
             process: None,
             store: Store::default(),

@@ -32,7 +32,8 @@ impl World {
         let may_lose = self.plan.only_rollbacks
             && !self.plan.loses_majority_of_disks
             && self.everyone_votes()
-            && self.every_loss_is_repaired();
+            && self.every_loss_is_repaired()
+            && self.leaves_a_majority(member);
         if !may_lose || self.machine(member).backup.is_none() {
             return Ok(());
         }

@@ -171,6 +171,7 @@ impl World {
         let end = self.now + time;
         while self.queue.first_key_value().is_some_and(|((at, _), _)| *at <= end) {
             self.step()?;
+            self.note_restored_votes();
             self.count_copies()?;
         }
         self.now = end;
