@@ -167,11 +167,11 @@ impl Core {
         if keep == self.local.log.chosen() && !self.local.log.is_in_line_with(&base) {
             return Err(Mismatch::Diverged);
         }
-        if keep < base.slot && base.slot <= self.follower.matched {
-            return Err(Mismatch::Unsound);
-        }
         self.local.choose_through(keep);
         if keep < base.slot {
+            if base.slot <= self.follower.matched || base.tip.position < self.local.log.base().tip.position {
+                return Err(Mismatch::Unsound);
+            }
             self.local.out.push(Output::Skipped { after: keep, through: base.slot });
             self.local.retained.skip_to(base.slot);
             self.local.log = Log::new(base);

@@ -152,6 +152,23 @@ fn a_follower_gives_up_nothing_that_it_has_acknowledged_to_the_same_leader() {
     }
 }
 
+#[test]
+fn a_follower_skips_to_no_base_that_would_take_its_position_back() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let mut base = cluster.core(B).base().clone();
+    let payment = cluster.append(A);
+    cluster.run_for(LEASE / 10, &[A, B, C]);
+    cluster.append(A);
+    base.slot = end_of(&cluster, A);
+    deliver_altered(&mut cluster, A, B, |sent| {
+        if let Message::Accept(accept) = &mut sent.message {
+            (accept.slice.after, accept.slice.base) = (base.slot, Some(Box::new(base.clone())));
+            accept.slice.entries.clear();
+        }
+    });
+    assert_eq!(cluster.core(B).base().tip.position, payment);
+}
+
 /// The payment is committed, and B is one of its two copies.
 #[test]
 fn a_follower_cuts_nothing_to_make_room_for_an_entry_that_it_cannot_take() {
