@@ -29,6 +29,25 @@ states. Beside the limit, a base must agree with itself and with the piece it le
 Questions, history requests, checkpoint reads and verifications with the largest numbers were already harmless; a cluster
 test now sends them. An administrator's order is vetted too: see [revocation](revocation.md).
 
+## Numbers that are nearly right
+
+A limit does nothing about a number that is wrong by one. Reading the core suggested two panics of that kind, so
+[a second test](../crates/testing/sim/tests/scripts/nearby_numbers.rs) takes the same story, and changes up to three numbers of a
+message to zero, to a neighbour or to another of its numbers. It also swaps in the slice or the body of another message. The
+altered message arrives before or after the true one. Such a message may break any promise, so the only demand is that no core panics.
+
+| one message | what it did | found by |
+|---|---|---|
+| A leader contradicts entries that its follower has acknowledged | The follower cut them, and then panicked when it learned that they were chosen | reading, and about one altered message in a thousand |
+| A `Fetched` in which the candidate's own epoch has begun | The candidate panicked when it opened that epoch | reading only: some 40,000 altered messages missed it |
+| An entry that conflicts with the log, and does not continue it either | The follower cut first and looked afterwards, and so dropped a copy of a commit | reading |
+| A base with a later slot and an earlier position | The follower's chosen position went back | reading |
+| An `Ack` of a heartbeat that is not yet sent | Later strong reads were confirmed without a majority | reading |
+| An `Ack` of entries that the follower lacks | It counts as a vote. The leader also never goes back before it, so the two trade `Accept` and `Reject` without pause until the next election or that follower's restart | the test |
+
+The first five are now refused, and each has a script. After that, 1,800,000 seeds of the test found no panic. The last stays. A false
+vote cannot be told from a true one, and the `Reject` that gives it away looks just like an honest one that was overtaken.
+
 ## What this is not
 
 It is not Byzantine fault tolerance. A present member can still lie *plausibly*. It can forge entries. It can also testify
@@ -43,7 +62,7 @@ We looked for a rule by which one message can condemn only a minority, and built
 | Drop a message that accuses a majority, or more than one disk | It is safe, since any message may be lost. But the recipient cannot count accusations. "B has got further than you knew" is ordinary gossip, and only B can tell that it is more than its disk holds. On real processes one message with two such reports, neither marked as old, took two votes of three |
 | Take news of one node from a message, and drop the rest of it | Honest messages bring news of their sender and of others at once, above all in elections, which would then wait for resends |
 | Pass on only what was seen at first hand | A member that joined later would not learn of a boot from those who saw it, so old disks would be missed |
-| Have each node sign its own accounts | It would work, but an accusation must then carry both accounts that conflict, and every message a signature |
+| Have each node sign its own accounts | It would stop false accusations, but nothing else: see [below](#why-signed-accounts-were-not-built) |
 
 All but the last would also be defeated by a second message. `member force` mends the harm, and loses nothing if every
 member answers.
@@ -69,6 +88,26 @@ another comes mostly through the leader, and the leader's failure is just when i
 only safe one is that the accused takes a new identity. As things are, one wrong field belongs to one account and costs one vote,
 which comes back by itself. A majority takes two wrong accounts, and a bug that makes those would make them in the next
 message too.
+
+### Why signed accounts were not built
+
+We looked for something cheaper than signatures. These were reasoned about, and not tried.
+
+| in place of a signature | what goes wrong |
+|---|---|
+| A MAC that only the accused can check | It keeps the accused from giving up its vote. But third parties must act on hearsay at once, and cannot check it. Undoing their distrust later means restoring the true account that the false one displaced |
+| A hash chain over boots, which anyone can check | It proves that a boot took place, and not how far it got. "The boot before reached more than this one began with" can then be made up about any member that has ever restarted |
+| Signing only when an account changes | It changes with every fsync, so that is a signature and a check in each `Ack`. Signing once a heartbeat leaves the newest commits without a witness that can be passed on |
+
+Then we asked whether perfect signatures would be enough, and they would not. In the scripted simulator a follower sent its leader
+one `Accept` with no witnesses in it. It held a record for the sender's next epoch, and a membership that revokes every member's
+certificate. The leader stepped down and took it, since that is just what a new leader sends. It then had the highest log, the next
+election adopted that, and all three members chose the forged membership. Both followers could do so. Sent to the other follower
+the same message was overwritten, because the first majority to answer left that one out.
+
+To refuse it, a member would need proof that a majority had promised the epoch, and a true leader could still send the same
+membership. So each kind of record would need its author's signature too, and agreeing despite one liar takes four members, not three.
+That is another protocol. What holds is narrower, and [promises](../docs/promises.md#what-is-assumed) states it.
 
 ## Epochs that look forced
 
