@@ -15,6 +15,7 @@ use rand::seq::IndexedRandom;
 
 use crate::Process;
 use crate::command::{TOOL_PATIENCE, finish, tool};
+use crate::files::{bytes_in, files_in};
 
 /// Sparse, and several times what a run writes.
 const IMAGE_BYTES: u64 = 2 << 30;
@@ -105,8 +106,8 @@ impl Disk {
 
     /// Damages one of a process's files, and says which and where.
     pub fn damage(&self, process: Process, damage: Damage, rng: &mut impl Rng) -> Result<String> {
-        let mut files = Vec::new();
-        list_files(&self.folder(process), &mut files)?;
+        let mut files = files_in(&self.folder(process));
+        files.retain(|file| bytes_in(file) > 0);
         files.sort();
         let Some(path) = files.choose(rng) else { return Ok("no file".into()) };
         let bytes = fs::read(path)?;
@@ -144,17 +145,4 @@ impl Disk {
 /// Copies a folder or an image.
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     tool(Command::new("cp").args(["-a", "--sparse=always"]).arg(from).arg(to))
-}
-
-fn list_files(folder: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let metadata = entry.metadata()?;
-        if metadata.is_dir() {
-            list_files(&entry.path(), files)?;
-        } else if metadata.len() > 0 {
-            files.push(entry.path());
-        }
-    }
-    Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use synod_cluster::target::Target;
-use synod_cluster::{Knob, Rig, enter_namespaces};
+use synod_cluster::{Knob, Rig, Setup, enter_namespaces};
 use synod_faults::report::Summary;
 use synod_faults::scenario::{self, Failure, Stage};
 use synod_faults::schedule::{self, Plan};
@@ -159,15 +159,8 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
             Ok(result.failed.is_empty())
         }
         Task::Scenario { members, rate, scenario } => {
-            let rig = Rig {
-                synod: synod()?,
-                members,
-                packets: true,
-                images: false,
-                reboots: false,
-                lease: "1s",
-                settings: vec![],
-            };
+            let setup = Setup::new(synod()?, members).options(&["--lease", "1s"]);
+            let rig = Rig { setup, packets: true, images: false, reboots: false };
             play(Stage { rig, rate, out }, scenario).map(announce)
         }
         Task::Record(recording) => record(synod()?, &out, recording).map(announce),
@@ -186,8 +179,9 @@ fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
         enter_namespaces()?;
     }
     let dir = out.join(format!("seed-{seed}"));
-    let rig =
-        Rig { synod: synod.into(), members, packets, images, reboots, lease, settings: settings.clone() };
+    let setup = Setup::new(synod, members).options(&["--lease", lease]);
+    let setup = settings.iter().fold(setup, |setup, setting| setup.set(setting));
+    let rig = Rig { setup, packets, images, reboots };
     let trial = Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix, seed };
     let passed = trial.conduct(|cluster, context| {
         let _lying = cluster.turn(&cluster.all_but(&[]), Knob::SyncSkipped, shape.lying_disks.into())?;

@@ -7,6 +7,8 @@ use serde_json::Value;
 
 /// A crate may depend on those in its own folder, and in the folders before it. Its tests may also use `testing`.
 const LAYERS: [&str; 6] = ["common", "log", "engines/runtime", "engines", "tools", "testing"];
+/// These check the system from outside. They link none of it, so that they cannot share its mistakes.
+const BLACK_BOXES: [&str; 2] = ["synod-cluster", "synod-faults"];
 
 #[test]
 fn no_crate_imports_one_from_a_later_layer() {
@@ -24,7 +26,10 @@ fn no_crate_imports_one_from_a_later_layer() {
                 (layer_of(&package["manifest_path"]), layer_of(&dependency["path"]))
             {
                 let is_for_tests = dependency["kind"] == "dev" && LAYERS[other] == "testing";
-                assert!(other <= own || is_for_tests, "{} imports {}", package["name"], dependency["name"]);
+                let import = format!("{} imports {}", package["name"], dependency["name"]);
+                assert!(other <= own || is_for_tests, "{import}");
+                let is_black_box = BLACK_BOXES.iter().any(|name| package["name"] == *name);
+                assert!(!is_black_box || dependency["name"] == "synod-cluster", "{import}");
                 imports += 1;
             }
         }

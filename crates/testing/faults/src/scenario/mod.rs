@@ -51,13 +51,13 @@ impl Stage {
         mix: Mix,
         play: impl FnOnce(&Cluster, &Context) -> Result<()>,
     ) -> Result<Summary> {
-        let title = format!("{name}, {} members", self.rig.members);
+        let title = format!("{name}, {} members", self.rig.setup.members);
         Trial { title, dir: &self.out.join(name), rig: self.rig.clone(), mix, seed: 0 }.conduct(play)
     }
 
     /// The same, with these settings.
     fn with(mut self, settings: &[&str]) -> Stage {
-        self.rig.settings.extend(settings.iter().map(|&setting| setting.into()));
+        self.rig.setup = settings.iter().fold(self.rig.setup, |setup, setting| setup.set(setting));
         self
     }
 

@@ -22,7 +22,7 @@ const SLOW_SYNC_MS: i32 = 200;
 
 /// Requires the two that are left to take writes, and to rebuild the third with every commit.
 pub fn shrink(stage: Stage) -> Result<Summary> {
-    ensure!(matches!(stage.rig.members, 3 | 5), "this scenario starts with three or five members");
+    ensure!(matches!(stage.rig.setup.members, 3 | 5), "this scenario starts with three or five members");
     // Those who are away must miss more than their peers keep in memory.
     stage.with(&MIDDLING_RETENTION).trial("shrink", Mix::Heavy, |cluster, context| {
         let holder = primary(context)?;

@@ -21,7 +21,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use synod_cluster::command::{Output, finish};
 use synod_cluster::target::Target;
-use synod_cluster::wait_until;
+use synod_cluster::{MEMBER_NUMBERS, wait_until};
 
 use self::session::{Failure, Session};
 use self::writer::{Manner, Route};
@@ -38,8 +38,6 @@ pub const COMMAND_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A scenario asks about 70,000 IDs, which would keep one session busy for half a minute.
 const LOOKUPS_PER_SESSION: usize = 4000;
-/// Member numbers are single digits. Clients wait for each, since members may be added.
-const MEMBER_NUMBERS: std::ops::RangeInclusive<Member> = 1..=9;
 
 /// Which clients run.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -11,9 +11,6 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use synod::layout::Folder;
-use tempfile::TempDir;
-
 use crate::support::*;
 
 const NOBODY: u32 = 65534;
@@ -40,11 +37,10 @@ pub struct Site {
 impl Site {
     /// Empty machines, on which `synod init` will make a cluster of that many members.
     pub fn new(founders: u8) -> Self {
-        let home = TempDir::with_prefix("synod-test-").unwrap();
+        let home = Home::new(1);
         fs::set_permissions(home.path(), fs::Permissions::from_mode(0o755)).unwrap();
         let root = home.path().to_owned();
-        let folder = Folder::new(root.join("operator/ledger"));
-        let site = Self { cluster: Cluster::laid_out_in(folder, PortBlock::claim(1), home), root, founders };
+        let site = Self { cluster: Cluster::laid_out_in(home, "operator/ledger"), root, founders };
         site.buy(Machine::Operator);
         symlink(BINARY, site.path(Machine::Operator, "/usr/local/bin/synod")).unwrap();
         site

@@ -1,48 +1,36 @@
 //! Setting a cluster up, and doing harm to it.
 
-use std::collections::{BTreeMap, HashMap};
-use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, ExitStatus};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
 
-use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
-use synod::layout::{self, Folder, Plan};
+use rustix::process::Pid;
+use synod::layout::{self, Folder};
+use synod_cluster::Processes;
+use synod_cluster::network::{Links, Proxy};
 use synod_config::{Config, Ports};
 use synod_types::MemberId;
-use tempfile::TempDir;
 
-use super::{
-    BINARY, DATABASE, PASSWORD, PortBlock, Process, Proxy, USER, eventually, log, store, wait_until,
-};
+use super::{BINARY, DATABASE, Home, Link, PASSWORD, Process, USER, eventually, log, store, wait_until};
 
 /// Small enough for many clusters to share a small machine.
 const MODEST: [&str; 3] = ["store.memory=64MiB", "store.threads=2", "log.segment_size=4MiB"];
 
-/// A connection that one process dials.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Link {
-    /// From the first member to the second's log node.
-    Log(u8, u8),
-    /// From the first member to the second's store, for checkpoints.
-    Store(u8, u8),
-    /// From a member's store to its own log node.
-    Own(u8),
-}
-
 /// A cluster to be.
 #[must_use]
 pub struct Setup {
-    plan: Plan,
+    setup: synod_cluster::Setup,
     is_proxied: bool,
 }
 
 impl Setup {
+    /// Passes more words to `synod up`.
+    pub fn options(self, words: &[&str]) -> Self {
+        Self { setup: self.setup.options(words), ..self }
+    }
+
     /// Changes a key of every `synod.toml`, as in `log.segment_size=64KiB`.
-    pub fn set(mut self, setting: &str) -> Self {
-        self.plan.settings.push(setting.parse().unwrap());
-        self
+    pub fn set(self, setting: &str) -> Self {
+        self.options(&["--set", setting])
     }
 
     /// Keeps only a few MiB of log, however far a member lags.
@@ -54,9 +42,8 @@ impl Setup {
     }
 
     /// Does without certificates.
-    pub fn no_tls(mut self) -> Self {
-        self.plan.tls = false;
-        self
+    pub fn no_tls(self) -> Self {
+        self.options(&["--no-tls"])
     }
 
     /// Puts a proxy on every [`Link`].
@@ -66,13 +53,11 @@ impl Setup {
 
     /// Creates the cluster, and starts nothing.
     pub fn create(self) -> Cluster {
-        let (block, mut home) = (PortBlock::claim(1), TempDir::with_prefix("synod-test-").unwrap());
-        home.disable_cleanup(std::env::var_os("SYNOD_TEST_KEEP").is_some());
-        let folder = Folder::new(home.path());
-        folder.lay_out(&Plan { ports: block.ports, ..self.plan }).unwrap();
-        folder.members().into_iter().for_each(|member| folder.found(Path::new(BINARY), member).unwrap());
-        let links = if self.is_proxied { insert_proxies(&folder) } else { BTreeMap::new() };
-        Cluster { folder, ports: block.ports, children: Mutex::default(), links, _block: block, _home: home }
+        let home = Home::new(1);
+        let processes = self.setup.create(home.path(), synod_cluster::Ports(home.port())).unwrap();
+        let links =
+            if self.is_proxied { Links::insert(&processes.folder).unwrap() } else { Links::default() };
+        Cluster::new(home, processes, links)
     }
 
     /// Starts only the log nodes, and returns once they listen.
@@ -94,30 +79,34 @@ impl Setup {
     }
 }
 
-/// Real processes in a folder laid out as `synod up` does it. Members go by their numbers.
+/// Real processes in a folder that `synod up` laid out. Members go by their numbers.
 pub struct Cluster {
     /// Its files.
     pub folder: Folder,
     /// Its addresses.
     pub ports: Ports,
-    children: Mutex<HashMap<Process, Child>>,
-    links: BTreeMap<Link, Proxy>,
-    _block: PortBlock,
-    _home: TempDir,
+    processes: Processes,
+    links: Links,
+    _home: Home,
 }
 
 impl Cluster {
     /// Begins the set-up of a cluster with that many members.
     pub fn of(members: u8) -> Setup {
-        let plan =
-            Plan { user: USER.into(), password: Some(PASSWORD.into()), ..Plan::local(members, Ports(0)) };
-        MODEST.into_iter().fold(Setup { plan, is_proxied: false }, Setup::set)
+        let setup =
+            synod_cluster::Setup::new(BINARY, members).options(&["--user", USER, "--password", PASSWORD]);
+        MODEST.into_iter().fold(Setup { setup, is_proxied: false }, Setup::set)
     }
 
-    /// The cluster that is, or will be, laid out in `folder` on the ports of `block`, within `home`.
-    pub fn laid_out_in(folder: Folder, block: PortBlock, home: TempDir) -> Self {
-        let (ports, children, links) = (block.ports, Mutex::default(), BTreeMap::new());
-        Self { folder, ports, children, links, _block: block, _home: home }
+    /// The cluster that is, or will be, laid out in a folder within `home`, on its ports.
+    pub fn laid_out_in(home: Home, folder: &str) -> Self {
+        let processes = Processes::adopt(BINARY, home.path().join(folder));
+        Self::new(home, processes, Links::default())
+    }
+
+    fn new(home: Home, processes: Processes, links: Links) -> Self {
+        let (folder, ports) = (Folder::new(&processes.folder.0), Ports(home.port()));
+        Self { folder, ports, processes, links, _home: home }
     }
 
     /// Three members and a router, ready for writes.
@@ -127,7 +116,7 @@ impl Cluster {
 
     /// The members that have a folder.
     pub fn members(&self) -> Vec<u8> {
-        self.folder.members().into_iter().map(MemberId::get).collect()
+        self.processes.folder.members()
     }
 
     /// The members other than `member`.
@@ -156,16 +145,12 @@ impl Cluster {
 
     /// Everything that a process has said, over all its runs.
     pub fn output(&self, process: Process) -> String {
-        String::from_utf8_lossy(&std::fs::read(self.folder.output_file(process)).unwrap_or_default()).into()
+        self.processes.output(untyped(process))
     }
 
     /// The ID of a process, if it is running.
     pub fn pid(&self, process: Process) -> Option<Pid> {
-        let mut children = self.children.lock();
-        let child = children
-            .get_mut(&process)
-            .and_then(|child| child.try_wait().unwrap().is_none().then(|| Pid::from_child(child)));
-        child.or_else(|| self.folder.pid(process))
+        self.processes.pid(untyped(process)).and_then(Pid::from_raw)
     }
 
     /// Starts a process that is not running, and does not wait for it.
@@ -174,19 +159,15 @@ impl Cluster {
     }
 
     /// As [`spawn`](Self::spawn), after `prepare` has set, say, the environment or a resource limit.
-    pub fn spawn_with(&self, process: Process, prepare: impl FnOnce(&mut std::process::Command)) {
-        let mut command = self.folder.command(Path::new(BINARY), process).unwrap();
+    pub fn spawn_with(&self, process: Process, prepare: impl FnOnce(&mut Command)) {
+        let mut command = self.processes.command(untyped(process)).unwrap();
         prepare(&mut command);
         self.spawn_command(process, command);
     }
 
     /// Starts a process that is not running, with a command of the caller's own.
-    pub fn spawn_command(&self, process: Process, mut command: std::process::Command) {
-        assert!(self.pid(process).is_none(), "{process} is running already");
-        // It dies with the test's thread, so that even a test run that is killed leaves nothing behind.
-        // SAFETY: this is one system call, which may be made between fork and exec.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        self.children.lock().insert(process, command.spawn().unwrap());
+    pub fn spawn_command(&self, process: Process, command: Command) {
+        self.processes.spawn(untyped(process), command).unwrap();
     }
 
     /// Kills a process if it is running, starts it, and waits until it listens.
@@ -203,37 +184,28 @@ impl Cluster {
 
     /// Sends SIGKILL if the process is running, and returns once it is gone.
     pub fn kill(&self, process: Process) {
-        self.pid(process).map(|pid| kill_process(pid, Signal::KILL));
-        self.children.lock().remove(&process).map(|mut child| child.wait());
-        while self.folder.pid(process).is_some() {
-            std::thread::sleep(Duration::from_millis(2));
-        }
+        self.processes.kill(untyped(process));
     }
 
     /// Sends SIGTERM, and waits for the exit.
     pub async fn stop(&self, process: Process) -> ExitStatus {
-        self.signal(process, Signal::TERM);
+        self.signal(process, libc::SIGTERM);
         self.exit_status(process).await
     }
 
     /// Waits for the exit of a process that this test started.
     pub async fn exit_status(&self, process: Process) -> ExitStatus {
-        let poll = || self.children.lock().get_mut(&process).expect("the test did not start it").try_wait();
-        eventually(&format!("{process} to exit"), async || poll().unwrap()).await
+        eventually(&format!("{process} to exit"), async || self.processes.exit_status(untyped(process))).await
     }
 
-    /// Sends SIGSTOP, and returns once every thread has stopped. On a busy machine the others run on
-    /// until the one that was handed the signal gets a core, which is long enough to accept a batch.
+    /// Sends SIGSTOP, and returns once every thread has stopped.
     pub fn freeze(&self, process: Process) {
-        self.signal(process, Signal::STOP);
-        while self.pid(process).is_some_and(has_running_thread) {
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        assert!(self.processes.freeze(untyped(process)), "{process} is not running");
     }
 
     /// Sends SIGCONT.
     pub fn wake(&self, process: Process) {
-        self.signal(process, Signal::CONT);
+        self.signal(process, libc::SIGCONT);
     }
 
     /// Kills both of a member's processes.
@@ -250,7 +222,7 @@ impl Cluster {
 
     /// Takes from a stopped member what a reboot would: its log node's receipt.
     pub fn clear_memory(&self, member: u8) {
-        clear_memory(&self.folder, MemberId::new(member));
+        self.processes.folder.clear_memory(member);
     }
 
     /// Freezes both of a member's processes.
@@ -265,14 +237,12 @@ impl Cluster {
 
     /// The proxy on one link of a [`proxied`](Setup::proxied) cluster.
     pub fn link(&self, link: Link) -> &Proxy {
-        self.links.get(&link).unwrap_or_else(|| panic!("{link:?} has no proxy: use `proxied()`"))
+        self.links.get(link)
     }
 
     /// Cuts every link between two members.
     pub fn cut(&self, a: u8, b: u8) {
-        for link in [Link::Log(a, b), Link::Log(b, a), Link::Store(a, b), Link::Store(b, a)] {
-            self.link(link).cut();
-        }
+        self.links.cut(a, b);
     }
 
     /// Cuts a member off from the others. Clients, the router and commands still reach it.
@@ -282,66 +252,27 @@ impl Cluster {
 
     /// Heals every link.
     pub fn heal(&self) {
-        self.links.values().for_each(Proxy::heal);
+        self.links.heal();
     }
 
-    fn signal(&self, process: Process, signal: Signal) {
-        kill_process(self.pid(process).unwrap_or_else(|| panic!("{process} is not running")), signal)
-            .unwrap();
+    fn signal(&self, process: Process, signal: i32) {
+        assert!(self.processes.signal(untyped(process), signal), "{process} is not running");
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let mut processes = self.folder.processes();
-        processes.extend(self.children.lock().keys());
-        processes.iter().for_each(|&process| self.kill(process));
-        self.members().into_iter().for_each(|member| self.clear_memory(member));
-        let has_bug = |process: &&Process| self.output(**process).contains("this is a bug in Synod");
-        let panicked = processes.iter().find(has_bug);
-        if std::thread::panicking() || panicked.is_some() {
-            for process in self.folder.processes() {
-                let output = self.output(process);
-                let lines: Vec<&str> = output.lines().collect();
-                let end = lines[lines.len().saturating_sub(60)..].join("\n");
-                eprintln!("---- {} ----\n{end}", self.folder.output_file(process).display());
-            }
-        }
-        assert!(std::thread::panicking() || panicked.is_none(), "{} panicked", panicked.unwrap());
+        let has_bug = |&process: &_| self.processes.output(process).contains("this is a bug in Synod");
+        let panicked = self.processes.kill_all().into_iter().find(has_bug);
+        assert!(std::thread::panicking() || panicked.is_none(), "{:?} panicked", panicked.unwrap());
     }
 }
 
-pub(super) fn clear_memory(folder: &Folder, member: MemberId) {
-    let Ok(config) = folder.member(member) else { return };
-    let name = format!("synod-{}-{member}-", config.cluster);
-    for file in std::fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
-        if file.file_name().to_string_lossy().starts_with(&name) {
-            std::fs::remove_file(file.path()).ok();
-        }
+/// The same process for `synod-cluster`, which knows none of Synod's types.
+fn untyped(process: Process) -> synod_cluster::Process {
+    match process {
+        Process::Log(member) => synod_cluster::Process::Log(member.get()),
+        Process::Store(member) => synod_cluster::Process::Store(member.get()),
+        Process::Router => synod_cluster::Process::Router,
     }
-}
-
-fn has_running_thread(pid: Pid) -> bool {
-    let threads = std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).into_iter().flatten();
-    let mut states =
-        threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
-    states.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['T', 't', 'Z', 'X'])))
-}
-
-fn insert_proxies(folder: &Folder) -> BTreeMap<Link, Proxy> {
-    let mut links = BTreeMap::new();
-    let mut divert = |link, address: &mut String| {
-        *address = links.entry(link).or_insert(Proxy::to(&address)).address.to_string();
-    };
-    for member in folder.members() {
-        let divert_all = |config: &mut Config| {
-            divert(Link::Own(member.get()), &mut config.store.log);
-            for peer in config.peers.iter_mut().filter(|peer| peer.id != member) {
-                divert(Link::Log(member.get(), peer.id.get()), &mut peer.log);
-                divert(Link::Store(member.get(), peer.id.get()), &mut peer.store);
-            }
-        };
-        layout::edit(&folder.member_file(member), divert_all).unwrap();
-    }
-    links
 }

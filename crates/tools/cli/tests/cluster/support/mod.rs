@@ -8,16 +8,15 @@
 //! payments.finish().await.check(&cluster).await;
 //! ```
 //!
+//! `synod-cluster` starts and harms the processes. This adds what needs Synod's own types, and waits that let the
+//! test's other tasks run.
+//!
 //! Every wait has a generous limit and then panics. Dropping a cluster kills its processes and, if
 //! the test failed, prints the end of their messages. `SYNOD_TEST_KEEP=1` keeps its folder.
 
 mod cluster;
-mod files;
-mod home;
 mod inspect;
 mod payments;
-mod ports;
-mod proxy;
 
 use std::process::Stdio;
 use std::sync::LazyLock;
@@ -25,16 +24,15 @@ use std::time::{Duration, Instant};
 
 pub use synod::layout::Process;
 pub use synod::remote::{ClusterReport, Health, Role};
+pub use synod_cluster::files::{bytes_in, copy_folder, delete, files_in, flip_a_bit, truncate};
+pub use synod_cluster::network::Link;
+pub use synod_cluster::{Home, PortBlock};
 use synod_types::MemberId;
 use tokio::runtime::{Builder, Runtime};
 
-pub use self::cluster::{Cluster, Link, Setup};
-pub use self::files::{bytes_in, copy_folder, delete, files_in, flip_a_bit, truncate};
-pub use self::home::Home;
+pub use self::cluster::{Cluster, Setup};
 pub use self::inspect::http_get;
 pub use self::payments::{Ledger, Payments};
-pub use self::ports::PortBlock;
-pub use self::proxy::Proxy;
 
 /// The binary under test.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_synod");
@@ -47,7 +45,7 @@ pub const DATABASE: &str = "synod";
 /// The limit on every wait. Tests assert no speed, so it only has to end a test that hangs.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
-/// Runs proxies and payments, so that they go on while a test's own thread is blocked.
+/// Runs payments, so that they go on while a test's own thread is blocked.
 static BACKGROUND: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap());
 

@@ -1,14 +1,42 @@
 //! Ports that no other test will take, even while the process that uses them is dead.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 
-use synod_config::Ports;
+use crate::Member;
 
 /// Below the ports that the kernel hands to outgoing connections.
 const RANGE: Range<u16> = 20_000..32_750;
 /// No process of a cluster listens at this offset. Holding it is the claim to the whole block.
 const CLAIM: u16 = 10;
+
+/// A cluster's ports, by the first of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Ports(pub u16);
+
+impl Ports {
+    /// How many a cluster takes.
+    pub const SPAN: u16 = 50;
+
+    /// Where the router serves SQL.
+    pub fn router(self) -> SocketAddr {
+        self.at(0)
+    }
+
+    /// Where a member serves SQL.
+    pub fn sql(self, member: Member) -> SocketAddr {
+        self.at(member)
+    }
+
+    /// Where a member's store serves its metrics and health checks.
+    pub fn store_metrics(self, member: Member) -> SocketAddr {
+        self.at(40 + member)
+    }
+
+    fn at(self, offset: u8) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.0 + u16::from(offset)).into()
+    }
+}
 
 /// Blocks of ports in a row, claimed until this is dropped.
 pub struct PortBlock {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::thread::{sleep, spawn};
 use std::time::Duration;
 
+use super::{Condition, Rules};
 use crate::Process;
-use crate::network::{Condition, Rules};
 
 /// Linux's least retransmission timeout.
 const RETRANSMISSION: Duration = Duration::from_millis(200);

@@ -1,4 +1,4 @@
-//! Looking at a stopped or running process's files, and spoiling them.
+//! Looking at a stopped or running process's files, and spoiling them. These are for tests, so an I/O error panics.
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -1,8 +1,16 @@
 //! The links between a cluster's processes, and what is wrong with them. Clients' links are never touched.
 //!
-//! There are two ways to spoil a link. The relay needs no privileges, can delay, and can cut one direction of a
-//! connection while the other flows. The packet filter needs a network namespace, and has what a relay hides:
-//! retransmission timers, half-open connections, and connections that are really refused.
+//! A [`Rule`] spoils all that some processes send to some others, on any connection, and needs the shim. The relay
+//! enforces rules without privileges, can delay, and can cut one direction of a connection while the other flows. The
+//! packet filter needs a network namespace, and has what a relay hides: retransmission timers, half-open connections,
+//! and connections that are really refused.
+//!
+//! [`Links`] spoil the connections that one member dials to one port, and leave those dialled the other way alone.
+//! They need no shim, and can stop a reply after so many bytes, but cover only the founders.
+
+mod links;
+mod proxy;
+pub(crate) mod relay;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -13,6 +21,8 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 
+pub use self::links::{Link, Links};
+pub use self::proxy::Proxy;
 use crate::Process;
 use crate::command::tool;
 
