@@ -52,7 +52,8 @@ pub fn enter_namespaces() -> Result<()> {
 pub struct Undo<'a>(Option<Box<dyn FnOnce() + 'a>>);
 
 impl<'a> Undo<'a> {
-    fn new(undo: impl FnOnce() + 'a) -> Self {
+    /// Calls `undo` when dropped.
+    pub fn new(undo: impl FnOnce() + 'a) -> Self {
         Undo(Some(Box::new(undo)))
     }
 }

@@ -15,6 +15,8 @@ pub const TOOL_PATIENCE: Duration = Duration::from_secs(120);
 pub struct Output {
     /// Whether it exited with 0 in time.
     pub success: bool,
+    /// Its exit status, unless it timed out or a signal ended it.
+    pub code: Option<i32>,
     /// Its standard output.
     pub stdout: String,
     /// Its standard error.
@@ -57,9 +59,10 @@ pub fn finish_or_interrupt(
         if !ended {
             child.kill()?;
         }
-        let success = child.wait()?.success();
+        let status = child.wait()?;
         Ok(Output {
-            success,
+            success: status.success(),
+            code: status.code(),
             stdout: stdout.join().unwrap_or_default(),
             stderr: stderr.join().unwrap_or_default(),
         })

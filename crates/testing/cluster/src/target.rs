@@ -40,6 +40,8 @@ pub struct Target {
 pub struct Status {
     /// The newest epoch.
     pub epoch: u64,
+    /// `healthy` if every member is well.
+    pub health: String,
     /// Who takes writes.
     pub primary: Option<Member>,
     /// Everybody.

@@ -6,7 +6,8 @@
 //! - [`workload`] is the clients, which record a [`history`] of a cluster;
 //! - [`synod_cluster`] is a local cluster and the ways to hurt it, used by a seeded [`schedule`] or a named [`scenario`];
 //! - [`check`] judges the history against each [`promise`], and [`report`] writes the verdicts and a plot;
-//! - a [`trial`] does all that once, and a [`soak`] for many seeds.
+//! - a [`trial`] does all that once, and a [`soak`] for many seeds;
+//! - [`stories`] are faults with one known right answer, and need no checker.
 
 pub mod check;
 pub mod history;
@@ -16,6 +17,7 @@ pub mod report;
 pub mod scenario;
 pub mod schedule;
 pub mod soak;
+pub mod stories;
 pub mod trial;
 pub mod witness;
 pub mod workload;

@@ -13,6 +13,7 @@ use synod_faults::report::Summary;
 use synod_faults::scenario::{self, Failure, Stage};
 use synod_faults::schedule::{self, Plan};
 use synod_faults::soak::soak;
+use synod_faults::stories::{self, Programme, RACES, STORIES};
 use synod_faults::trial::Trial;
 use synod_faults::witness::witness;
 
@@ -64,6 +65,8 @@ enum Task {
         #[command(subcommand)]
         scenario: Scenario,
     },
+    /// Play faults that have one known right answer, on 3 members if the seed is odd and on 5 if it is even
+    Stories(Stories),
     /// Record and check a running cluster, while somebody else injects the faults
     Record(Recording),
     /// Judge a saved history.json again
@@ -118,6 +121,22 @@ enum Scenario {
 }
 
 #[derive(Args)]
+struct Stories {
+    /// Decides their order, their victims and their moments
+    #[arg(long)]
+    seed: u64,
+    /// How often each is played
+    #[arg(long, default_value_t = 3)]
+    rounds: usize,
+    /// Play these races instead, or all of them
+    #[arg(long, num_args = 0.., value_parser = RACES.map(|race| race.name))]
+    races: Option<Vec<String>>,
+    /// A control: leave the faults out, and pass only if exactly the checks that rest on one fail
+    #[arg(long)]
+    harmless: bool,
+}
+
+#[derive(Args)]
 struct Recording {
     /// The cluster's admin.toml; the members' SQL addresses are learned through it
     #[arg(long)]
@@ -163,6 +182,7 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
             let rig = Rig { setup, packets: true, images: false, reboots: false };
             play(Stage { rig, rate, out }, scenario).map(announce)
         }
+        Task::Stories(options) => play_stories(synod()?, &out, options),
         Task::Record(recording) => record(synod()?, &out, recording).map(announce),
         Task::Check { history } => {
             let json =
@@ -208,6 +228,20 @@ fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
         Scenario::FullDisks => scenario::full_disks(stage),
         Scenario::WrongClock => scenario::wrong_clock(stage),
     }
+}
+
+fn play_stories(synod: PathBuf, out: &Path, options: Stories) -> Result<bool> {
+    let Stories { seed, rounds, races, harmless } = options;
+    let kind = if races.is_some() { "races" } else { "stories" };
+    let dir = out.join(format!("{kind}-{seed}{}", if harmless { "-harmless" } else { "" }));
+    let stories = races.map_or(STORIES.into(), |names| {
+        RACES
+            .into_iter()
+            .filter(|race| names.is_empty() || names.iter().any(|name| name == race.name))
+            .collect()
+    });
+    let setup = Setup::new(synod, if seed.is_multiple_of(2) { 5 } else { 3 });
+    stories::play(&Programme { stories, rounds, seed, harmless }, setup, &dir)
 }
 
 fn record(synod: PathBuf, out: &Path, recording: Recording) -> Result<Summary> {

@@ -3,18 +3,17 @@
 //! The client library logs in. What follows is too simple to need it: queries out, and OK or error packets back.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::Result;
 
 use crate::history::{Answer, Effect, Key, Member, Table, Transaction};
-use crate::workload::session::{Failure, Session};
+use crate::workload::session::{Failure, Session, read_packet, send_query};
 use crate::workload::{Context, schema};
 
 const PATIENCE: Duration = Duration::from_secs(30);
-const COM_QUERY: u8 = 3;
 const MORE_RESULTS: u16 = 8;
 
 /// One such session.
@@ -44,7 +43,7 @@ impl<'a> Pipeline<'a> {
 
     /// Commits the prepared transaction.
     pub fn send_commit(&mut self) -> io::Result<()> {
-        self.send("COMMIT")
+        send_query(&mut self.socket, "COMMIT")
     }
 
     /// Sends a further whole payment.
@@ -55,7 +54,7 @@ impl<'a> Pipeline<'a> {
             .extend([(1, -1), (2, 1)].map(|(id, sum)| (Key(Table::Accounts, id), Effect::Add(sum))));
         let sql = schema::one_request(&self.context.target.database, payment.mark, &payment.writes, 0);
         self.in_flight.push_back(payment);
-        self.send(&sql)
+        send_query(&mut self.socket, &sql)
     }
 
     /// Waits for the answers, records each transaction, and returns the answers.
@@ -72,19 +71,10 @@ impl<'a> Pipeline<'a> {
         answers
     }
 
-    fn send(&mut self, sql: &str) -> io::Result<()> {
-        // Three bytes of length and a sequence number of 0.
-        let header = (sql.len() as u32 + 1).to_le_bytes();
-        self.socket.write_all(&[&header, &[COM_QUERY][..], sql.as_bytes()].concat())
-    }
-
     /// Reads the packets of one request, and returns what the last of them says.
     fn receive(&mut self) -> io::Result<Answer> {
         loop {
-            let mut header = [0; 4];
-            self.socket.read_exact(&mut header)?;
-            let mut packet = vec![0; u32::from_le_bytes([header[0], header[1], header[2], 0]) as usize];
-            self.socket.read_exact(&mut packet)?;
+            let packet = read_packet(&mut self.socket)?;
             match packet[..] {
                 [0xff, low, high, ..] => {
                     let failure = Failure::Error(u16::from_le_bytes([low, high]), String::new());

@@ -1,5 +1,6 @@
 //! One SQL connection, through a MySQL client library that shares no code with the server.
 
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
@@ -15,7 +16,7 @@ pub const NOT_PRIMARY: u16 = 1290;
 /// The outcome is unknown.
 pub const UNKNOWN_OUTCOME: u16 = 1180;
 /// A lookup has aborted the session's transaction, and the session is closed.
-const SESSION_CLOSED: u16 = 1927;
+pub const SESSION_CLOSED: u16 = 1927;
 /// The key exists.
 pub const DUPLICATE_KEY: u16 = 1062;
 /// Overloaded or recovering: nothing was done.
@@ -92,6 +93,16 @@ pub struct Session {
 impl Session {
     /// Connects to a member, or to the router, and gives up on any answer that takes longer than `patience`.
     pub fn open(target: &Target, member: Option<Member>, patience: Duration) -> Result<Session, Failure> {
+        Session::open_with(target, member, patience, |options| options)
+    }
+
+    /// Like [`Session::open`], after `adjust` has changed the client library's options.
+    pub fn open_with(
+        target: &Target,
+        member: Option<Member>,
+        patience: Duration,
+        adjust: impl FnOnce(OptsBuilder) -> OptsBuilder,
+    ) -> Result<Session, Failure> {
         let address = member.map_or(target.router, |member| target.members.read().get(&member).copied());
         let address: SocketAddr = address.ok_or_else(|| Failure::Lost("no such member".into()))?;
         let options = OptsBuilder::new()
@@ -104,7 +115,12 @@ impl Session {
             .tcp_connect_timeout(Some(patience))
             .read_timeout(Some(patience))
             .write_timeout(Some(patience));
-        Ok(Session { connection: Conn::new(options)?, member })
+        Ok(Session { connection: Conn::new(adjust(options))?, member })
+    }
+
+    /// What the server calls it.
+    pub fn id(&self) -> u32 {
+        self.connection.connection_id()
     }
 
     /// Sends one request of one or more statements.
@@ -148,7 +164,7 @@ impl Session {
     }
 
     /// The bare socket, for pipelining, which the library cannot do.
-    pub fn into_socket(self) -> std::io::Result<TcpStream> {
+    pub fn into_socket(self) -> io::Result<TcpStream> {
         // SAFETY: the connection owns the descriptor and outlives the borrow.
         let socket = unsafe { BorrowedFd::borrow_raw(self.connection.as_raw_fd()) }.try_clone_to_owned()?;
         // Dropping the connection would send COM_QUIT, so first point its descriptor at nothing.
@@ -157,6 +173,23 @@ impl Session {
         unsafe { libc::dup2(nowhere.as_raw_fd(), self.connection.as_raw_fd()) };
         Ok(socket.into())
     }
+}
+
+/// Sends a query on a [bare socket](Session::into_socket).
+pub fn send_query(socket: &mut TcpStream, sql: &str) -> io::Result<()> {
+    const COM_QUERY: u8 = 3;
+    // Three bytes of length and a sequence number of 0.
+    let header = (sql.len() as u32 + 1).to_le_bytes();
+    socket.write_all(&[&header, &[COM_QUERY][..], sql.as_bytes()].concat())
+}
+
+/// Reads one packet from a [bare socket](Session::into_socket).
+pub fn read_packet(socket: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut header = [0; 4];
+    socket.read_exact(&mut header)?;
+    let mut packet = vec![0; u32::from_le_bytes([header[0], header[1], header[2], 0]) as usize];
+    socket.read_exact(&mut packet)?;
+    Ok(packet)
 }
 
 /// An answer of the wrong shape. It has error number 0, so it counts as an undocumented error.

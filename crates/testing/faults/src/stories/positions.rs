@@ -1,0 +1,70 @@
+//! A reader that holds the position which the protocol reports against the one in the row, whatever else is going on.
+//!
+//! It reads the packets itself, so that the check does not depend on what a client library makes of them.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
+
+use mysql::consts::CapabilityFlags;
+use synod_cluster::{Member, Position};
+
+use super::stage::Stage;
+use crate::workload::session::{read_packet, send_query};
+
+const OK: u8 = 0;
+const END_OF_ROWS: u8 = 0xfe;
+const ERROR: u8 = 0xff;
+const VARIABLE: &[u8] = b"synod_position";
+
+/// Reads from one member until `stopped`, and logs in again whenever it has to.
+pub fn watch(stage: &Stage, member: Member, stopped: &AtomicBool) {
+    let mut highest = 0;
+    while !stopped.load(Relaxed) {
+        sleep(Duration::from_millis(50));
+        let _ = watch_one_session(stage, member, &mut highest, stopped);
+    }
+}
+
+fn watch_one_session(
+    stage: &Stage,
+    member: Member,
+    highest: &mut Position,
+    stopped: &AtomicBool,
+) -> io::Result<()> {
+    let capabilities = CapabilityFlags::CLIENT_SESSION_TRACK | CapabilityFlags::CLIENT_DEPRECATE_EOF;
+    let mut socket = stage.session(Some(member), capabilities).map_err(io::Error::other)?.into_socket()?;
+    while !stopped.load(Relaxed) {
+        sleep(Duration::from_millis(20));
+        send_query(&mut socket, "SELECT synod_position(), COUNT(*) FROM marks")?;
+        let (mut row, mut end) = (Vec::new(), read_packet(&mut socket)?);
+        let has_rows = end.first() != Some(&OK);
+        while has_rows && !matches!(end.first(), Some(&(END_OF_ROWS | ERROR))) {
+            row = std::mem::replace(&mut end, read_packet(&mut socket)?);
+        }
+        if end.first() == Some(&ERROR) {
+            break;
+        }
+        let (shown, tracked) = (leading_number(&row), tracked_position(&end));
+        let held = shown == tracked && shown >= Some(*highest);
+        stage.record.require(
+            "each read reports its position, never a lower",
+            held,
+            (member, *highest, row, end),
+        );
+        *highest = shown.unwrap_or(*highest);
+    }
+    Ok(())
+}
+
+fn tracked_position(packet: &[u8]) -> Option<Position> {
+    let at = packet.windows(VARIABLE.len()).position(|window| window == VARIABLE)?;
+    leading_number(&packet[at + VARIABLE.len()..])
+}
+
+/// Digits, after one byte that counts them.
+fn leading_number(bytes: &[u8]) -> Option<Position> {
+    let (&length, rest) = bytes.split_first()?;
+    str::from_utf8(rest.get(..length.into())?).ok()?.parse().ok()
+}
