@@ -88,3 +88,13 @@ faults: build ## Check every promise on real processes under faults (SEEDS=1-4 E
 	@scripts/packages faults
 	cargo build --release --package synod-faults
 	target/release/synod-faults soak --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
+
+STORIES := target/release/synod-faults stories --rounds 1
+
+.PHONY: stories
+stories: build ## Play the faults that have one known right answer, and their control without the faults
+	cargo build --release --package synod-faults
+	$(STORIES) --seed 1
+	$(STORIES) --seed 2 --races
+	$(STORIES) --seed 1 --harmless
+	$(STORIES) --seed 1 --harmless --races

@@ -67,7 +67,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [checking-the-core](checking-the-core.md): the simulator, the model checker and the planted bugs
 - [mutants](mutants.md): breaking the code on purpose, and the scripts that came of it
-- [fault-harness](fault-harness.md): checking the promises from outside
+- [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
 - [walk-through](walk-through.md): where a first reader got lost, and what was changed

@@ -46,6 +46,37 @@ Two controls on real processes, beside the checker's own tests. With every fsync
 votes, so the verdict that broke was `Recovers`. To see a real loss, I erased two disks of three behind a lagging third
 and ran `synod member force` under `record` (f29b1ba): 4,270 `Durable` checks failed, and six other promises with them.
 
+## One way to start and harm a cluster
+
+**Problem.** There were six ways: this harness, the cluster tests' support, their `Home`, the runbook's `Site`, a Python
+program for the stories, and the benchmarks. The first two each had a port allocator, process spawning, output files, file
+damage and a way to forget a receipt. The tests laid clusters out by calling the library behind `synod up`, so an option that
+the command gains, such as another engine, would have had to be taught to each. No CI step ran the stories.
+
+**Choice.** `synod-cluster` has one of each, and lays every cluster out with `synod up --no-start`. It is this harness's code
+at bottom, because of the harness's rule that it links none of the system; the layers test now enforces that rule. Building on
+the tests' support instead would have broken it. There are two levels. `Processes` starts and signals, and what dies stays
+dead, which is what a test and a story want. `Cluster` adds a supervisor and the shim, which a long run wants. The tests keep a
+thin layer with their own method names, Synod's types and waits that do not block, so no test's body changed.
+
+**What stays double, and why.**
+
+- *The tests' proxy, beside the relay.* Both hold bytes back and deliver them on healing, but they cut different things. A
+  rule covers all that one process sends another, whoever dialled. A proxy covers the connections that one member dials to one
+  port, and one membership test cuts those of one member while the other's stay open. A proxy's reset closes the connections
+  that exist, where the rule breaks every one for as long as it lasts. Moving the tests to rules would have changed what they mean.
+- *The tests' way to run a program.* It is ten lines over `tokio::process`, and lets their other tasks run meanwhile.
+- *`bench/cluster.py`.* A benchmark should start Synod as a user does.
+
+**I guessed that about 450 lines of Rust would go. 306 came.** The tests' support fell from 1,091 lines to 751, but it and the
+shared code together rose from 2,343 to 2,649: the two copies overlapped less than their lists of features did, and public
+items need documenting. The stories went from 669 lines of Python to 1,161 of Rust. The gain is one place to mend, not less code.
+
+**The stories** make the same 36 claims, compared by their text. They use no supervisor, because `synod up` is itself under test
+in them. Their control used to exit with an error if anything at all failed. Now each claim says whether it rests on a fault,
+and the control demands that exactly those fail, which is 15 of them. What was lost is PyMySQL as a second client under
+faults; the cluster tests of lost answers still use it.
+
 ## What it found
 
 No lost commit and no wrong row. Five lesser things; the results in docs/promises.md name the fixes.
