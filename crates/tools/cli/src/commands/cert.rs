@@ -16,7 +16,7 @@ use crate::layout::{Folder, Host};
 use crate::remote::{ANSWER_WITHIN, ClusterPoll, Remote};
 
 /// For a revocation to be chosen, through a failover or two.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// For a reload that was asked for a moment ago.
 const RELOAD_WITHIN: Duration = Duration::from_secs(3);
@@ -143,7 +143,7 @@ async fn revoke(folder: &Folder, holders: &[Identity]) -> Result<()> {
             let uses_it = |status: &CertificateStatus| status.own.serial >= keep;
             require(&remote, Some(member), "use its newest certificate", uses_it).await?;
         }
-        remote.insist(PATIENCE, async |log| log.revoke(holder, keep).await).await?;
+        remote.insist(TIMEOUT, async |log| log.revoke(holder, keep).await).await?;
         folder.record_revocations(&[(holder, keep)].into_iter().collect())?;
         say!("The certificates of {holder} before {keep} are revoked.");
     }
@@ -162,7 +162,7 @@ pub async fn revoke_removed(folder: &Folder, remote: &Remote, id: MemberId) -> R
     if folder.has_certificate(holder) {
         keep = keep.max(folder.certificate(holder)?.serial.next_generation());
     }
-    remote.insist(PATIENCE, async |log| log.revoke(holder, keep).await).await?;
+    remote.insist(TIMEOUT, async |log| log.revoke(holder, keep).await).await?;
     folder.record_revocations(&poll.agreed_revocations().iter().chain([(holder, keep)]).collect())?;
     advise_to_deploy_revocations(folder)
 }

@@ -13,7 +13,7 @@ use crate::remote::{ClusterPoll, list};
 
 /// Longer than usual: a member that is merely slow must not be given up.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const IDS_PER_LINE: usize = 5;
 
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(is_same, "the members that answer have changed: run this again");
 
     let keep = kept(&recovery);
-    let forced = timeout(PATIENCE, poll.0[&again.source].client.force(keep.clone())).await;
+    let forced = timeout(TIMEOUT, poll.0[&again.source].client.force(keep.clone())).await;
     let view = forced.context("there was no answer: see `synod status` before trying again")??;
     say!("The cluster goes on in epoch {}, with the votes of {}.", view.epoch, list(&keep));
     if let Some(folder) = args.target.folder()? {

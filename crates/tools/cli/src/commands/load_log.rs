@@ -27,7 +27,7 @@ const BATCH_BYTES: usize = 128 << 10;
 /// Not counted: the first files are still being made.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// For the first election, and for the readers to finish.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -100,7 +100,7 @@ async fn measure(folder: &Folder, args: &Args) -> Result<Figures> {
     }
     let (tip, latencies) = write(client(members[0])?, args).await?;
     end.send_replace(Some(tip));
-    let checks = timeout(PATIENCE, readers.join_all()).await.context("the followers did not catch up")?;
+    let checks = timeout(TIMEOUT, readers.join_all()).await.context("the followers did not catch up")?;
     checks.into_iter().collect::<Result<()>>()?;
     let milliseconds = |quantile| latencies.value_at_quantile(quantile) as f64 / 1e3;
     Ok(Figures {
@@ -116,7 +116,7 @@ async fn measure(folder: &Folder, args: &Args) -> Result<Figures> {
 async fn write(client: Client, args: &Args) -> Result<(Tip, Histogram<u64>)> {
     let mut attachment = client.attach().await?;
     let lease =
-        timeout(PATIENCE, attachment.acquire(Report::default)).await.context("no lease was granted")??;
+        timeout(TIMEOUT, attachment.acquire(Report::default)).await.context("no lease was granted")??;
     let mut renewals = interval(attachment.period() / Lease::RENEWALS_PER_PERIOD);
     let mut batches = BatchBuilder::new(lease.epoch(), lease.tip());
     let (mut payload, mut chosen) = (vec![0; args.bytes as usize], lease.tip());

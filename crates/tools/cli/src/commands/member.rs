@@ -15,7 +15,7 @@ use crate::layout::{Folder, Host, Process};
 use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport, MemberReport, Remote};
 
 /// For one change of membership to be chosen, through a failover or two.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
@@ -141,7 +141,7 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
         }
         Err(_) => {
             let addresses = prepare(folder.as_ref(), &poll, id, newcomer)?;
-            remote.insist(PATIENCE, async |log| log.add_member(id, addresses.clone()).await).await?;
+            remote.insist(TIMEOUT, async |log| log.add_member(id, addresses.clone()).await).await?;
             say!("Member {id} is a learner, at {}.", addresses.log);
             addresses
         }
@@ -184,7 +184,7 @@ fn prepare(
     Ok(host.peer(id, folder.ports()?).addresses())
 }
 
-async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> {
+async fn wait_for_vote(remote: &Remote, id: MemberId, limit: Duration) -> Result<()> {
     let (began, mut shown) = (Instant::now(), Instant::now());
     loop {
         let report = remote.report().await;
@@ -193,10 +193,7 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Res
             say!("Member {id} has caught up, and votes.");
             return Ok(());
         }
-        ensure!(
-            began.elapsed() < patience,
-            "member {id} has not caught up yet: watch it with `synod status`"
-        );
+        ensure!(began.elapsed() < limit, "member {id} has not caught up yet: watch it with `synod status`");
         if shown.elapsed() >= SHOW_PROGRESS_EVERY {
             shown = Instant::now();
             let obstacle = member.obstacle.and_then(|obstacle| obstacle.advice(id));
@@ -211,7 +208,7 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, patience: Duration) -> Res
     }
 }
 
-async fn remove(target: &Target, id: MemberId, patience: Duration) -> Result<()> {
+async fn remove(target: &Target, id: MemberId, limit: Duration) -> Result<()> {
     let (remote, folder) = (target.remote()?, target.folder()?);
     let is_laid_out = folder.as_ref().is_some_and(|folder| folder.members().contains(&id));
     let poll = poll(&remote).await?;
@@ -219,7 +216,7 @@ async fn remove(target: &Target, id: MemberId, patience: Duration) -> Result<()>
         poll.member(id)?;
     }
     check_majority_without(&ClusterReport::of(&poll), id)?;
-    leave(&remote, id, patience).await?;
+    leave(&remote, id, limit).await?;
     say!("Member {id} is out of the cluster.");
     let Some(folder) = folder else { return Ok(()) };
     cert::revoke_removed(&folder, &remote, id).await?;
@@ -240,10 +237,10 @@ fn check_majority_without(report: &ClusterReport, id: MemberId) -> Result<()> {
 }
 
 /// Waits for as long as the removal would leave too few copies, and says why.
-async fn leave(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> {
+async fn leave(remote: &Remote, id: MemberId, limit: Duration) -> Result<()> {
     let (began, mut shown) = (Instant::now(), None::<Instant>);
     while !try_to_leave(remote, id).await? {
-        let is_over = began.elapsed() >= patience;
+        let is_over = began.elapsed() >= limit;
         if is_over || shown.is_none_or(|shown| shown.elapsed() >= SHOW_PROGRESS_EVERY) {
             say!("{}", awaited_copies(&remote.report().await, id));
             shown = Some(Instant::now());
@@ -256,12 +253,12 @@ async fn leave(remote: &Remote, id: MemberId, patience: Duration) -> Result<()> 
 /// Makes one attempt at the removal, and returns false if there are too few copies. The member may become
 /// primary at any moment, so after any other refusal it polls the cluster and tries again.
 async fn try_to_leave(remote: &Remote, id: MemberId) -> Result<bool> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         let outcome = if ClusterReport::of(&remote.poll(ANSWER_WITHIN).await).primary == Some(id) {
             switchover::switch(remote, None).await
         } else {
-            match remote.insist(PATIENCE, async |log| keep_asking_to_remove(log, id).await).await {
+            match remote.insist(TIMEOUT, async |log| keep_asking_to_remove(log, id).await).await {
                 Ok(is_removed) => return Ok(is_removed),
                 Err(refusal) => Err(refusal),
             }

@@ -8,7 +8,7 @@ use synod_types::MemberId;
 use super::Target;
 use crate::remote::{ANSWER_WITHIN, ClusterReport, Remote};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,13 +40,13 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
     }
 
     // Sent once only: a repeat might move the lease twice. If the answer is lost, the poll tells.
-    let answer = tokio::time::timeout(PATIENCE, log.switchover(to)).await;
+    let answer = tokio::time::timeout(TIMEOUT, log.switchover(to)).await;
     if let Ok(Err(refusal)) = answer
         && !matches!(refusal, synod_client::Error::Disconnected(_))
     {
         return Err(refusal.into());
     }
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while Instant::now() < deadline {
         let after = ClusterReport::of(&remote.poll(ANSWER_WITHIN).await);
         if let Some(primary) = after.primary.filter(|_| after.epoch > before.epoch) {

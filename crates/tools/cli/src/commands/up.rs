@@ -17,7 +17,7 @@ use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport, Remote};
 const DEFAULT_MEMBERS: u8 = 3;
 const DEFAULT_PORTS: Ports = Ports(4400);
 /// Covers an election, and a store's replay of the log since its last flush.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A store that takes longer than this to answer is probably frozen; the router will find another.
 const ATTEMPT: Duration = Duration::from_secs(3);
 const SETTLING: Duration = Duration::from_secs(2);
@@ -107,7 +107,7 @@ async fn ensure_database(address: &str, login: &Login) -> Result<()> {
         }
         Ok::<_, synod_mysql_protocol::client::Error>(())
     };
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match timeout(ATTEMPT, attempt()).await {
             Ok(Ok(())) => return Ok(()),

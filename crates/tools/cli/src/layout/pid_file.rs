@@ -14,7 +14,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk};
 
 /// How long a predecessor gets to finish dying. After that, whatever it still holds is reported.
-const EXIT_PATIENCE: Duration = Duration::from_secs(10);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The kernel's `PF_EXITING`, among a thread's flags.
 const EXITING: u64 = 4;
@@ -59,7 +59,7 @@ fn outlive(pid: &str) {
     };
     let threads = || fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let began = Instant::now();
-    while threads().find_map(is_exiting).is_some() && began.elapsed() < EXIT_PATIENCE {
+    while threads().find_map(is_exiting).is_some() && began.elapsed() < EXIT_TIMEOUT {
         std::thread::sleep(Duration::from_millis(2));
     }
 }

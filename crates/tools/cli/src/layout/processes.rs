@@ -19,7 +19,7 @@ use super::{Folder, Process, pid_file};
 
 const POLL: Duration = Duration::from_millis(10);
 /// Enough for a store to open, or to hand over and flush, on a busy disk.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Folder {
     /// The ID of the process, if it is running.
@@ -75,7 +75,7 @@ impl Folder {
 
     /// Starts in the background those that are not running, and returns them once they listen.
     pub async fn start(&self, processes: &[Process]) -> Result<Vec<Process>> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         let mut children = Vec::new();
         for &process in processes {
             while self.pid(process).is_some_and(pid_file::is_dying) && Instant::now() < deadline {
@@ -147,12 +147,12 @@ impl Folder {
                 kill_process(pid, signal).ok();
             }
         }
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while let Some((process, pid)) = running().next() {
             if Instant::now() > deadline {
                 kill_process(pid, Signal::KILL).ok();
                 bail!(
-                    "{process} did not stop within {PATIENCE:?}, and was killed; run this again for the rest"
+                    "{process} did not stop within {TIMEOUT:?}, and was killed; run this again for the rest"
                 );
             }
             sleep(POLL).await;

@@ -91,10 +91,10 @@ impl Remote {
     /// The request must be harmless to repeat. A refusal is final.
     pub async fn insist<T>(
         &self,
-        patience: Duration,
+        limit: Duration,
         request: impl AsyncFn(&Client) -> Result<T, Error>,
     ) -> Result<T> {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + limit;
         loop {
             let poll = self.poll(ANSWER_WITHIN).await;
             let (client, status) = poll.best_log_node()?;
@@ -107,7 +107,7 @@ impl Remote {
                 Err(_) => "it needs a majority of the voters, and had no answer from one".into(),
             };
             if Instant::now() > deadline {
-                bail!("gave up after {patience:?}: {problem}; `synod status` says what is wrong");
+                bail!("gave up after {limit:?}: {problem}; `synod status` says what is wrong");
             }
             sleep(RETRY_AFTER).await;
         }

@@ -35,9 +35,9 @@ enum PollAnswer {
 }
 
 impl Remote {
-    /// Asks the members in the file, and any others that they name. Takes at most `patience`.
-    pub async fn poll(&self, patience: Duration) -> ClusterPoll {
-        let deadline = Instant::now() + patience;
+    /// Asks the members in the file, and any others that they name. Takes at most `limit`.
+    pub async fn poll(&self, limit: Duration) -> ClusterPoll {
+        let deadline = Instant::now() + limit;
         let (mut poll, mut asking) = (ClusterPoll(BTreeMap::new()), JoinSet::new());
         for (&id, addresses) in &self.peers {
             poll.0.insert(id, self.ask(id, addresses, &mut asking));

@@ -15,19 +15,19 @@ use super::{ClusterReport, Disks, Health, MemberReport, Remote, Role};
 
 impl Remote {
     /// Reports from the leader's status alone if that shows a healthy cluster, and otherwise polls every
-    /// member. It takes at most `patience`.
+    /// member. It takes at most `limit`.
     ///
     /// A leader may need half a lease period to notice that a member has fallen silent.
-    pub async fn quick_report(&self, patience: Duration) -> ClusterReport {
+    pub async fn quick_report(&self, limit: Duration) -> ClusterReport {
         let began = Instant::now();
         let ask = async {
             let leader = self.ask_leader().await?;
             self.takes_writes_freely(&leader).await?.then_some(leader)
         };
-        let leader = timeout(patience / 2, ask).await.ok().flatten();
+        let leader = timeout(limit / 2, ask).await.ok().flatten();
         match leader.and_then(|leader| self.vouched_by(&leader)) {
             Some(report) => report,
-            None => ClusterReport::of(&self.poll(patience.saturating_sub(began.elapsed())).await),
+            None => ClusterReport::of(&self.poll(limit.saturating_sub(began.elapsed())).await),
         }
     }
 
