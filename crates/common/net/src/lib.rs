@@ -1,6 +1,6 @@
 //! Connections between Synod's processes.
 //!
-//! [`dial`] and [`Listener`] yield a [`Connection`] only once both ends have shown that they speak
+//! [`dial()`] and [`Listener`] yield a [`Connection`] only once both ends have shown that they speak
 //! the same version, belong to the same cluster and are who they claim to be, and the caller's
 //! [`Purpose`] is one that its [`Identity`] may have. Without TLS nothing is proved, so such
 //! connections are confined to loopback. A connection ends when its certificate is revoked: see

@@ -6,7 +6,7 @@
 //! A stranger may share its address with a caller that has a key, so a block is never complete:
 //!
 //! - An address from which a member or an administrator has called is never blocked.
-//! - Every block is followed by a pause that is longer than the interval between a [dial](crate::dial)'s
+//! - Every block is followed by a pause that is longer than the interval between a [dial](crate::dial())'s
 //!   attempts. So anybody gets through within about a second.
 
 use std::cmp::Reverse;

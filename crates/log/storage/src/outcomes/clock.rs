@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-/// The reading at which a new folder's clock starts. It is not zero, because pages imported from a peer must
+/// The reading at which a new folder's clock starts. It is not zero, because pages imported from a peer may
 /// be dated before the folder existed.
 const START: Duration = Duration::from_secs(1 << 31);
 

@@ -1,4 +1,4 @@
-//! From bytes to a [`Statement`], one statement of a query at a time.
+//! From bytes to a [`ast::Statement`], one statement of a query at a time.
 //!
 //! The parser borrows from the query and takes time and memory in proportion to it. It accepts
 //! only what the rest of the crate carries out: SQL that is known but outside the subset is error
