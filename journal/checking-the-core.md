@@ -113,3 +113,4 @@ follows a leader, which ignores it, and gives up its vote when the testimony arr
 
 A disk now counts as lost until it has a vote that no running peer would refuse. That holds back only a loss that would leave no
 majority. In seeds 0 to 5,999 the simulator lost 6,833 disks before the change and 6,834 after it, and the planted bugs are all caught.
+Seeds 300,000 to 346,999 then passed, at 318f288.
