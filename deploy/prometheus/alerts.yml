@@ -108,7 +108,7 @@ groups:
           summary: "Within 3 days {{ $labels.instance }} will be unable to connect. Run `synod cert renew`."
 
       - alert: SynodHandshakeFlood
-        expr: rate(synod_handshakes_shed_total{callers="strangers"}[5m]) > 0
+        expr: rate(synod_handshakes_shed_total{callers="strangers"}[5m]) > 0 or rate(synod_flood_blocks_total[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

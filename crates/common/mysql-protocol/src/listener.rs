@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -82,6 +82,11 @@ impl ClientListener {
     /// Lets no more than `max_pending` clients log in at once. The rest wait in the kernel's queue.
     pub fn with_max_pending(self, max_pending: usize) -> Self {
         Self { max_pending: max_pending.min(self.max_pending), ..self }
+    }
+
+    /// Another descriptor for the listening socket, through which its options can be set during an `accept`.
+    pub fn duplicate(&self) -> io::Result<OwnedFd> {
+        self.socket.as_fd().try_clone_to_owned()
     }
 
     /// The address it listens on.

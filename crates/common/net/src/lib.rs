@@ -36,4 +36,5 @@ pub use handshake::Purpose;
 pub use listener::Listener;
 pub use receiver::Receiver;
 pub use sender::Sender;
+pub use syn_filter::{Call, SynFilter};
 pub use synod_types::Identity;

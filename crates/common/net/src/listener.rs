@@ -222,7 +222,7 @@ impl<P: Purpose> Handshaker<P> {
         Self {
             credentials,
             admit,
-            filter: SynFilter::new(metrics),
+            filter: SynFilter::new("cluster", metrics),
             members: Pace::new("members", Duration::ZERO, metrics),
             routers: Pace::new("routers", ROUTER_EVERY, metrics),
             strangers: Pace::new("strangers", STRANGER_EVERY, metrics),
@@ -257,7 +257,12 @@ impl<P: Purpose> Handshaker<P> {
             handshake::greet(stream, &self.credentials).await
         };
         let Some(greeted) = self.attempt(from, deadline, greeting).await else { return };
-        call.queue = greeted.queue;
+        match greeted.queue {
+            Queue::Members => call.trust(),
+            // A router shares its host with an application, which is a likely place for a stranger.
+            Queue::Routers => call.excuse(),
+            Queue::Strangers => {}
+        }
         let pace = match greeted.queue {
             Queue::Members => &self.members,
             Queue::Routers => &self.routers,

@@ -3,15 +3,15 @@
 //! Accepting a stranger only to hang up takes about 40 µs, most of it in the kernel. A socket filter on the
 //! listener drops the SYN before any of that, and needs no privilege. Open connections are not affected.
 //!
-//! A stranger may share its address with a caller that has a key, so a block is never complete:
+//! A stranger may share its address with a rightful caller, so a block is never complete:
 //!
-//! - An address from which a member or an administrator has called is never blocked.
-//! - Every block is followed by a pause that is longer than the interval between a [dial](crate::dial())'s
-//!   attempts. So anybody gets through within about a second.
+//! - An address from which a [trusted](Call::trust) caller has come is never blocked.
+//! - Every block is followed by a pause, which is timed so that a caller's repeated SYNs meet it.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,30 +19,30 @@ use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W};
 use parking_lot::Mutex;
 use socket2::{SockFilter, SockRef};
 use synod_telemetry::{Counter, Metrics};
-use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::dial::ATTEMPT_EVERY;
-use crate::preauth::Queue;
 
-/// A flood gets through for 15% of the time. A longer block would cost less CPU, and would keep a router
-/// at the flood's address waiting longer.
-const BLOCK: Duration = Duration::from_millis(850);
-const PAUSE: Duration = Duration::from_millis(150);
+/// A [dial](crate::dial()) tries more than once in each pause. Other callers rely on Linux, which since 6.5
+/// sends its first five SYNs a second apart. In a cycle of 1.25 s those fall 250 ms apart, so one of them
+/// meets the pause. A cycle of one second would drop them all.
+const BLOCK: Duration = Duration::from_millis(975);
+const PAUSE: Duration = Duration::from_millis(275);
 const _: () = assert!(PAUSE.as_millis() > ATTEMPT_EVERY.as_millis());
 
-/// An address may make this many calls a second without a key. They cost about a hundredth of a core, and
+/// An address may make this many fruitless calls a second. They cost about a hundredth of a core, and
 /// a misconfigured peer makes far fewer.
 const TOLERATED_RATE: f64 = 300.0;
 
 /// Only the worst addresses are blocked, since the kernel limits a filter's size and tries them in turn.
 const MAX_BLOCKED: usize = 64;
 
-/// Members and administrators have a few addresses. Any beyond this many are treated like a router's.
-const MAX_EXEMPT: usize = 4096;
+/// Trusted addresses beyond this many are not remembered, so they can be blocked if they flood.
+const MAX_EXEMPT: usize = 16_384;
 
-pub(crate) struct SynFilter {
+/// Counts the calls at one port, and blocks the addresses that flood it.
+pub struct SynFilter {
     callers: Mutex<Callers>,
     first_strike: Notify,
     blocks: Counter,
@@ -50,47 +50,61 @@ pub(crate) struct SynFilter {
 
 #[derive(Default)]
 struct Callers {
-    /// The calls without a key, since the last decision.
+    /// The calls that counted against each address, since the last decision.
     strikes: HashMap<IpAddr, u32>,
     exempt: HashSet<IpAddr>,
 }
 
-/// A call, which counts against its address when it is dropped, unless it has shown a key.
-pub(crate) struct Call {
+/// A connection that has not shown who it is yet. If it is simply dropped, it counts against its address.
+pub struct Call {
     filter: Arc<SynFilter>,
     from: IpAddr,
-    pub queue: Queue,
+    counts: bool,
+}
+
+impl Call {
+    /// This call is no part of a flood.
+    pub fn excuse(&mut self) {
+        self.counts = false;
+    }
+
+    /// This caller must never be kept waiting, so its address is not blocked from now on.
+    pub fn trust(&mut self) {
+        self.excuse();
+        let exempt = &mut self.filter.callers.lock().exempt;
+        if exempt.len() < MAX_EXEMPT {
+            exempt.insert(self.from);
+        }
+    }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        let mut callers = self.filter.callers.lock();
-        match self.queue {
-            Queue::Members if callers.exempt.len() < MAX_EXEMPT => drop(callers.exempt.insert(self.from)),
-            Queue::Members | Queue::Routers => {}
-            Queue::Strangers => {
-                if callers.strikes.is_empty() {
-                    self.filter.first_strike.notify_one();
-                }
-                *callers.strikes.entry(self.from).or_default() += 1;
+        if self.counts {
+            let strikes = &mut self.filter.callers.lock().strikes;
+            if strikes.is_empty() {
+                self.filter.first_strike.notify_one();
             }
+            *strikes.entry(self.from).or_default() += 1;
         }
     }
 }
 
 impl SynFilter {
-    pub fn new(metrics: &Metrics) -> Arc<Self> {
-        let help = "Times that an address which floods the port was blocked for most of a second";
-        let blocks = metrics.counter("synod_flood_blocks_total", help);
+    /// A filter that blocks nobody yet. `port` labels its metric.
+    pub fn new(port: &str, metrics: &Metrics) -> Arc<Self> {
+        let help = "Times that an address which floods the port was blocked for a second";
+        let blocks = metrics.labelled("port", port).counter("synod_flood_blocks_total", help);
         Arc::new(Self { callers: Mutex::default(), first_strike: Notify::new(), blocks })
     }
 
+    /// Notes a connection that has just been accepted.
     pub fn call(self: &Arc<Self>, from: IpAddr) -> Call {
-        Call { filter: self.clone(), from: from.to_canonical(), queue: Queue::Strangers }
+        Call { filter: self.clone(), from: from.to_canonical(), counts: true }
     }
 
     /// Blocks and unblocks addresses at `listener`, for ever. While no stranger calls it sets no timer.
-    pub async fn enforce(&self, listener: &TcpListener) {
+    pub async fn enforce(&self, listener: &impl AsFd) {
         let socket = SockRef::from(listener);
         loop {
             self.first_strike.notified().await;
@@ -192,15 +206,18 @@ mod tests {
     }
 
     #[test]
-    fn only_frequent_calls_without_a_key_get_an_address_blocked_and_never_that_of_a_member() {
-        let (filter, host) = (SynFilter::new(&Metrics::new()), |host: u8| IpAddr::from([10, 0, 0, host]));
-        let call = |from, queue, times| (0..times).for_each(|_| filter.call(host(from)).queue = queue);
-        call(1, Queue::Strangers, 1000);
-        call(1, Queue::Routers, 1);
-        call(2, Queue::Strangers, 1000);
-        call(2, Queue::Members, 1);
-        call(3, Queue::Routers, 1000);
-        call(4, Queue::Strangers, 100);
+    fn only_frequent_fruitless_calls_get_an_address_blocked_and_never_a_trusted_one() {
+        let (filter, host) =
+            (SynFilter::new("test", &Metrics::new()), |host: u8| IpAddr::from([10, 0, 0, host]));
+        let call = |from, times, outcome: fn(&mut Call)| {
+            (0..times).for_each(|_| outcome(&mut filter.call(host(from))));
+        };
+        call(1, 1000, |_| ());
+        call(1, 1, Call::excuse);
+        call(2, 1000, |_| ());
+        call(2, 1, Call::trust);
+        call(3, 1000, Call::excuse);
+        call(4, 100, |_| ());
         assert_eq!(filter.take_flooders(Duration::from_secs(1)), [host(1)]);
         assert!(filter.take_flooders(Duration::from_secs(1)).is_empty());
     }

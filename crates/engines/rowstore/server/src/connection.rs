@@ -10,6 +10,7 @@ use synod_config::Access;
 use synod_mysql_protocol::{
     Challenge, Login, Malformed, Packet, PendingLogin, Reader, RowFormat, ServerError, capability, command,
 };
+use synod_net::Call;
 use synod_sql::Session;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -59,11 +60,12 @@ pub async fn run(
     host: IpAddr,
     id: u32,
     mut pending_login: PendingLogin,
+    mut call: Call,
 ) {
     // The future is boxed, so that an open connection does not keep the memory that a TLS handshake
     // needs.
-    let opened = pending_login.run(Box::pin(open(shared.clone(), socket, host, id))).await;
-    drop(pending_login);
+    let opened = pending_login.run(Box::pin(open(shared.clone(), socket, host, id, &mut call))).await;
+    drop((pending_login, call));
     let Some(Some(mut connection)) = opened else { return };
     let end = loop {
         if let Err(end) = connection.serve_session().await {
@@ -85,9 +87,20 @@ pub async fn run(
     }
 }
 
-async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> Option<Connection> {
+async fn open(
+    shared: Arc<Shared>,
+    socket: TcpStream,
+    host: IpAddr,
+    id: u32,
+    call: &mut Call,
+) -> Option<Connection> {
     let mut link = new_link(socket);
-    let Ok(admission) = shared.runtime.admit() else {
+    let admission = shared.runtime.admit();
+    // During a failover routers call and hang up until they are greeted by a primary.
+    if !admission.as_ref().is_ok_and(|it| it.primary().is_some()) {
+        call.excuse();
+    }
+    let Ok(admission) = admission else {
         link.outbox.packet(|out| errors::recovering().encode(out));
         return link.close(End::Answered).await;
     };
@@ -95,6 +108,7 @@ async fn open(shared: Arc<Shared>, socket: TcpStream, host: IpAddr, id: u32) -> 
     let (mut link, login, handshake) = client.greet(link).await?;
     let capabilities = login.capabilities;
     let admitted = client.log_in(&mut link, login).await.and_then(|session| {
+        call.trust();
         if let Some(handshake) = handshake {
             handshake.refund();
         }

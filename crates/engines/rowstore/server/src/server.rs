@@ -2,11 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use synod_config::{Config, Descriptors, StoreConfig, User};
 use synod_mysql_protocol::ClientListener;
+use synod_net::SynFilter;
 use synod_rowstore::RowRuntime;
 use synod_sql::{Limits, Sessions};
 use synod_telemetry::Metrics;
@@ -37,6 +39,8 @@ pub enum StartError {
 /// A MySQL server that holds its port, but lets nobody in until [`serve`](Self::serve).
 pub struct Server {
     listener: ClientListener,
+    /// The same socket, for the filter that blocks floods.
+    socket: OwnedFd,
     config: Config,
 }
 
@@ -64,9 +68,9 @@ pub(crate) struct Shared {
 impl Server {
     /// Takes the port. Must be called inside a Tokio runtime.
     pub fn bind(config: &Config) -> Result<Self, StartError> {
-        let listener = ClientListener::bind(config.store.sql)
-            .map_err(|error| StartError::Listen(config.store.sql, error))?;
-        Ok(Self { listener, config: config.clone() })
+        let cannot = |error| StartError::Listen(config.store.sql, error);
+        let listener = ClientListener::bind(config.store.sql).map_err(cannot)?;
+        Ok(Self { socket: listener.duplicate().map_err(cannot)?, listener, config: config.clone() })
     }
 
     /// The address it listens on.
@@ -76,7 +80,7 @@ impl Server {
 
     /// Serves clients until `shutdown`, which should come after the runtime has ended its sessions.
     pub async fn serve(self, runtime: RowRuntime, metrics: &Metrics, shutdown: impl Future<Output = ()>) {
-        let Self { listener, config } = self;
+        let Self { listener, socket, config } = self;
         let certificate = runtime.credentials().and_then(|it| it.server_certificate());
         let tls = certificate.map(|certificate| tls::Handshaker::start(certificate, metrics));
         let descriptors = Descriptors::of_this_process();
@@ -107,6 +111,7 @@ impl Server {
             denials: Denials::new(metrics),
         });
 
+        let filter = SynFilter::new("sql", metrics);
         let accept = async {
             let first = u32::from(config.member.get()) * IDS_PER_MEMBER;
             for id in (first..first + IDS_PER_MEMBER).cycle() {
@@ -117,15 +122,17 @@ impl Server {
                     peer.ip().to_canonical(),
                     id,
                     pending_login,
+                    filter.call(peer.ip()),
                 ));
             }
         };
         tokio::select! {
             () = accept => {}
             () = shared.sessions.watch() => {}
+            () = filter.enforce(&socket) => {}
             () = shutdown => {}
         }
-        drop(listener);
+        drop((listener, socket));
         if timeout(SHUTDOWN_GRACE, shared.permits.acquire_many(limit as u32)).await.is_err() {
             tracing::warn!("stopping while SQL sessions are still open");
         }

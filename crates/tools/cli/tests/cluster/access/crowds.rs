@@ -144,3 +144,19 @@ async fn a_flood_through_a_router_gets_200_handshakes_a_second_and_that_routers_
     let (served, seconds) = (handshakes().await, began.elapsed().as_secs_f64());
     assert!(served <= 200.0 * seconds + 64.0 + 3.0, "{served} handshakes in {seconds} s");
 }
+
+/// A restarted store has seen no login from the router's address, so it cannot tell that from any other.
+#[tokio::test]
+async fn a_router_whose_address_is_blocked_for_a_flood_still_gets_its_clients_in() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.restart(store(1)).await;
+    let mut strangers = JoinSet::new();
+    for _ in 0..100 {
+        strangers.spawn(sql_flood(cluster.ports.router(), Duration::from_millis(50)));
+    }
+    let blocks = async || cluster.metric(store(1), "synod_flood_blocks_total{port=\"sql\"}").await;
+    wait_until("a block", async || blocks().await > 0.0).await;
+
+    let ca = cluster.folder.path().join("tls/admin/ca.pem");
+    wait_until("a login", async || logs_in_trusting(&cluster, &ca).await).await;
+}
