@@ -53,7 +53,7 @@ pub enum WaitError {
     /// The wait ran out.
     #[error("the wait for a log position ran out")]
     TimedOut,
-    /// The store is stopping or being rebuilt, and the session's admission is over.
+    /// The session's admission is over.
     #[error("the store has stopped serving")]
     Stopped,
 }
@@ -96,25 +96,20 @@ impl<E: Engine> Runtime<E> {
         self.state.admission().ok_or(Recovering)
     }
 
-    /// Waits until this store shows every commit that was acknowledged, anywhere, before the call.
-    /// Returns the position that covers them. A majority vouches for it; no clock does.
-    pub async fn wait_latest(&self, wait: Duration) -> Result<Position, WaitError> {
-        let engine = self.state.engine();
-        let latest = async {
-            let position = self.confirm().await;
-            engine.wait_applied(position).await.map(|()| position).map_err(|_| WaitError::Stopped)
-        };
-        timeout(wait, latest).await.map_err(|_| WaitError::TimedOut)?
+    /// Waits until the session's engine shows every commit that was acknowledged, anywhere, before the
+    /// call. Returns the position that covers them. A majority vouches for it; no clock does.
+    pub async fn wait_latest(&self, admission: &Admission<E>, wait: Duration) -> Result<Position, WaitError> {
+        reach(admission, self.confirm(), wait).await
     }
 
-    /// Waits until this store has applied `position`. Returns how far it has applied.
-    pub async fn wait_position(&self, position: Position, wait: Duration) -> Result<Position, WaitError> {
-        let engine = self.state.engine();
-        if engine.position() < position {
-            let applied = timeout(wait, engine.wait_applied(position)).await;
-            applied.map_err(|_| WaitError::TimedOut)?.map_err(|_| WaitError::Stopped)?;
-        }
-        Ok(engine.position())
+    /// Waits until the session's engine has applied `position`. Returns how far it has applied.
+    pub async fn wait_position(
+        &self,
+        admission: &Admission<E>,
+        position: Position,
+        wait: Duration,
+    ) -> Result<Position, WaitError> {
+        reach(admission, std::future::ready(position), wait).await.map(|_| admission.engine().position())
     }
 
     /// Whether the transaction committed, or `Pending` if that is not settled within `wait`.
@@ -166,6 +161,28 @@ impl<E: Engine> Runtime<E> {
             #[cfg(feature = "solo")]
             Log::Solo(log) => Ok(log.outcome(&self.state.engine(), id, user, wait).await),
         }
+    }
+}
+
+/// Waits until the admission's engine has applied `position`. A wait that outlasts the admission fails, since
+/// the position may then come from a new primary, whose writes this session's locks have not held back.
+async fn reach<E: Engine>(
+    admission: &Admission<E>,
+    position: impl Future<Output = Position>,
+    wait: Duration,
+) -> Result<Position, WaitError> {
+    let applied = async {
+        let position = position.await;
+        admission.engine().wait_applied(position).await.map(|()| position)
+    };
+    tokio::select! {
+        biased;
+        reached = timeout(wait, applied) => match reached {
+            Ok(Ok(position)) if !admission.is_over() => Ok(position),
+            Ok(_) => Err(WaitError::Stopped),
+            Err(_) => Err(WaitError::TimedOut),
+        },
+        () = admission.ended() => Err(WaitError::Stopped),
     }
 }
 

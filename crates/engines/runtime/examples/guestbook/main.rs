@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use synod_client::{Credentials, Identity};
 use synod_config::{Config, ConfigFile, Ports};
-use synod_runtime::{Role, Runtime};
+use synod_runtime::Runtime;
 use synod_telemetry::Metrics;
 use synod_types::{ClusterId, MemberId, Outcome, TxnId};
 use tokio::time::{sleep, timeout};
@@ -50,9 +50,7 @@ async fn main() -> Result<()> {
     let lost = frozen.join().ok().flatten().context("the third line was not sequenced")?.id;
 
     for store in &stores {
-        store.wait_latest(WAIT).await?;
-        timeout(WAIT, store.watch_role().wait_for(|role| *role != Role::Recovering)).await??;
-        let lines = store.admit()?.engine().lines();
+        let lines = timeout(WAIT, read_latest(store)).await?;
         println!("member {} has {lines:?}", store.member());
         ensure!(lines == ["Ada was here", "So was Grace", "Leslie took over"]);
     }
@@ -70,6 +68,18 @@ async fn main() -> Result<()> {
 
 async fn sign(writer: &Writer, line: &str) -> Result<TxnId> {
     writer.sign(line).await.map_err(|_| anyhow!("{line:?} was not acknowledged"))
+}
+
+/// Reads every acknowledged line. A session that the store's change of role cuts short is opened again.
+async fn read_latest(store: &Runtime<Guestbook>) -> Vec<String> {
+    loop {
+        if let Ok(admission) = store.admit()
+            && store.wait_latest(&admission, WAIT).await.is_ok()
+        {
+            return admission.engine().lines();
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
 }
 
 /// Waits until a member other than `except` is the primary.

@@ -43,7 +43,7 @@ impl Session {
         if wanted == Position(0) || self.admission.engine().position() >= wanted {
             return Ok(());
         }
-        let reached = self.runtime.wait_position(wanted, self.variables.wait);
+        let reached = self.runtime.wait_position(&self.admission, wanted, self.variables.wait);
         self.while_in_role(reached, || {
             format!("this member is at position {}, not yet {wanted}", self.admission.engine().position())
         })
@@ -57,7 +57,7 @@ impl Session {
 
     async fn wait_latest(&self) -> Result<()> {
         let least = if self.admission.primary().is_some() { PRIMARY_ROUND } else { Duration::ZERO };
-        let confirmed = self.runtime.wait_latest(self.variables.wait.max(least));
+        let confirmed = self.runtime.wait_latest(&self.admission, self.variables.wait.max(least));
         self.while_in_role(confirmed, || "no majority has confirmed that this member is up to date".into())
             .await
     }
@@ -72,24 +72,17 @@ impl Session {
         Ok(())
     }
 
-    /// Runs `wait`, and fails if this member's role ends first. A wait that succeeds after that proves
-    /// nothing, because a new primary may have answered it, or the position may have been reached by a
-    /// store that has replaced this session's.
+    /// Runs one of the runtime's waits, which fail if this member's role ends first, and names the error.
     async fn while_in_role<T>(
         &self,
         wait: impl Future<Output = std::result::Result<T, WaitError>>,
         timed_out: impl FnOnce() -> String,
     ) -> Result<()> {
-        let result = tokio::select! {
-            biased;
-            result = wait => result,
-            () = self.admission.ended() => Err(WaitError::Stopped),
-        };
-        match result {
+        match wait.await {
             _ if self.is_deposed() => Err(StoreError::NotPrimary.into()),
-            Ok(_) if !self.admission.is_over() => Ok(()),
+            Ok(_) => Ok(()),
             Err(WaitError::TimedOut) => Err(Error::wait_timeout(timed_out())),
-            _ => Err(Error::recovering()),
+            Err(WaitError::Stopped) => Err(Error::recovering()),
         }
     }
 
