@@ -39,6 +39,9 @@ pub enum Error {
     /// A port, a certificate or a thread could not be set up; the text says how to fix it.
     #[error("{0}")]
     Setup(String),
+    /// The engine or the runtime panicked, in a process that does not abort at that.
+    #[error("the store met a bug, which an earlier message describes; start it again")]
+    Panicked,
 }
 
 impl From<io::Error> for Error {

@@ -1,5 +1,6 @@
 //! Starting a store: its folder, ports and threads.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use synod_client::{Client, Credentials, Identity};
@@ -86,10 +87,12 @@ fn run_on_own_thread<E: Engine>(supervisor: Supervisor<E>) -> Result<(), Error> 
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let end = runtime.map_err(cannot_start).and_then(|runtime| {
-            let end = runtime.block_on(supervisor.run());
+            // The host of an engine need not abort at a panic, and must not go on serving unsupervised.
+            let end = catch_unwind(AssertUnwindSafe(|| runtime.block_on(supervisor.run())));
             runtime.shutdown_background();
-            end
+            end.unwrap_or(Err(Error::Panicked))
         });
+        state.withdraw();
         state.finish(end);
     };
     std::thread::Builder::new().name("supervisor".into()).spawn(run).map(drop).map_err(cannot_start)

@@ -104,13 +104,11 @@ impl From<Closed> for Interruption {
 impl<E: Engine> Supervisor<E> {
     /// Runs until the store is told to stop, or cannot go on.
     pub async fn run(self) -> Result<(), Error> {
-        let end = tokio::select! {
+        tokio::select! {
             end = self.run_cycles() => end,
             end = self.state.finished() => end,
             never = report::watch_lag(&self) => match never {},
-        };
-        self.state.withdraw();
-        end
+        }
     }
 
     async fn run_cycles(&self) -> Result<(), Error> {
