@@ -10,7 +10,7 @@
 //! diverged-T/   rows that the log contradicts; kept for the operator
 //! ```
 //!
-//! EngineFiles are replaced by renaming folders. A crash between two renames leaves no `engine/`, which
+//! Rows are replaced by renaming folders. A crash between two renames leaves no `engine/`, which
 //! is an empty store and is rebuilt like any other.
 
 use std::fs;
@@ -89,6 +89,8 @@ impl Folder {
     /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.
     pub fn keep_diverged_engine(&self) -> io::Result<PathBuf> {
         let kept = self.path.join(format!("diverged-{}", timestamp()));
+        // An engine need not make its folder until it has something to store.
+        fs::create_dir_all(self.engine())?;
         rename(&self.engine(), &kept)?;
         Ok(kept)
     }

@@ -64,7 +64,6 @@ impl Engine for Guestbook {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Chosen::default(),
             Err(error) => return Err(Fault::Disk(error.to_string())),
         };
-        fs::create_dir_all(dir).map_err(|error| Fault::Disk(error.to_string()))?;
         Ok(Self { flushed: chosen.tip.position, chosen: watch::Sender::new(chosen) })
     }
 
