@@ -83,7 +83,7 @@ impl Folder {
 
     /// Moves the rows out of the way. They are not removed yet, in case no peer has any.
     pub fn retire_engine(&self) -> io::Result<()> {
-        self.retire(&self.engine())
+        self.retire(&self.engine()).map(drop)
     }
 
     /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.
@@ -93,6 +93,11 @@ impl Folder {
         fs::create_dir_all(self.engine())?;
         rename(&self.engine(), &kept)?;
         Ok(kept)
+    }
+
+    /// Removes the rows. They are moved first, so that a crash cannot leave half of them in place.
+    pub fn remove_engine(&self) -> io::Result<()> {
+        remove(&self.retire(&self.engine())?)
     }
 
     /// Makes a complete checkpoint the store's rows.
@@ -111,13 +116,15 @@ impl Folder {
         }
     }
 
-    fn retire(&self, folder: &Path) -> io::Result<()> {
-        if !folder.exists() {
-            return Ok(());
-        }
+    /// Moves `folder`, if it exists, to a new path, which it returns.
+    fn retire(&self, folder: &Path) -> io::Result<PathBuf> {
         let retired = self.path.join("retired");
-        fs::create_dir_all(&retired)?;
-        rename(folder, &retired.join(timestamp()))
+        let moved = retired.join(timestamp());
+        if folder.exists() {
+            fs::create_dir_all(&retired)?;
+            rename(folder, &moved)?;
+        }
+        Ok(moved)
     }
 }
 

@@ -130,7 +130,7 @@ impl<E: Engine> Recipient<'_, E> {
         }
         let (total, held) = (manifest.bytes(), self.bytes_held(&manifest));
         tracing::info!(
-            "behind the log, which starts after position {}: fetching a checkpoint at position {} from \
+            "the log cannot bring the rows to position {}: fetching a checkpoint at position {} from \
              member {donor}, with {held} of {total} bytes here already",
             self.oldest,
             manifest.position,

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use synod_client::{Attachment, Client, Credentials};
 use synod_config::Config;
-use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
+use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position, Tip};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -56,8 +56,10 @@ struct Carryover {
     is_chain_checked: bool,
     /// The store may stand for primary: it has caught up, and has not been granted a lease since.
     may_stand: bool,
-    /// Set when the log has been trimmed beyond the rows, so that the next cycle rebuilds them.
-    log_starts_after: Option<Position>,
+    /// Set when the log cannot bring the rows to this position, so that the next cycle rebuilds them.
+    needs_checkpoint_at: Option<Position>,
+    /// What the rows ended with when they last diverged.
+    diverged_at: Option<Tip>,
     /// The last membership that the log node reported.
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
@@ -126,13 +128,9 @@ impl<E: Engine> Supervisor<E> {
                 }
                 Err(Interruption::Behind { oldest }) => {
                     self.state.withdraw();
-                    (carryover.log_starts_after, carryover.may_stand) = (Some(oldest), false);
+                    (carryover.needs_checkpoint_at, carryover.may_stand) = (Some(oldest), false);
                 }
-                Err(Interruption::Fault(fault)) => {
-                    self.state.withdraw();
-                    carryover.forget_engine();
-                    self.state.replace_engine(self.files.reset(self.state.engine(), fault).await?);
-                }
+                Err(Interruption::Fault(fault)) => self.repair(&mut carryover, fault).await?,
                 Err(Interruption::Stop) => return self.stop(carryover).await,
                 Err(Interruption::Fatal(error)) => return Err(error),
             }
@@ -143,7 +141,7 @@ impl<E: Engine> Supervisor<E> {
         let mut attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
         let mut reports = JoinSet::new();
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
-        if let Some(oldest) = carryover.log_starts_after.take() {
+        if let Some(oldest) = carryover.needs_checkpoint_at.take() {
             return self.rebuild(carryover, oldest).await;
         }
         let lease = self.interruptible(follow::until_granted(self, carryover, &mut attachment)).await??;
@@ -180,6 +178,25 @@ impl<E: Engine> Supervisor<E> {
             }
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// Replaces failed rows with empty ones. If they diverge just where the last did, then the engine cannot
+    /// apply what the log has next, and only a checkpoint can take it past that.
+    async fn repair(&self, carryover: &mut Carryover, fault: Fault) -> Result<(), Error> {
+        self.state.withdraw();
+        carryover.forget_engine();
+        let failed = self.state.engine();
+        let tip = failed.applied();
+        let engine = match fault {
+            Fault::Diverged(why) if carryover.diverged_at.replace(tip) == Some(tip) => {
+                tracing::warn!("the rows have diverged after position {} again ({why})", tip.position);
+                carryover.needs_checkpoint_at = Some(tip.position.next());
+                self.files.discard(failed).await?
+            }
+            fault => self.files.reset(failed, fault).await?,
+        };
+        self.state.replace_engine(engine);
+        Ok(())
     }
 
     /// Replaces the rows with a peer's checkpoint, if one can be had. The store stays attached

@@ -45,6 +45,17 @@ impl EngineFiles {
         .await
     }
 
+    /// Like [`reset`](Self::reset), for rows of which a copy has been set aside already.
+    pub async fn discard<E: Engine>(&self, failed: E) -> Result<E, Error> {
+        let this = self.clone();
+        blocking(move || {
+            let _ = failed.close();
+            this.folder.remove_engine()?;
+            this.open_now()
+        })
+        .await
+    }
+
     /// Opens a complete checkpoint in the place of `old`.
     pub async fn replace<E: Engine>(&self, old: E, checkpoint: PathBuf) -> Result<E, Error> {
         let this = self.clone();
