@@ -131,8 +131,7 @@ pub trait Term: Send + Sync + 'static {
     fn depose(&self);
 
     /// The epoch was closed at `last_chosen`. Treats everything up to there as [`chosen`](Self::chosen),
-    /// refuses the rest, and returns how many transactions were refused. A fault here must also be reported
-    /// through [`Engine::failed`].
+    /// refuses the rest, and returns how many transactions were refused.
     fn settle(&self, last_chosen: Position) -> Result<u64, Fault>;
 }
 

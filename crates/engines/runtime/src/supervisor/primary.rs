@@ -63,9 +63,11 @@ pub(super) async fn serve<E: Engine>(
         true => Some(chosen),
         false => learn_closing(supervisor, carryover, epoch, period).await,
     };
-    // If settling fails the engine has failed, and the next cycle finds that out before anything else.
-    if let Some(Ok(refused)) = closed.map(|closed| term.settle(closed)) {
-        supervisor.counters.refused.add(refused);
+    match closed.map(|closed| term.settle(closed)) {
+        Some(Ok(refused)) => supervisor.counters.refused.add(refused),
+        // A request to stop is not lost by this: the next cycle sees it before anything else.
+        Some(Err(fault)) if !matches!(interruption, Interruption::Fault(_)) => return fault.into(),
+        Some(Err(_)) | None => {}
     }
     interruption
 }
