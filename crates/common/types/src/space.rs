@@ -23,6 +23,11 @@ impl DiskSpace {
         Self { free, reserve: reserve.min(total / 8) }
     }
 
+    /// What will be left once `bytes` more have been written.
+    pub fn after_writing(self, bytes: u64) -> Self {
+        Self { free: self.free.saturating_sub(bytes), ..self }
+    }
+
     /// Catching up goes on while writes are refused, but leaves half of the reserve to consensus.
     pub fn allows_catching_up(self) -> bool {
         self.free >= self.reserve / 2

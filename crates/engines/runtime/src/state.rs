@@ -99,6 +99,14 @@ pub(crate) struct Rebuild {
     pub position: Position,
     /// In bytes.
     pub meter: Meter,
+    /// The transfer waits, because what is left of it does not fit on the disk.
+    pub lacks_room: bool,
+}
+
+impl Rebuild {
+    pub fn new(position: Position, meter: Meter) -> Self {
+        Self { position, meter, lacks_room: false }
+    }
 }
 
 pub(crate) struct State<E: Engine> {

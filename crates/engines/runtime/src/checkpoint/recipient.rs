@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
-use synod_types::{MemberId, Position};
+use synod_types::{DiskSpace, MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +35,9 @@ const REDIAL_AFTER: Duration = Duration::from_millis(200);
 /// How much is written between fsyncs, so that none is long enough to hold up a log node on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
 
+/// How often a disk that has no room for the checkpoint is measured again.
+const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
 /// Names the member that the checkpoint in `incoming/` comes from.
 const DONOR_FILE: &str = "lender";
 
@@ -43,6 +46,7 @@ pub(crate) struct Recipient<'a, E: Engine> {
     pub credentials: &'a Credentials,
     pub state: &'a State<E>,
     pub incoming: PathBuf,
+    pub measure_disk: &'a dyn Fn() -> Option<DiskSpace>,
     /// A checkpoint below this is of no use: the log cannot go on from it.
     pub oldest: Position,
 }
@@ -138,16 +142,40 @@ impl<E: Engine> Recipient<'_, E> {
         let mut meter = Meter::of(total);
         meter.set_left(total.saturating_sub(held));
         *self.state.no_donor_at.lock() = None;
-        *self.state.rebuild.lock() = Some(Rebuild { position: manifest.position, meter });
+        *self.state.rebuild.lock() = Some(Rebuild::new(manifest.position, meter));
         for (index, (name, size)) in manifest.files.iter().enumerate() {
             let path = self.dir().files().join(name);
             if !path.exists() {
+                self.wait_for_room().await;
                 self.fetch_file(&mut connection, index, path, *size).await?;
             }
         }
         let scrubbed = self.scrub(&manifest).await;
         connection.sender.post(&Request::Done);
         scrubbed
+    }
+
+    /// Waits until the disk can take all that is left to fetch. Half a checkpoint is of no use, and filling
+    /// the disk with it would stop the store, and also a log node that shares the disk.
+    async fn wait_for_room(&self) {
+        loop {
+            let disk = (self.measure_disk)();
+            {
+                let mut rebuild = self.state.rebuild.lock();
+                let Rebuild { meter, lacks_room, .. } = rebuild.as_mut().expect("a transfer is under way");
+                let left = meter.left();
+                let has_room = disk.is_none_or(|disk| disk.after_writing(left).allows_catching_up());
+                let was_waiting = std::mem::replace(lacks_room, !has_room);
+                if has_room {
+                    return;
+                } else if !was_waiting {
+                    tracing::warn!(
+                        "the disk cannot take {left} more bytes of the checkpoint: waiting for room"
+                    );
+                }
+            }
+            sleep(MEASURE_AGAIN_AFTER).await;
+        }
     }
 
     /// The checksums of the transfer cannot show damage that the donor's files had already. Once
@@ -166,8 +194,7 @@ impl<E: Engine> Recipient<'_, E> {
             }
         });
         let showing = async {
-            *self.state.rebuild.lock() =
-                Some(Rebuild { position: manifest.position, meter: Meter::of(manifest.bytes()) });
+            *self.state.rebuild.lock() = Some(Rebuild::new(manifest.position, Meter::of(manifest.bytes())));
             while let Some(bytes) = progress.recv().await {
                 self.advance(bytes);
             }

@@ -28,6 +28,8 @@ pub struct StoreStatus {
     pub rebuild: Option<Progress>,
     /// It needs a checkpoint, and no peer could send one.
     pub lacks_donor: bool,
+    /// The checkpoint that it fetches does not fit on its disk.
+    pub lacks_room: bool,
     /// Its disk, if that could be measured.
     pub disk: Option<DiskSpace>,
     /// Set while it is a primary that holds writes back for want of room.

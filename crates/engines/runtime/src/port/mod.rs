@@ -95,6 +95,7 @@ async fn give_rows<E: Engine>(
 
 fn status<E: Engine>(state: &State<E>, credentials: &Credentials) -> StoreStatus {
     let (engine, lag, pressure) = (state.engine(), state.lag.lock(), state.pressure.lock());
+    let rebuild = state.rebuild.lock();
     StoreStatus {
         role: state.role(),
         applied: engine.position(),
@@ -104,8 +105,9 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials) -> StoreStatus
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         catch_up_bytes: lag.catch_up_bytes,
         certificate: credentials.status(),
-        rebuild: state.rebuild.lock().as_ref().map(|rebuild| rebuild.meter.progress()),
+        rebuild: rebuild.as_ref().map(|rebuild| rebuild.meter.progress()),
         lacks_donor: *state.no_donor_at.lock() == Some(engine.position()),
+        lacks_room: rebuild.as_ref().is_some_and(|rebuild| rebuild.lacks_room),
         disk: pressure.disk,
         throttling: pressure.throttling(),
     }

@@ -214,6 +214,7 @@ impl<E: Engine> Supervisor<E> {
             credentials: &self.credentials,
             state: &self.state,
             incoming: self.files.folder().incoming(),
+            measure_disk: &|| self.measure_disk(),
             oldest,
         };
         let donors = self.peers(carryover).into_iter().map(|(id, at)| (id, at.store)).collect();

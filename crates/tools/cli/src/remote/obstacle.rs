@@ -19,6 +19,8 @@ pub enum Obstacle {
     CutOff,
     /// Its store needs a checkpoint, and has asked every peer in vain.
     NoDonor,
+    /// The checkpoint that its store needs does not fit on its disk.
+    NoRoom,
     /// Every log has been trimmed beyond the checkpoint that its store is copying.
     CheckpointOutrun,
 }
@@ -39,6 +41,9 @@ impl Obstacle {
         if store?.lacks_donor {
             return Some(Self::NoDonor);
         }
+        if store?.lacks_room {
+            return Some(Self::NoRoom);
+        }
         let needed = log.store?.needed;
         let is_outrun = store?.rebuild.is_some() && logs().all(|log| log.history.trimmed > needed);
         is_outrun.then_some(Self::CheckpointOutrun)
@@ -55,6 +60,10 @@ impl Obstacle {
             Self::NoDonor => format!(
                 "Member {id}'s store needs a checkpoint, and no member has sent it one. Another store must be \
                  serving, and reachable from it; its messages say what each answered."
+            ),
+            Self::NoRoom => format!(
+                "Member {id}'s store has no room for a checkpoint beside its old rows. Make room on its disk; \
+                 its messages say how much it needs."
             ),
             Self::CheckpointOutrun => format!(
                 "Member {id} is copying a checkpoint that the logs have been trimmed beyond, so it will have \

@@ -186,6 +186,31 @@ async fn a_replica_waits_for_room_before_it_has_used_up_the_reserve() {
     payments.finish().await.check(&cluster).await;
 }
 
+/// The rows that it is to replace stay until it has arrived, so a disk that was large enough may not be.
+#[tokio::test]
+async fn a_checkpoint_that_does_not_fit_is_not_fetched_until_it_does() {
+    let Some((cluster, disk)) = start(Cluster::of(3).trimming(), store(2)).await else { return };
+    cluster.kill(store(2));
+    let position = cluster.client(2).status().await.unwrap().chosen;
+    let payments = cluster.pay_with(4, 8 * MEMO_BYTES).await;
+    cluster.wait_until_trimmed(position).await;
+    let ledger = payments.finish().await;
+
+    disk.leave_free(RESERVE / 2 + MIB);
+    cluster.restart(store(2)).await;
+    wait_until("it to wait for room", async || {
+        assert!(cluster.pid(store(2)).is_some(), "it ran out of room, and stopped");
+        cluster.output(store(2)).contains("waiting for room")
+    })
+    .await;
+    assert!(bytes_in(&cluster.data(store(2)).join("incoming")) < MIB);
+    let advice = cluster.status().await.advice.join("\n");
+    assert!(advice.contains("no room for a checkpoint"), "{advice}");
+
+    disk.make_room();
+    ledger.check(&cluster).await;
+}
+
 /// The log is trimmed only up to what a majority of the stores have flushed.
 #[tokio::test]
 async fn a_log_that_cannot_be_trimmed_stops_growing_and_writes_resume_once_the_stores_are_back() {
