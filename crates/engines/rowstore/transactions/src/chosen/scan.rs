@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::{Layer, Snapshot};
-use crate::engine::{Put, ScanLength};
+use crate::engine::{MAX_QUICK_ROW_BYTES, Put, ScanLength};
 use crate::{Direction, Key, KeyRange, Result, Row};
 
 /// The size of the first chunk, which is all that most scans need. Later chunks grow, and are always read
@@ -67,8 +67,11 @@ impl Scan {
             let (plan, rows) = (self.plan.clone(), self.chunk_rows);
             let engine = plan.snapshot.sources().engine.clone();
             let is_quick = rows == FIRST_CHUNK_ROWS && engine.is_quick();
-            let read = move || plan.read(range, rows);
-            self.accept(if is_quick { read()? } else { engine.gate().off_thread(read).await? });
+            let quick = if is_quick { plan.try_read(&range, rows, MAX_QUICK_ROW_BYTES)? } else { None };
+            self.accept(match quick {
+                Some(chunk) => chunk,
+                None => engine.gate().off_thread(move || plan.read(&range, rows)).await?,
+            });
         }
         Ok(self.ready.next())
     }
@@ -80,7 +83,7 @@ impl Scan {
 
     pub(super) fn next_blocking(&mut self) -> Result<Option<(Key, Row)>> {
         while let Some(range) = self.wanted() {
-            self.accept(self.plan.read(range, self.chunk_rows)?);
+            self.accept(self.plan.read(&range, self.chunk_rows)?);
         }
         Ok(self.ready.next())
     }
@@ -100,7 +103,12 @@ impl Scan {
 }
 
 impl ScanPlan {
-    fn read(&self, range: KeyRange, max_rows: usize) -> Result<Chunk> {
+    fn read(&self, range: &KeyRange, max_rows: usize) -> Result<Chunk> {
+        Ok(self.try_read(range, max_rows, usize::MAX)?.expect("no row is that long"))
+    }
+
+    /// Gives up if the engine comes to a row of more than `max_row_bytes`.
+    fn try_read(&self, range: &KeyRange, max_rows: usize, max_row_bytes: usize) -> Result<Option<Chunk>> {
         let direction = self.direction;
         let sources = self.snapshot.sources();
         let mut merge =
@@ -109,9 +117,17 @@ impl ScanPlan {
         // Oldest source first: of the entries for one key, the last one gathered wins.
         let mut run = merge.run();
         let scan_length = if max_rows == FIRST_CHUNK_ROWS { ScanLength::Short } else { ScanLength::Long };
-        sources.engine.scan(&range, direction, scan_length, &mut |key, row| {
+        let mut is_too_long = false;
+        sources.engine.scan(range, direction, scan_length, &mut |key, row| {
+            is_too_long = row.len() > max_row_bytes;
+            if is_too_long {
+                return ControlFlow::Break(());
+            }
             run.push((Key::from_bytes(key), Some(Row::from_bytes(row))))
         })?;
+        if is_too_long {
+            return Ok(None);
+        }
         merge.add(run);
         for layer in sources.layers.iter().chain(&self.unchosen) {
             let entry = |put: Put<'_>| (Key::from_bytes(put.key), put.row.map(Row::from_bytes));
@@ -125,7 +141,7 @@ impl ScanPlan {
         merge.gather(self.own[passed..].iter().cloned());
 
         let unread = merge.stop.as_ref().map(|stop| range.split(stop, direction).1);
-        Ok(Chunk { rows: merge.finish(), unread: unread.filter(|range| !range.is_empty()) })
+        Ok(Some(Chunk { rows: merge.finish(), unread: unread.filter(|range| !range.is_empty()) }))
     }
 }
 

@@ -54,8 +54,8 @@ mod tests {
     use tokio::task::JoinSet;
 
     use super::*;
-    use crate::Options;
-    use crate::engine::{FirstFault, Put, Rocks, StorageEngine, Update};
+    use crate::engine::{FirstFault, MAX_QUICK_ROW_BYTES, Put, Rocks, StorageEngine, Update, fetch};
+    use crate::{Key, Options};
 
     #[tokio::test]
     async fn few_reads_run_at_once_in_an_engine_that_holds_a_large_row_even_after_a_restart() {
@@ -79,5 +79,33 @@ mod tests {
             reads.spawn(async move { rows.gate().off_thread(read).await.unwrap() });
         }
         assert!(reads.join_all().await.into_iter().all(|at_once| at_once <= 8));
+    }
+
+    #[tokio::test]
+    async fn a_writer_reads_while_readers_of_snapshots_have_taken_all_their_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let engine = Rocks::open(dir.path(), &Options::default(), FirstFault::default()).unwrap();
+        let puts = vec![Put { key: b"key", position: Default::default(), row: Some(b"row") }];
+        engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();
+        let (snapshot, newest) = (engine.freeze().unwrap(), engine.newest());
+
+        let _taken = snapshot.gate().room.try_acquire_many(ROOM_BYTES as u32).unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(10), newest.gate().off_thread(|| Ok(())));
+        read.await.expect("it queued behind them").unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_long_row_goes_through_the_gate_even_from_the_cache() {
+        let dir = tempfile::tempdir().unwrap();
+        let engine = Rocks::open(dir.path(), &Options::default(), FirstFault::default()).unwrap();
+        let (key, row) = (Key::from_bytes(b"key"), vec![0; 2 * MAX_QUICK_ROW_BYTES]);
+        let puts = vec![Put { key: key.as_bytes(), position: Default::default(), row: Some(&row) }];
+        engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();
+        let rows = engine.freeze().unwrap();
+
+        let taken = rows.gate().room.try_acquire_many(ROOM_BYTES as u32).unwrap();
+        assert!(tokio::time::timeout(Duration::ZERO, fetch(&rows, &key)).await.is_err());
+        drop(taken);
+        assert_eq!(fetch(&rows, &key).await.unwrap().row.unwrap().as_bytes(), row);
     }
 }

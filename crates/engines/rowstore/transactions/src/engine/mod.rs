@@ -23,6 +23,10 @@ pub use rocks::scrub_checkpoint;
 use crate::data::Version;
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Result, TableId};
 
+/// A longer row is copied on another thread, even from the cache, because that takes long enough to hold up
+/// the other tasks of the reader's own.
+pub(crate) const MAX_QUICK_ROW_BYTES: usize = 512 << 10;
+
 /// A readable view of the engine's rows, which is either frozen or always the newest.
 pub(crate) trait ReadView: Send + Sync + 'static {
     /// Whether reads that miss the engine's cache have lately been quick enough to wait for.
@@ -31,8 +35,8 @@ pub(crate) trait ReadView: Send + Sync + 'static {
     /// The gate through which reads go to another thread, which bounds their memory.
     fn gate(&self) -> &ReadGate;
 
-    /// Reads a row if that needs no file.
-    fn get_cached(&self, key: &Key) -> Result<Option<Version>>;
+    /// Reads a row if it is short, and that needs no file.
+    fn get_cached(&self, key: &Key) -> Result<Lookup>;
 
     /// Reads a row.
     fn get(&self, key: &Key) -> Result<Version>;
@@ -48,6 +52,13 @@ pub(crate) trait ReadView: Send + Sync + 'static {
     ) -> Result<()>;
 }
 
+/// What came of trying to read a row cheaply.
+pub(crate) enum Lookup {
+    Found(Version),
+    NotCached,
+    TooLong,
+}
+
 /// How much a scan is expected to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ScanLength {
@@ -61,11 +72,10 @@ pub(crate) type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a
 
 /// Reads a row without letting the disk hold up the other tasks of this thread.
 pub(crate) async fn fetch(rows: &Arc<dyn ReadView>, key: &Key) -> Result<Version> {
-    if let Some(version) = rows.get_cached(key)? {
-        return Ok(version);
-    }
-    if rows.is_quick() {
-        return rows.get(key);
+    match rows.get_cached(key)? {
+        Lookup::Found(version) => return Ok(version),
+        Lookup::NotCached if rows.is_quick() => return rows.get(key),
+        Lookup::NotCached | Lookup::TooLong => {}
     }
     let (reader, key) = (rows.clone(), key.clone());
     rows.gate().off_thread(move || reader.get(&key)).await

@@ -15,7 +15,10 @@ use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteO
 use synod_types::{Position, Tip};
 
 use super::latency::ReadLatency;
-use super::{FirstFault, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngine, Update, tuning};
+use super::{
+    FirstFault, Lookup, MAX_QUICK_ROW_BYTES, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngine,
+    Update, tuning,
+};
 use crate::data::{Version, varint};
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
@@ -45,7 +48,10 @@ struct Shared {
     open: RwLock<Option<OpenDb>>,
     first_fault: FirstFault,
     latency: ReadLatency,
-    gate: ReadGate,
+    /// Only a primary's locking statements read the newest rows. They have a gate of their own, so that
+    /// a payment does not queue behind the reports that read snapshots.
+    newest_gate: ReadGate,
+    snapshot_gate: ReadGate,
 }
 
 struct OpenDb {
@@ -61,11 +67,18 @@ impl Rocks {
         let db = Box::new(DB::open(&tuning::for_store(options), dir).map_err(classify)?);
         remove_scrub_folders(dir);
         let largest_row = db.get(LARGEST_ROW_KEY).map_err(classify)?.unwrap_or_default();
-        let gate = ReadGate::new(varint::take(&mut &largest_row[..]).unwrap_or(0) as usize);
+        let largest_row = varint::take(&mut &largest_row[..]).unwrap_or(0) as usize;
+        let [newest_gate, snapshot_gate] = [largest_row; 2].map(ReadGate::new);
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
         let open = RwLock::new(Some(OpenDb { snapshots: Mutex::default(), cached_only, db }));
-        let shared = Arc::new(Shared { open, first_fault, latency: ReadLatency::default(), gate });
+        let shared = Arc::new(Shared {
+            open,
+            first_fault,
+            latency: ReadLatency::default(),
+            newest_gate,
+            snapshot_gate,
+        });
         Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
     }
 }
@@ -121,7 +134,8 @@ impl StorageEngine for Rocks {
         }
         let mut stored = Vec::new();
         let largest_row = update.puts.iter().filter_map(|put| put.row).map(<[u8]>::len).max().unwrap_or(0);
-        if self.shared.gate.widen_for(largest_row) {
+        self.shared.newest_gate.widen_for(largest_row);
+        if self.shared.snapshot_gate.widen_for(largest_row) {
             varint::put(&mut stored, largest_row as _);
             batch.put(LARGEST_ROW_KEY, &stored);
         }
@@ -187,15 +201,15 @@ impl OpenDb {
         options
     }
 
-    /// Reads a row. Gives `None` if the options forbid reading the disk and the row is not in memory.
-    fn get(&self, key: &Key, options: &ReadOptions) -> Result<Option<Version>, Fault> {
+    fn get(&self, key: &Key, options: &ReadOptions, max_bytes: usize) -> Result<Lookup, Fault> {
         match self.db.get_pinned_opt(key.as_bytes(), options) {
-            Ok(None) => Ok(Some(Version::default())),
+            Ok(None) => Ok(Lookup::Found(Version::default())),
+            Ok(Some(stored)) if stored.len() > max_bytes => Ok(Lookup::TooLong),
             Ok(Some(stored)) => {
                 let (position, row) = split_stored(&stored)?;
-                Ok(Some(Version { position, row: Some(Row::from_bytes(row)) }))
+                Ok(Lookup::Found(Version { position, row: Some(Row::from_bytes(row)) }))
             }
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(Lookup::NotCached),
             Err(error) => Err(classify(error)),
         }
     }
@@ -224,24 +238,27 @@ impl ReadView for Reader {
     }
 
     fn gate(&self) -> &ReadGate {
-        &self.shared.gate
+        if self.snapshot.is_some() { &self.shared.snapshot_gate } else { &self.shared.newest_gate }
     }
 
-    fn get_cached(&self, key: &Key) -> Result<Option<Version>> {
+    fn get_cached(&self, key: &Key) -> Result<Lookup> {
         self.shared.with(|open| {
             if self.snapshot.is_none() {
-                return open.get(key, &open.cached_only);
+                return open.get(key, &open.cached_only, MAX_QUICK_ROW_BYTES);
             }
             let mut options = open.read_options(self.snapshot);
             options.set_read_tier(ReadTier::BlockCache);
-            open.get(key, &options)
+            open.get(key, &options, MAX_QUICK_ROW_BYTES)
         })
     }
 
     fn get(&self, key: &Key) -> Result<Version> {
         self.shared.with(|open| {
             let options = open.read_options(self.snapshot);
-            self.shared.latency.time(|| open.get(key, &options))?.ok_or_else(|| unreadable("a row"))
+            match self.shared.latency.time(|| open.get(key, &options, usize::MAX))? {
+                Lookup::Found(version) => Ok(version),
+                Lookup::NotCached | Lookup::TooLong => Err(unreadable("a row")),
+            }
         })
     }
 
