@@ -105,6 +105,24 @@ once, so 200 sessions that kept reading one 20 MiB row took the store to a peak 
 limit on reads would slow the payments of every store whose rows are mostly on disk. So each read takes room for the largest
 row that the engine has ever held, out of 256 MiB. That costs nothing until a row exceeds 512 KiB. The peak is now 0.64 GB.
 
+That bounded memory, and not time. Beside 400 read-only sessions that kept reading one 60 MiB row, one payer's updates of cold
+rows nearly stopped. These are payments in six seconds, one run each, on six cores of a busy machine; alone it made 5,900 to 8,800.
+
+| | readers fetch by key | readers scan |
+|---|---|---|
+| As it was | 21 | not run |
+| A gate of their own for the primary's locking reads | 28 | not run |
+| Rows over 512 KiB are never copied from the cache on a SQL thread | 8 | 1,740 |
+| **Both** | 3,939 | 3,570 |
+
+Our first guess, the queue at the gate, was only the second cause. The row was in the cache, so its readers never came to the
+gate: they copied it on the SQL threads. Once they did come, the payer queued behind them. A payment's plain `SELECT` that misses
+the cache still does. The gates also never narrow again, even when the row is deleted; a bound for each table would mend both.
+
+**An administrator's way in** had two holes. A hundredth of fewer than 100 sessions was none; it is now rounded up. And with 900
+sessions open and the budget used up, `SHOW PROCESSLIST` was itself refused for want of memory, so the culprit could not be
+found. An administrator's list is no longer counted.
+
 ## The cost at saturation
 
 Closed loop over 1,000 connections, on 32 cores that ran nothing else, in turn with 5b3795b, three runs each. At 7c5165d (30 s):

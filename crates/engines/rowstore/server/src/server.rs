@@ -106,7 +106,7 @@ impl Server {
             sessions: Sessions::new(limits(&config.store), metrics),
             permits,
             read_only_permits: Arc::new(Semaphore::new(limit.div_ceil(2))),
-            ordinary_permits: Arc::new(Semaphore::new(limit - limit / 100)),
+            ordinary_permits: Arc::new(Semaphore::new((limit - limit.div_ceil(100)).max(1))),
             closing: Semaphore::new(descriptors.closing.min(limit.max(MANY_CLOSING))),
             denials: Denials::new(metrics),
         });

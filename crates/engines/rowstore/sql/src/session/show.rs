@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use synod_config::Access;
 use synod_transactions::{Catalog, ColumnType as Stored, Table};
 
 use super::{Session, StatementCall};
@@ -108,9 +109,12 @@ impl Session {
                 self.last_error.iter().map(row).collect()
             }
         };
-        work::allocate(
-            rows.iter().flatten().map(|value| size_of_val(value) + 2 * value.string_bytes()).sum(),
-        )?;
+        // An administrator needs this list most when somebody has used the budget up.
+        if !(matches!(show, Show::Processlist) && self.access() == Access::Admin) {
+            work::allocate(
+                rows.iter().flatten().map(|value| size_of_val(value) + 2 * value.string_bytes()).sum(),
+            )?;
+        }
         Ok(rows)
     }
 }

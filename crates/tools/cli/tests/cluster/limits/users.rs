@@ -82,11 +82,31 @@ async fn read_only_users_leave_half_of_a_primarys_sessions_to_others() {
 
 #[tokio::test]
 async fn an_administrator_can_log_in_though_an_application_takes_all_it_can() {
-    let cluster = start(Cluster::of(1).set("store.max_connections=100")).await;
-    let (options, mut sessions) = (Options { user: "app".into(), ..cluster.options(1) }, Vec::new());
-    while let Ok(session) = Connection::open(&options).await {
-        sessions.push(session);
+    for limit in [20, 100] {
+        let cluster = start(Cluster::of(1).set(&format!("store.max_connections={limit}"))).await;
+        let (options, mut sessions) = (Options { user: "app".into(), ..cluster.options(1) }, Vec::new());
+        while let Ok(session) = Connection::open(&options).await {
+            sessions.push(session);
+        }
+        assert!(sessions.len() > limit - 10);
+        log_in(&cluster, 1, "dba").await.query("SHOW PROCESSLIST").await.unwrap();
     }
-    assert!(sessions.len() > 90);
-    log_in(&cluster, 1, "dba").await.query("SHOW PROCESSLIST").await.unwrap();
+}
+
+#[tokio::test]
+async fn an_administrator_finds_and_kills_the_session_that_has_used_up_the_memory() {
+    let cluster = start(Cluster::of(1).set("store.session_memory=16MiB")).await;
+    let mut idle = Vec::new();
+    for _ in 0..900 {
+        idle.push(log_in(&cluster, 1, "app").await);
+    }
+    let mut hoarder = log_in(&cluster, 1, "report").await;
+    for values in [10_000, 100, 1] {
+        while hoarder.prepare(&format!("SELECT 1 IN ({})", vec!["1"; values].join(","))).await.is_ok() {}
+    }
+    let mut dba = log_in(&cluster, 1, "dba").await;
+    let list = dba.query("SHOW PROCESSLIST").await.unwrap().text();
+    let row = list.iter().find(|row| row[1] == "report").unwrap();
+    dba.query(format!("KILL {}", row[0])).await.unwrap();
+    hoarder.closed().await;
 }
