@@ -13,6 +13,10 @@ Each file is hashed from one disk to the other, including a part left by an earl
 are in place, so a rebuild needs room for both; we chose that over deleting what might be the last copy. Damaged rows take
 the same path by becoming an empty store, which tries the log first and a peer second.
 
+At first a rebuild did not look whether it had that room. It filled the disk, which stopped the store and left nothing to a log
+node beside it. It now waits, before each file, until all that is left would fit, and status says so. Stopping only at the
+reserve, as following the log does, would have kept the disk nearly full with half a checkpoint that is of no use.
+
 **Those hashes say nothing of damage that the lender already had.** With one flipped bit in a replica's files, the borrower
 installed them and reported them as flushed, so the cluster counted two copies where it had none. Its first scrub then threw
 them away, which at 2 TB can be 17 hours later, and it went back to the same lender, since the primary is asked last. Now the

@@ -56,12 +56,24 @@ This is reasoning from a prototype of a wsrep provider, in which the runtime wou
 Commits that are released by `chosen` finish after it returns, so the next subscription can start below them. That is why
 `apply` must skip what it already has.
 
+## What an engine that goes wrong found
+
+A guestbook that fails on demand (`tests/contract.rs`) found four things that the row store had hidden.
+
+| what | why the row store never showed it | now |
+|---|---|---|
+| `wait_latest` watched the store's current engine, so after a repair it vouched for a session's read of the replaced rows | The SQL layer checked its admission afterwards | The waits take the admission |
+| An engine that could not apply one transaction replayed the log up to it for ever, and kept every attempt: 4,643 folders in 5 s | Its rows are images, which always apply. A row error in MariaDB's applier would do it | Rows that diverge at the same tip again hold nothing new. They are removed, and a checkpoint beyond it is fetched. Stopping the store instead would have left one more folder at each restart |
+| A panic ended the supervisor's thread and nothing else. The store kept its role, and `failed()` never returned | The `synod` binary aborts at a panic | The store stops |
+| Setting aside an engine that had made no folder stopped the store | RocksDB makes one at once | It is made first |
+
 ## What will not fit as it is
 
 These are left for the engine that needs them, since only it can test them.
 
 - A checkpoint is a flat folder, and a recipient gives up on a donor that is silent for 15 s. A backup has subfolders and
-  takes far longer to make, so it needs nested names and a keep-alive.
+  takes far longer to make, so it needs nested names and a keep-alive. So does resuming within a very large file, of
+  which the donor first hashes all that was sent.
 - `applied` is a whole `Tip`, and InnoDB stores only a position with the rows. The ID and the running checksum must be kept
   elsewhere, or the check that the rows came from this log needs another form.
 - A long DDL statement stops `written` for more than five lease periods, and the watchdog would take that for a stuck disk.

@@ -36,14 +36,16 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// at or beyond the last position that it gave as [`flushed`](Self::flushed). Blocks.
     fn open(dir: &Path, config: &Config) -> Result<Self, Fault>;
 
-    /// Flushes and lets go of the folder, even while other handles exist. Blocks.
+    /// Finishes or abandons what is under way, flushes, and lets go of the folder, even while other handles
+    /// exist and even after a fault. The runtime may still ask it for its positions afterwards. Blocks.
     fn close(&self) -> Result<(), Fault>;
 
     /// Applies the next chosen batch, or queues it to be applied. Waiting here slows the subscription,
     /// which is how an engine bounds its queue.
     ///
-    /// Each subscription starts at [`position`](Self::position), so an engine that queues must skip what
-    /// it has been given before. A batch that does not continue the rest is [`Fault::Diverged`].
+    /// Each subscription starts at [`position`](Self::position). So an engine must skip what it has queued
+    /// already, and what an earlier term is still committing; [`Batch::split`] cuts that off. A batch that
+    /// does not continue the rest, by its whole [`Tip`], is [`Fault::Diverged`].
     fn apply(&self, batch: Batch) -> impl Future<Output = Result<(), Fault>>;
 
     /// The last transaction that readers can see, with the running checksum up to it.
@@ -63,10 +65,12 @@ pub trait Engine: Clone + Send + Sync + 'static {
         self.position()
     }
 
-    /// The last position that would survive a power cut. **The log is trimmed up to here.**
+    /// The last position that would survive a power cut. **The log is trimmed up to here.** It may lag
+    /// far, but must catch up by itself when writes stop: removing a member can wait for that.
     fn flushed(&self) -> Position;
 
-    /// Resolves when the engine first meets a fault, wherever that is.
+    /// Resolves with the first fault that the engine has met, wherever that was, and at once if it has met
+    /// one already. It is called many times.
     fn failed(&self) -> impl Future<Output = Fault>;
 
     /// Starts sequencing transactions of `epoch` after [`applied`](Self::applied). The lease is held,
@@ -74,7 +78,8 @@ pub trait Engine: Clone + Send + Sync + 'static {
     fn promote(&self, epoch: Epoch) -> (Self::Term, Self::Writer);
 
     /// Makes a new folder `dir`, of plain files that never change, which [`open`](Self::open) turns into
-    /// a database at the returned position or later. Writes go on meanwhile. Blocks.
+    /// a database at the returned position or later. Writes go on meanwhile. The files must be durable,
+    /// since they are still sent after a power cut, and no name may end in `.part`. Blocks.
     fn checkpoint(&self, dir: &Path) -> io::Result<Position>;
 
     /// Waits for the rows as they are at exactly `position`, or gives `None` if the engine was beyond it
@@ -107,19 +112,20 @@ pub trait Term: Send + Sync + 'static {
     fn sequenced(&self) -> Position;
 
     /// The next batch, if there is one. The runtime paces a primary by not calling this, so commits must
-    /// wait, or be refused, once too much has queued up.
+    /// wait, or be refused, once too much has queued up: at the latest before the builder would pass
+    /// [`MAX_BATCH_BYTES`](synod_types::MAX_BATCH_BYTES).
     fn take_batch(&self) -> Option<Batch>;
 
     /// Waits for the next batch. It may give `None` if the term is deposed and every batch is taken.
     fn next_batch(&self) -> impl Future<Output = Option<Batch>> + Send;
 
     /// Everything up to `through` is chosen: show it to readers, and then acknowledge it. The engine may
-    /// do both after this returns.
+    /// do both after this returns, and even after the term is dropped. `through` may lie inside a batch.
     fn chosen(&self, through: Position) -> Result<(), Fault>;
 
-    /// Somebody asks for the outcome of `id`. Makes sure that it is not sequenced from now on, and gives
-    /// the last position sequenced. `None` leaves the asker with "pending", and is the answer if `id`
-    /// belongs to an open transaction of somebody other than `user`.
+    /// Somebody asks for the outcome of `id`. Makes sure that it is not sequenced from now on, even if it
+    /// has not been handed out yet, and gives the last position sequenced. `None` leaves the asker with
+    /// "pending", and is the answer if `id` belongs to an open transaction of somebody other than `user`.
     fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position>;
 
     /// Limits commits to the `headroom` bytes that the disks can still take, and refuses them at zero.

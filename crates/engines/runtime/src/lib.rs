@@ -3,7 +3,7 @@
 //! A *store* is an engine together with this runtime. The engine implements [`Engine`]; [`Runtime::start`]
 //! then rejoins, follows the log, stands for primary, renews the lease, pipelines and paces commits,
 //! throttles them as disks fill, repairs the database from a peer's checkpoint, and serves status, verify,
-//! metrics and health. This crate imports no engine. `examples/guestbook.rs` is a whole one, and
+//! metrics and health. This crate imports no engine. `examples/guestbook` is a whole one, and
 //! `docs/attach-an-engine.md` is the guide.
 //!
 //! ```text
