@@ -67,6 +67,9 @@ A guestbook that fails on demand (`tests/contract.rs`) found four things that th
 | A panic ended the supervisor's thread and nothing else. The store kept its role, and `failed()` never returned | The `synod` binary aborts at a panic | The store stops |
 | Setting aside an engine that had made no folder stopped the store | RocksDB makes one at once | It is made first |
 
+Late commits held. In one run, with a guestbook that finished each commit 700 ms after `chosen` and never flushed, the lease of
+500 ms moved 15 times. All 1,860 acknowledged lines were on all members, 4,883 strong reads saw theirs, and nobody diverged.
+
 ## What will not fit as it is
 
 These are left for the engine that needs them, since only it can test them.
