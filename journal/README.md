@@ -27,6 +27,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [connections](connections.md): who gets in, and how a dead link is noticed
 - [revocation](revocation.md): who gives orders, and how certificates are revoked and rotated
 - [crowds](crowds.md): thousands of routers, and floods of handshakes
+- [floods](floods.md): making a flood cheap, and bounding guesses at a password
 - [absurd-messages](absurd-messages.md): no number in a message stops a cluster
 - [client-library](client-library.md): push back, don't resend
 

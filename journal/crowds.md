@@ -62,8 +62,9 @@ saturated at 95,000 to 104,000 payments a second. The run with no crowd always c
 | store port, 11,000 to 14,000 | 85%, 90%, 96% | 7.1 to 7.8 ms |
 | SQL port, about 900 | 79%, 88%, 96% | 7.6 to 8.3 ms |
 
-So routers are within a tenth, and **unthrottled floods are not**, in two runs of three.
+So routers were within a tenth, and **unthrottled floods were not**, in two runs of three. [floods](floods.md) mends
+both the method and the floods.
 
 In the first table, two figures are two series of runs. **The last three rows miss the aim of a tenth** on so few cores. Each flood is confined to one
-thread, which took a quarter to a half of a core, and that is much of three. At the cluster's ports the cost is now accepting
-and closing sockets, which only a filter in the kernel would remove. A flood at the SQL port also still slows TLS logins.
+thread, which took a quarter to a half of a core, and that is much of three. At the cluster's ports what remained was accepting
+and closing sockets.

@@ -82,8 +82,7 @@ instructions `memcpy` took 3,200, the allocator about 6,000 and the lexer 9,500,
   with the question to the primary instead, which alone knows who holds an ID. Another user hears `pending`. One `SELECT`
   used to abort 50 payers of 50, and now aborts none.
 - **Wrong passwords** wait half a second: one client that waits for its answers gets 2 guesses a second, not 1,500. One that
-  does not wait is bounded only by the places for logins. To stop that, right passwords would have to wait too, and since
-  all clients share the router's address, a stranger could then keep the payments out. Long passwords are the defence.
+  does not wait was bounded only by the places for logins, until the checks themselves were throttled: see [floods](floods.md).
 
 ## What a reviewer found
 
