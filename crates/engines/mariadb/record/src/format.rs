@@ -1,0 +1,189 @@
+//! The layout of a record: a short header, and then a body that is passed on untouched.
+//!
+//! ```text
+//! record = 'M' | version: u8 | kind: u8 | header's length: u8 | word: u32 | position: u64 | body
+//!
+//! kind             word           position                      body
+//! write set        wsrep flags    the last conflicting one      binlog events: table maps and rows
+//! schema change    wsrep flags    0                             binlog events: the statement
+//! schema result    error number   that of the schema change     the error's message
+//! ```
+//!
+//! Numbers are little-endian. The header has a fixed size, so a primary fills it in under its commit lock
+//! without moving the body. It states its length, so a later build can add fields that this one skips; only
+//! a field that a replica must not ignore needs a new version.
+
+use synod_types::Position;
+
+/// Tells these records from those of the stand-in, which start with a small version number.
+const TAG: u8 = b'M';
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = 16;
+
+const WRITE_SET: u8 = 0;
+const SCHEMA_CHANGE: u8 = 1;
+const SCHEMA_RESULT: u8 = 2;
+
+/// One transaction of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// The row changes of a transaction. The events of consecutive write sets can be concatenated, and
+    /// applied as one.
+    WriteSet {
+        /// The last earlier transaction that it conflicts with. It may be applied once that has committed.
+        depends_on: Position,
+        /// The wsrep flags with which the server offered it.
+        flags: u32,
+        /// Its binlog events.
+        events: &'a [u8],
+    },
+    /// A statement that every member runs alone, after all that precedes it and before all that follows.
+    SchemaChange {
+        /// The wsrep flags with which the server offered it.
+        flags: u32,
+        /// Its binlog events.
+        events: &'a [u8],
+    },
+    /// How a schema change ended on the primary. A member on which it ended otherwise has diverged.
+    SchemaResult {
+        /// The position of the schema change.
+        change: Position,
+        /// The server's error number, or 0 if it succeeded.
+        error: u32,
+        /// The error's text, for people.
+        message: &'a [u8],
+    },
+}
+
+/// Why a payload cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// It is cut short, or another engine wrote it.
+    #[error("a transaction in the log is not a MariaDB record")]
+    Foreign,
+    /// Another build wrote it.
+    #[error("a MariaDB record in the log is of format {version} and kind {kind}")]
+    Unknown {
+        /// The version of its layout.
+        version: u8,
+        /// Its kind.
+        kind: u8,
+    },
+}
+
+/// Whether `payload` claims to be a MariaDB record, of any version.
+pub fn is_record(payload: &[u8]) -> bool {
+    payload.first() == Some(&TAG)
+}
+
+impl<'a> Record<'a> {
+    /// Reads the header of `payload`, and borrows its body.
+    pub fn decode(payload: &'a [u8]) -> Result<Self, Error> {
+        let &[TAG, version, kind, length, ..] = payload else { return Err(Error::Foreign) };
+        if version != VERSION {
+            return Err(Error::Unknown { version, kind });
+        }
+        let (header, body) = payload.split_at_checked(length.into()).ok_or(Error::Foreign)?;
+        let fields = header.get(4..HEADER_BYTES).ok_or(Error::Foreign)?;
+        let word = u32::from_le_bytes(fields[..4].try_into().expect("four bytes"));
+        let position = Position(u64::from_le_bytes(fields[4..].try_into().expect("eight bytes")));
+        match kind {
+            WRITE_SET => Ok(Self::WriteSet { depends_on: position, flags: word, events: body }),
+            SCHEMA_CHANGE => Ok(Self::SchemaChange { flags: word, events: body }),
+            SCHEMA_RESULT => Ok(Self::SchemaResult { change: position, error: word, message: body }),
+            _ => Err(Error::Unknown { version, kind }),
+        }
+    }
+}
+
+/// A record being built. The body is appended first, outside any lock. Each of the methods that finish it
+/// then writes only the header, and gives the whole payload.
+#[derive(Clone, Debug)]
+pub struct Draft(Vec<u8>);
+
+impl Default for Draft {
+    fn default() -> Self {
+        // Room for a typical payment, so that most drafts are allocated once.
+        let mut bytes = Vec::with_capacity(1024);
+        bytes.resize(HEADER_BYTES, 0);
+        Self(bytes)
+    }
+}
+
+impl Draft {
+    /// Adds to the body.
+    pub fn append(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    /// The size of the finished payload.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Finishes it as a [`Record::WriteSet`].
+    pub fn write_set(&mut self, depends_on: Position, flags: u32) -> &[u8] {
+        self.finish(WRITE_SET, flags, depends_on)
+    }
+
+    /// Finishes it as a [`Record::SchemaChange`].
+    pub fn schema_change(&mut self, flags: u32) -> &[u8] {
+        self.finish(SCHEMA_CHANGE, flags, Position(0))
+    }
+
+    /// Finishes it as a [`Record::SchemaResult`], with the body as its message.
+    pub fn schema_result(&mut self, change: Position, error: u32) -> &[u8] {
+        self.finish(SCHEMA_RESULT, error, change)
+    }
+
+    fn finish(&mut self, kind: u8, word: u32, position: Position) -> &[u8] {
+        self.0[..4].copy_from_slice(&[TAG, VERSION, kind, HEADER_BYTES as u8]);
+        self.0[4..8].copy_from_slice(&word.to_le_bytes());
+        self.0[8..HEADER_BYTES].copy_from_slice(&position.0.to_le_bytes());
+        &self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STORED: &[u8] = b"M\x01\x00\x10\x41\0\0\0\x07\x01\0\0\0\0\0\0rows";
+    const READ: Record<'_> = Record::WriteSet { depends_on: Position(263), flags: 65, events: b"rows" };
+
+    #[test]
+    fn each_kind_is_read_as_it_was_written() {
+        let mut draft = Draft::default();
+        draft.append(b"ro");
+        draft.append(b"ws");
+        assert_eq!(draft.write_set(Position(263), 65), STORED);
+        assert_eq!(Record::decode(STORED), Ok(READ));
+        let change = Record::SchemaChange { flags: 69, events: b"rows" };
+        assert_eq!(Record::decode(draft.schema_change(69)), Ok(change));
+        let result = Record::SchemaResult { change: Position(9), error: 1050, message: b"rows" };
+        assert_eq!(Record::decode(draft.schema_result(Position(9), 1050)), Ok(result));
+    }
+
+    #[test]
+    fn fields_that_a_later_build_adds_are_skipped() {
+        let mut later = [&STORED[..HEADER_BYTES], b"more", b"rows"].concat();
+        later[3] += 4;
+        assert_eq!(Record::decode(&later), Ok(READ));
+    }
+
+    #[test]
+    fn anything_else_is_refused() {
+        for length in 0..HEADER_BYTES {
+            assert_eq!(Record::decode(&STORED[..length]), Err(Error::Foreign));
+        }
+        let with = |index: usize, byte| {
+            let mut changed = STORED.to_vec();
+            changed[index] = byte;
+            Record::decode(&changed).err()
+        };
+        assert_eq!(with(0, 1), Some(Error::Foreign));
+        assert_eq!(with(1, 2), Some(Error::Unknown { version: 2, kind: 0 }));
+        assert_eq!(with(2, 3), Some(Error::Unknown { version: 1, kind: 3 }));
+        assert_eq!(with(3, 15), Some(Error::Foreign));
+    }
+}
