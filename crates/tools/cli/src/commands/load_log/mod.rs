@@ -3,6 +3,8 @@
 //! It starts log nodes of its own and plays their stores. One is primary, and keeps a fixed number
 //! of transactions in flight; the others read every transaction back and check every byte.
 
+mod floor;
+
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -17,6 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{interval, timeout};
 
+use self::floor::Floor;
 use super::options::parse_ports;
 use super::up;
 use crate::layout::{Folder, Plan, Process};
@@ -29,7 +32,7 @@ const WARM_UP: Duration = Duration::from_secs(1);
 /// For the first election, and for the readers to finish.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// A folder that does not exist yet, on the disk to be measured; it is removed afterwards
     #[arg(long, value_name = "D")]
@@ -65,6 +68,7 @@ struct Figures {
     p999_ms: f64,
     /// Read back and checked, on each member but the primary's.
     checked: u64,
+    floor: Floor,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -82,8 +86,14 @@ pub async fn run(args: Args) -> Result<()> {
     if args.json {
         say!("{}", serde_json::to_string(&figures)?);
     } else {
-        let Figures { rate, p50_ms, p99_ms, p999_ms, checked } = figures;
+        let Figures { rate, p50_ms, p99_ms, p999_ms, checked, floor } = figures;
         say!("{rate:.0} transactions/s, p50 {p50_ms:.3} ms, p99 {p99_ms:.3} ms, p99.9 {p999_ms:.3} ms");
+        say!(
+            "The median is {:.2} times the floor of one sync ({:.3} ms) and two round trips ({:.3} ms each).",
+            p50_ms / floor.round_ms,
+            floor.sync_ms,
+            floor.round_trip_ms
+        );
         say!("All {checked} were read back intact on each of {} followers.", args.members - 1);
     }
     Ok(())
@@ -98,7 +108,8 @@ async fn measure(folder: &Folder, args: &Args) -> Result<Figures> {
     for &member in &members[1..] {
         readers.spawn(read_back(client(member)?, args.bytes as usize, end.subscribe()));
     }
-    let (tip, latencies) = write(client(members[0])?, args).await?;
+    let floor = Floor::measure(&args.dir).context("cannot measure the floor")?;
+    let (tip, latencies) = write_on_own_thread(client(members[0])?, args.clone()).await?;
     end.send_replace(Some(tip));
     let checks = timeout(TIMEOUT, readers.join_all()).await.context("the followers did not catch up")?;
     checks.into_iter().collect::<Result<()>>()?;
@@ -109,7 +120,14 @@ async fn measure(folder: &Folder, args: &Args) -> Result<Figures> {
         p99_ms: milliseconds(0.99),
         p999_ms: milliseconds(0.999),
         checked: tip.position.0,
+        floor,
     })
+}
+
+/// The writer waits for its own sockets, as the thread of a real primary's pipeline does.
+async fn write_on_own_thread(client: Client, args: Args) -> Result<(Tip, Histogram<u64>)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tokio::task::spawn_blocking(move || runtime.block_on(write(client, &args))).await?
 }
 
 /// Returns the last transaction chosen, and the latency in microseconds of each that counts.
