@@ -10,6 +10,7 @@
 //! frame ends the connection. Nothing is resent here: that is up to the protocol above.
 
 mod authority;
+mod busy_poll;
 mod certificate;
 mod connection;
 mod credentials;
@@ -27,6 +28,7 @@ mod syn_filter;
 mod tls;
 
 pub use authority::{Authority, Certificate, CertificateOptions};
+pub use busy_poll::{BusyPoll, Polling};
 pub use certificate::{AuthorityId, CertificateInfo, CertificateStatus};
 pub use connection::{Caller, Connection};
 pub use credentials::Credentials;

@@ -1,10 +1,12 @@
 //! A database's attachment to its own log node, through which it reports its progress, stands for primary and
 //! hears about its lease and its commits.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use synod_net::{Receiver, Sender};
+use synod_net::{BusyPoll, Receiver, Sender};
 use synod_types::{Epoch, Headroom, Position, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
@@ -111,11 +113,16 @@ pub struct Attachment {
     links: Arc<Links>,
     period: Duration,
     headroom: Headroom,
+    /// The last position that the log node has said to be chosen.
+    chosen: Position,
+    busy_poll: BusyPoll,
 }
 
 pub(crate) struct Links {
     control: Sender,
     pub appends: Sender,
+    /// The last position that has been sent on `appends`.
+    pub sent: AtomicU64,
 }
 
 /// Sends reports for an [`Attachment`] from any thread, without waiting. It does nothing once the attachment
@@ -133,8 +140,16 @@ impl Client {
             _ => return Err(Error::unexpected_answer()),
         };
         let appends = self.0.endpoint.dial(Call::Append { attachment }, None).await?;
-        let links = Arc::new(Links { control: control.sender, appends: appends.sender });
-        Ok(Attachment { events: control.receiver, links, period, headroom: Headroom::UNLIMITED })
+        let links =
+            Arc::new(Links { control: control.sender, appends: appends.sender, sent: AtomicU64::new(0) });
+        Ok(Attachment {
+            events: control.receiver,
+            links,
+            period,
+            headroom: Headroom::UNLIMITED,
+            chosen: Position(0),
+            busy_poll: BusyPoll::default(),
+        })
     }
 }
 
@@ -174,9 +189,16 @@ impl Attachment {
     }
 
     /// The next event, read straight from the socket. Keep calling it. Safe to cancel.
+    ///
+    /// While rounds come back to back it [polls](BusyPoll) instead of sleeping, which helps only on a
+    /// single-threaded runtime.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
-            let message = self.events.recv().await?;
+            let message = tokio::select! {
+                biased;
+                message = self.events.recv() => message?,
+                never = self.busy_poll.window().keep_awake() => match never {},
+            };
             if let Some(event) = self.event_of(message)? {
                 return Ok(event);
             }
@@ -201,6 +223,9 @@ impl Attachment {
             }
             ToStore::Granted { epoch, tip } => Event::Granted(Lease::new(self.reporter(), epoch, tip)),
             ToStore::Chosen { epoch, through, successor_applied } => {
+                if std::mem::replace(&mut self.chosen, through) < through {
+                    self.busy_poll.note_round(Instant::now(), self.links.sent.load(Relaxed) > through.0);
+                }
                 Event::Chosen { epoch, through, successor_applied }
             }
             ToStore::TurnedAway { epoch, after, through, reason } => {

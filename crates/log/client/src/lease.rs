@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use synod_types::{Batch, Epoch, Position, Tip};
@@ -84,6 +85,7 @@ impl Lease {
             reorder.sent = reorder.sent.max(batch.through().position);
             next = reorder.take_due();
         }
+        links.sent.store(reorder.sent.0, Relaxed);
         links.appends.flush();
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::sync::mpsc;
 use std::time::Instant;
 use std::{io, thread};
 
+use synod_net::Polling;
 use synod_paxos::WriteId;
 use synod_storage::{Error, Storage};
 use synod_telemetry::Histogram;
@@ -22,6 +23,8 @@ struct Job {
     writes: Vec<(WriteId, Write)>,
     /// The chosen point once those writes are made.
     chosen: Slot,
+    /// How long to poll for the next job, instead of sleeping.
+    polling: Polling,
 }
 
 /// The way to the disk thread, which ends when this is dropped.
@@ -35,7 +38,9 @@ impl Disk {
         let (jobs, queue) = mpsc::channel::<Job>();
         let (tell, synced) = unbounded_channel();
         thread::Builder::new().name("log-disk".into()).spawn(move || {
-            while let Ok(first) = queue.recv() {
+            let mut polling = Polling::default();
+            while let Some(first) = next_job(&queue, polling) {
+                polling = first.polling;
                 // The jobs are collected first, so that a steady stream of them cannot put the sync
                 // off.
                 let jobs = std::iter::once(first).chain(queue.try_iter()).collect();
@@ -50,11 +55,22 @@ impl Disk {
     }
 
     /// Queues writes, and after them the news that the log is chosen up to `chosen`.
-    pub fn submit(&mut self, writes: Vec<(WriteId, Write)>, chosen: Slot) {
+    pub fn submit(&mut self, writes: Vec<(WriteId, Write)>, chosen: Slot, polling: Polling) {
         if !writes.is_empty() || chosen > self.chosen {
             self.chosen = chosen;
             // If the thread has ended, its error is on the way.
-            let _ = self.jobs.send(Job { writes, chosen });
+            let _ = self.jobs.send(Job { writes, chosen, polling });
+        }
+    }
+}
+
+/// Waits for a job, or gives `None` once the [`Disk`] is dropped.
+fn next_job(queue: &mpsc::Receiver<Job>, polling: Polling) -> Option<Job> {
+    loop {
+        match queue.try_recv() {
+            Ok(job) => return Some(job),
+            Err(_) if polling.goes_on() => {}
+            Err(_) => return queue.recv().ok(),
         }
     }
 }

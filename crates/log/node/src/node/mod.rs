@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use synod_client::{Status, View};
 use synod_config::Config;
-use synod_net::Credentials;
+use synod_net::{BusyPoll, Credentials};
 use synod_paxos::{Core, Output, Ticket, Time};
 use synod_types::{Epoch, Holdings, MemberId, Position, Recovered, Slot};
 use tokio::runtime::Handle;
@@ -43,6 +43,7 @@ pub struct Node {
     pub confirmed: watch::Sender<(Ticket, Position)>,
     pub view: watch::Sender<View>,
     disk: Disk,
+    busy_poll: BusyPoll,
     /// The core's outputs. The vector is kept between polls to save allocating it.
     outputs: Vec<Output>,
     /// When links, facts and metrics are next brought up to date.
@@ -62,6 +63,7 @@ impl Node {
             confirmed: watch::Sender::default(),
             view: watch::Sender::new(view_of(&core, Duration::ZERO)),
             disk,
+            busy_poll: BusyPoll::default(),
             outputs: Vec::new(),
             refresh_at: Time::ZERO,
             refreshed_through: Slot(0),

@@ -1,10 +1,10 @@
 //! Carrying out the core's outputs: writes go to the disk thread, messages to the peers, and news of
 //! chosen entries to the store and to subscribers. Nothing here waits for a disk or a socket.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use synod_paxos::{Event, Halt, Output, Time};
-use synod_types::Headroom;
+use synod_paxos::{Event, Halt, Output, Time, WriteId};
+use synod_types::{Headroom, Write};
 use tracing::{info, warn};
 
 use super::{Node, Shared, view_of};
@@ -25,9 +25,7 @@ impl Node {
                 |output| if let Output::Write { id, write } = output { Some((id, write)) } else { None },
             )
             .collect();
-        if !writes.is_empty() {
-            self.disk.submit(writes, self.core.base().slot);
-        }
+        self.submit(writes);
         for output in outputs.drain(..) {
             self.carry_out(output, now, shared)?;
         }
@@ -44,6 +42,17 @@ impl Node {
         }
         let is_stale = self.refreshed_through != self.core.base().slot;
         Ok(self.core.next_timeout(now).min(if is_stale { self.refresh_at } else { Time::MAX }))
+    }
+
+    /// Hands writes to the disk thread. Each append is a round, which overlaps another unless everything
+    /// before it is chosen.
+    fn submit(&mut self, writes: Vec<(WriteId, Write)>) {
+        let (Some((_, last)), chosen) = (writes.last(), self.core.base().slot) else { return };
+        if let Write::Append(entries) = last {
+            let overlaps = entries.last().is_some_and(|entry| entry.slot > chosen.next());
+            self.busy_poll.note_round(Instant::now(), overlaps);
+        }
+        self.disk.submit(writes, chosen, self.busy_poll.window());
     }
 
     fn carry_out(&mut self, output: Output, now: Time, shared: &Shared) -> Result<(), Halt> {
@@ -108,7 +117,7 @@ impl Node {
     fn refresh(&mut self, now: Time, shared: &Shared) {
         let (config, meters, base) = (&shared.config, &shared.meters, self.core.base());
         (self.refresh_at, self.refreshed_through) = (now + REFRESH_EVERY, base.slot);
-        self.disk.submit(Vec::new(), base.slot);
+        self.disk.submit(Vec::new(), base.slot, self.busy_poll.window());
 
         // Only chosen revocations count, because a member whose removal may yet be undone is needed in
         // elections.

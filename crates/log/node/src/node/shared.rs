@@ -73,6 +73,7 @@ impl Shared {
     pub async fn drive(self, mut synced: Synced) -> anyhow::Error {
         let mut timer = pin!(sleep_until(self.0.origin));
         loop {
+            let polling = self.0.node.borrow().busy_poll.window();
             tokio::select! {
                 biased;
                 Some(outcome) = synced.recv() => match outcome {
@@ -81,6 +82,7 @@ impl Shared {
                 },
                 () = self.0.needs_poll.notified() => {}
                 () = &mut timer => {}
+                never = polling.keep_awake() => match never {},
             }
             let next = match self.0.node.borrow_mut().poll(self.0.origin.elapsed(), &self) {
                 Ok(next) => self.0.origin + next,

@@ -1,0 +1,108 @@
+//! Polling instead of sleeping, while rounds of the log follow one another back to back.
+//!
+//! A round passes through six threads, and waking each of them costs more than the work it does. A thread
+//! that polls is spared that, but burns a core. That is worth it only when somebody is waiting out one round
+//! before starting the next, as the writers of a locked row do. So a thread polls only while rounds come
+//! quickly *and* one at a time. Under heavy load they overlap, and an idle member has none.
+
+use std::time::{Duration, Instant};
+
+/// Rounds count as back to back if they are at most this far apart, and a thread polls for this long after
+/// each. Slower rounds have little to gain, since their time goes to the disk or the network.
+const WINDOW: Duration = Duration::from_millis(1);
+
+/// The lead that back-to-back rounds must have over the others before polling starts. Commits that arrive
+/// independently of each other seldom get this far, whatever their rate.
+const THRESHOLD: u8 = 16;
+
+/// Decides when a thread should poll.
+#[derive(Debug, Default)]
+pub struct BusyPoll {
+    lead: u8,
+    last_round: Option<Instant>,
+}
+
+impl BusyPoll {
+    /// Takes note of a round, and of whether another is under way at the same time.
+    pub fn note_round(&mut self, now: Instant, overlaps: bool) {
+        let is_quick = self.last_round.replace(now).is_some_and(|last| now - last <= WINDOW);
+        self.lead = if is_quick && !overlaps {
+            (self.lead + 1).min(2 * THRESHOLD)
+        } else {
+            self.lead.saturating_sub(1)
+        };
+    }
+
+    /// How long to poll for, as things stand.
+    pub fn window(&self) -> Polling {
+        Polling { until: self.last_round.filter(|_| self.lead >= THRESHOLD).map(|last| last + WINDOW) }
+    }
+}
+
+/// A time until which to poll. The default is not to poll at all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Polling {
+    until: Option<Instant>,
+}
+
+impl Polling {
+    /// Whether to poll once more. It first lets any other thread that wants this core have it.
+    pub fn goes_on(self) -> bool {
+        let goes_on = self.until.is_some_and(|until| Instant::now() < until);
+        if goes_on {
+            std::thread::yield_now();
+        }
+        goes_on
+    }
+
+    /// Keeps a single-threaded runtime polling its sockets. It never resolves, so race it with the real wait.
+    pub async fn keep_awake(self) -> std::convert::Infallible {
+        while self.goes_on() {
+            tokio::task::yield_now().await;
+        }
+        std::future::pending().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const ROUND: Duration = Duration::from_micros(300);
+
+    /// The share of rounds after which a thread would poll, if they began with these gaps between them.
+    fn share_polled(gaps: impl Iterator<Item = Duration>) -> f64 {
+        let (mut busy, mut now, mut polled) = (BusyPoll::default(), Instant::now(), 0);
+        for gap in gaps.take(100_000) {
+            now += gap;
+            busy.note_round(now, gap < ROUND);
+            polled += u32::from(busy.window().until.is_some());
+        }
+        f64::from(polled) / 100_000.0
+    }
+
+    #[test]
+    fn a_client_that_waits_for_each_round_is_polled_for() {
+        assert!(share_polled(std::iter::repeat(2 * ROUND)) > 0.99);
+    }
+
+    #[test]
+    fn independent_commits_are_seldom_polled_for_at_any_rate() {
+        for rate in [10.0, 300.0, 1_000.0, 1_700.0, 3_000.0, 30_000.0] {
+            let mut random = StdRng::seed_from_u64(1);
+            let gap = || Duration::from_secs_f64(-random.random::<f64>().ln() / rate);
+            let share = share_polled(std::iter::repeat_with(gap));
+            assert!(share < 0.02, "{share} at {rate} a second");
+        }
+    }
+
+    #[test]
+    fn polling_ends_soon_after_the_last_round() {
+        let (mut busy, long_ago) = (BusyPoll::default(), Instant::now() - 2 * WINDOW);
+        (0..100).for_each(|_| busy.note_round(long_ago, false));
+        assert!(busy.window().until.is_some() && !busy.window().goes_on());
+    }
+}
