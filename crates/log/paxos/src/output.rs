@@ -48,6 +48,8 @@ pub enum Reason {
     Preempted,
     #[error("the local disk is old")]
     OldDisk,
+    #[error("this node stands for a new epoch")]
+    NewElection,
 }
 
 /// A change of role or membership that is worth logging. `Display` gives the line.

@@ -38,7 +38,7 @@ impl Core {
     /// Takes an election as far as it can go now. A sole voter goes through several phases in one call.
     pub(crate) fn poll_election(&mut self, now: Time) {
         if self.candidate().is_some_and(|candidate| candidate.has_timed_out(now)) {
-            self.step_down(now, Reason::Released);
+            self.step_down(now, Reason::NewElection);
             self.poll_survey(now);
         }
         self.poll_election_timer(now);
@@ -51,7 +51,7 @@ impl Core {
         if let Some((at, vacant)) = self.stands_at(now)
             && now >= at
         {
-            self.step_down(now, Reason::Released);
+            self.step_down(now, Reason::NewElection);
             self.state = State::Candidate(Candidate::probe(&self.local, now, vacant));
         }
         self.poll_phase(now, Candidate::poll_probing);
@@ -87,7 +87,7 @@ impl Core {
         // The answers to a probe may have named members that this node's own log does not.
         let granted = self.candidate().and_then(Candidate::granted);
         let mut recipients = granted.unwrap_or(&Tally::default()).recipients(self.local.log.membership());
-        self.step_down(now, Reason::Released);
+        self.step_down(now, Reason::NewElection);
         let highest = self.local.promised.max(self.election_timer.highest_seen);
         let mut epoch = highest.next_for(self.local.member());
         let mut gives_up_at = self.election_timer.back_off(now, &self.local.config);
