@@ -75,6 +75,34 @@ Three cases needed more.
 An order cannot lock out whom the cluster needs, either: the leader asks a member which certificate it uses before
 revoking older ones, and an administrator cannot revoke the one in hand.
 
+## A member that missed the removal
+
+A member that was down during a removal, and has not been deployed to, knows of it from neither its log nor its `tls/`. Two tests
+in `access/stale_member.rs` play the removed member against it.
+
+| the removed member | before | now |
+|---|---|---|
+| gives orders | Refused: that takes the administrator's certificate | The same |
+| asks for a checkpoint | Refused: a store that has not caught up sends none | The same |
+| reads rows through `verify` | **It got a snapshot** | Refused until the store has caught up. The rows can be newer than the log node's folder, and so than the removal |
+| calls as soon as the log node listens, while the others are up | **It was followed as leader** | It is refused |
+| calls while the member reaches no other | It reads the log, gets the vote, and is followed | The same |
+
+**A log node now asks before it listens.** At each start it asks the members that it knows, and those that they name, for their
+revocations, and takes those that two report, as a router does. Until then it answers only questions. That costs a handshake
+with each, or half a lease period if one is silent. With one report enough, any member could make it refuse all the others.
+
+The other options were reasoned about, not built.
+
+| option | why not |
+|---|---|
+| Serve nobody until a leader has been heard | The removed member can send the heartbeat. And the log that it protects ends before the removal, so that member was entitled to all of it |
+| Listen to nobody until a majority of the others has answered | Of three members with one dead, the second could never restart |
+| Keep the revocations in the store's folder too | `member force` can undo a removal, and there would be one more place to take it back |
+
+The last row of the first table cannot be closed. Of three members, one that hears only the removed member sees exactly what it
+would see if nobody had been removed and the third were dead, and in that case it must vote and follow.
+
 ## Expiry
 
 Certificates last a year. Expiry cuts no open connection, and validity begins in 1975, so that neither a forgotten date nor a
@@ -82,8 +110,8 @@ clock set back stops a running cluster. A clock more than a year *ahead* does ke
 
 ## What is left
 
-- A node that was cut off, or whose `tls/` is from before a revocation, does not know of it until it has caught up or is
-  deployed to. Until then a removed member can [lie to it](absurd-messages.md#what-this-is-not) as a present one can.
+- A node that is cut off, and whose `tls/` is from before a revocation, does not know of it until it has caught up or is
+  deployed to. The same goes for one that started while fewer than two members that know of it could answer. Until then a removed member can [lie to it](absurd-messages.md#what-this-is-not) as a present one can.
 - A router that starts with such a folder follows a removed member in its file until two others have answered. Two removed
   members in its file can tell it that the others were removed.
 - A removal with `--config` reaches no folder until the next `cert renew` or `member add`, and then only if two log nodes answer.

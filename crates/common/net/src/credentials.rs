@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use synod_telemetry::Metrics;
-use synod_types::{ClusterId, Identity, Revocations};
+use synod_types::{ClusterId, Identity, Revocations, Serial};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -106,6 +106,11 @@ impl Credentials {
             trust.revoked = all;
             trust.cut_invalid();
         }
+    }
+
+    /// Whether that certificate of `holder` is known to be revoked.
+    pub fn is_revoked(&self, holder: Identity, serial: Serial) -> bool {
+        self.trust.as_ref().is_some_and(|trust| serial < trust.lock().revoked.oldest_valid(holder))
     }
 
     /// Reads the files again, for all new connections. If they are unusable, nothing changes.

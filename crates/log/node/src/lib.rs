@@ -22,6 +22,7 @@ mod links;
 mod meters;
 mod node;
 mod process;
+mod revocations;
 mod serve;
 
 pub use process::{create, must_restart, revoke_vote, run};

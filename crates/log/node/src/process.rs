@@ -13,7 +13,7 @@ use synod_storage::{Opened, Options, Storage};
 use synod_telemetry::{Endpoints, Metrics};
 use synod_types::{Base, Incarnation, Recovered};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 use tokio::task::LocalSet;
 use tracing::{info, warn};
 
@@ -21,7 +21,7 @@ use crate::disk::Disk;
 use crate::history::History;
 use crate::meters::Meters;
 use crate::node::{Context as NodeContext, Shared};
-use crate::{given_up, serve};
+use crate::{given_up, revocations, serve};
 
 /// Writes a founding member's first state. The folder must be empty or missing.
 pub fn create(config: &Config) -> Result<()> {
@@ -63,7 +63,14 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let listener = Listener::bind(&credentials, &config.log.listen.to_string(), &metrics).await?;
     let http = serve_metrics(&config, metrics, &meters);
 
-    let context = NodeContext { config, credentials, history, meters, background: Handle::current() };
+    let context = NodeContext {
+        config,
+        credentials,
+        has_asked_peers: SetOnce::new(),
+        history,
+        meters,
+        background: Handle::current(),
+    };
     let (stop, stopped) = oneshot::channel();
     let (finish, mut finished) = oneshot::channel();
     thread::Builder::new()
@@ -103,6 +110,7 @@ fn run_loop(
         let (disk, synced) = Disk::start(storage, context.meters.fsync.clone())?;
         let node = Shared::new(context, recovered, disk);
         tokio::task::spawn_local(serve::accept(node.clone(), listener));
+        revocations::ask_peers(&node).await;
         let driver = tokio::task::spawn_local(node.clone().drive(synced));
         let retired = async {
             // This returns when the sender is dropped. Nothing is ever sent on the channel.

@@ -15,10 +15,9 @@ use tokio::time::timeout;
 
 use self::admin::StoreStatus;
 use self::protocol::Call;
-use crate::Engine;
 use crate::checkpoint::Donor;
 use crate::state::State;
-use crate::verify;
+use crate::{Engine, Role, verify};
 
 /// The most comparisons, and the most transfers, at once: each comparison pins a snapshot, and each transfer
 /// a thread. Further callers are disconnected.
@@ -54,7 +53,8 @@ pub(crate) async fn serve<E: Engine>(
                     Call::Checkpoint => &mut transfers,
                 };
                 if calls.len() < MAX_CALLS {
-                    calls.spawn(give_rows(connection, call, knows_revocations.subscribe(), state.clone(), donor.clone()));
+                    let knows = knows_revocations.subscribe();
+                    calls.spawn(give_rows(connection, call, credentials.identity(), knows, state.clone(), donor.clone()));
                 }
             }
             Ok(()) = views.changed() => {
@@ -75,6 +75,7 @@ pub(crate) async fn serve<E: Engine>(
 async fn give_rows<E: Engine>(
     connection: Connection,
     call: Call,
+    me: Identity,
     mut knows_revocations: watch::Receiver<bool>,
     state: Arc<State<E>>,
     donor: Arc<Donor>,
@@ -87,6 +88,10 @@ async fn give_rows<E: Engine>(
     }
     // The caller sees a broken connection too, and is the one who can do something about it.
     let _ = match (call, connection.peer) {
+        // A store that has not caught up may hold rows that are newer than the revocations it knows of.
+        (Call::Verify, peer @ Identity::Member(_)) if peer != me && state.role() == Role::Recovering => {
+            Ok(())
+        }
         (Call::Verify, _) => verify::serve(connection, state.engine()).await,
         (Call::Checkpoint, Identity::Member(recipient)) => donor.serve(connection, recipient, &state).await,
         _ => Ok(()),

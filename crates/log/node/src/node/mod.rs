@@ -13,7 +13,7 @@ use synod_net::{BusyPoll, Credentials};
 use synod_paxos::{Core, Output, Ticket, Time};
 use synod_types::{Epoch, Holdings, MemberId, Position, Recovered, Slot};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 pub use self::attached_store::AttachedStore;
 pub use self::shared::Shared;
@@ -26,6 +26,8 @@ use crate::meters::Meters;
 pub struct Context {
     pub config: Config,
     pub credentials: Credentials,
+    /// Set once the node has [asked its peers](crate::revocations) for revocations, and may deal with them.
+    pub has_asked_peers: SetOnce<()>,
     pub history: History,
     pub meters: Meters,
     /// For work that must not hold up the loop thread.

@@ -44,6 +44,16 @@ async fn serve(
     caller: Caller,
     call: Call,
 ) -> Result<(), Error> {
+    // Questions are answered at once, or nodes that start together would wait for each other's answers.
+    if call != Call::Ask {
+        node.has_asked_peers.wait().await;
+        // Its connection has been cut in that case, but its first messages may have arrived before.
+        if caller.identity != node.credentials.identity()
+            && caller.serial.is_some_and(|serial| node.credentials.is_revoked(caller.identity, serial))
+        {
+            return Ok(());
+        }
+    }
     match call {
         Call::Peer { bulk } => peer(&node, caller.into_connection(), bulk).await,
         Call::Attach => store::attach(&node, caller.into_connection()).await,

@@ -4,6 +4,7 @@ mod certificates;
 mod crowds;
 mod messages;
 mod removal;
+mod stale_member;
 
 use std::path::Path;
 

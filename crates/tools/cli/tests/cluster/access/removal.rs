@@ -8,10 +8,10 @@ use synod_types::{Epoch, MemberId};
 
 use super::*;
 
-const THREE: Identity = Identity::Member(MemberId::new(3));
+pub(super) const THREE: Identity = Identity::Member(MemberId::new(3));
 
 /// As if the folder had not been deployed since the removal, so that only the log can tell of it.
-fn withhold_revocations(cluster: &Cluster, holder: Identity) {
+pub(super) fn withhold_revocations(cluster: &Cluster, holder: Identity) {
     std::fs::remove_file(cluster.folder.tls_folder(holder).join("revocations")).unwrap();
 }
 
