@@ -41,3 +41,4 @@ file lists those changes.
 | `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | pending |
 | `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | pending |
 | the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | pending |
+| `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | pending |

@@ -44,9 +44,44 @@ members had room. That was worse than the crash that it replaced, which caused a
 full, and a primary that has to refuse hands over, but only to a member with room on both of its disks, and only if a majority's
 logs have room. So the lease does not go round in circles when all are full.
 
-**Limits.** A primary that is only slowed does not hand over; the runbook says when to. A flush, a compaction or a fetched
-checkpoint that is larger than what is left still stops its store. A paused follower that the majority comes to need is sent up to 32 MiB, which a
+**Limits.** A primary that is only slowed does not hand over; the runbook says when to. A paused follower that the majority comes to need is sent up to 32 MiB, which a
 reserve smaller than that (a disk under 256 MiB) may not hold.
+
+## Space that is already spoken for
+
+Free space says nothing of the rows in a write buffer, or of the copy that a compaction makes. The
+reserve was meant to cover them, but it is 1 GiB or an eighth of the disk, and they can be more. Four tests on a
+64 MiB file system showed what happened.
+
+| test | before | now |
+|---|---|---|
+| A replica has 10 MiB free, and a write buffer of about 15 | The flush failed, and the store exited | It stops applying, and status asks for room |
+| A replica has 24 MiB free, and gets 20 MiB of rows | The compaction filled the disk | The same as above |
+| A primary has 2 MiB of headroom, and never flushes | No write was refused in 90 s | Writes are slowed, and then refused |
+| Something else takes the last byte | The store exited | It serves nothing, and waits |
+
+In each case the store now goes on by itself when it is given room. **One number does the first three:** the engine says how much
+space is *pending*, and that counts as used wherever free space was already consulted. A checkpoint is
+checked in the same way: before each of its files, all that is left of it must fit.
+
+The other options were reasoned about, not built.
+
+| option | why not |
+|---|---|
+| A larger reserve | What a compaction needs grows with the data. No constant suits both 64 MiB and 2 TB |
+| Pause compactions when room is short | Compaction is what returns the space of a dropped table, so a full disk would stay full |
+| RocksDB's `SstFileManager`, with a limit | The Rust binding does not offer it. It would hold compactions back too |
+| After a failed flush, wait for RocksDB to resume by itself | Reads would go on, but every caller of the engine would have to retry, and it serves no other engine. Closing and reopening is the path of a crash, which the fault runs cover |
+
+**Wrong guesses.** We expected the compaction to stop the store, and its test passed on the old code. RocksDB treats that as
+a soft error, and goes on. But its own log showed that the disk had been full to the last byte, which stops a log node beside
+it, so the test now reads that log. And the first estimate took RocksDB's size of the write buffer as it came. That includes
+a filter, which is never written: an empty store with 1 GiB of memory refused every write at 2 MiB of headroom.
+
+**The price.** A store of less than 4 GiB can fill only half of its disk. While a compaction runs, its output counts twice, so a
+nearly full primary may refuse writes for that long. The 4 GiB is three compactions of eleven files, and is an estimate that no
+test reaches; a backlog in level 0 can need more. A log node or a binlog that finds no room at all still exits, and so does a
+store that starts on such a disk, or that loses its last room in the middle of a checkpoint's file.
 
 ## What else could grow
 

@@ -8,19 +8,22 @@ const STEP: i64 = 256 << 10;
 /// The free space of one file system, and the part of it that transactions may not use.
 ///
 /// The reserve is for the work that has to go on while writes are refused: saving promises,
-/// opening epochs, flushing and compacting rows, and saving outcomes so that the log can be trimmed.
+/// opening epochs, and saving outcomes so that the log can be trimmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpace {
     /// Bytes free.
     pub free: u64,
     /// Bytes to be kept free.
     pub reserve: u64,
+    /// Bytes that are still free, but that a store needs for work which it has already taken on: the next
+    /// flush and compaction. They count as used.
+    pub pending: u64,
 }
 
 impl DiskSpace {
     /// The reserve is capped at an eighth of the file system, so that one setting suits any size.
     pub fn new(total: u64, free: u64, reserve: u64) -> Self {
-        Self { free, reserve: reserve.min(total / 8) }
+        Self { free, reserve: reserve.min(total / 8), pending: 0 }
     }
 
     /// What will be left once `bytes` more have been written.
@@ -30,12 +33,13 @@ impl DiskSpace {
 
     /// Catching up goes on while writes are refused, but leaves half of the reserve to consensus.
     pub fn allows_catching_up(self) -> bool {
-        self.free >= self.reserve / 2
+        self.free >= self.pending.saturating_add(self.reserve / 2)
     }
 
-    /// What is free beyond the reserve.
+    /// What is free beyond the reserve and the pending work.
     pub fn headroom(self) -> Headroom {
-        let bytes = self.free.checked_signed_diff(self.reserve).unwrap_or(i64::MAX);
+        let kept = self.reserve.saturating_add(self.pending);
+        let bytes = (i128::from(self.free) - i128::from(kept)).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
         Headroom(bytes.saturating_sub(bytes.rem_euclid(STEP)))
     }
 }

@@ -105,7 +105,8 @@ fn the_last_few_blocks_beyond_the_reserve_are_no_room() {
 
 #[test]
 fn catching_up_may_use_half_of_the_reserve() {
-    assert_eq!([49, 50].map(|free| DiskSpace { free, reserve: 100 }.allows_catching_up()), [false, true]);
+    let allows_catching_up = |free| DiskSpace { free, reserve: 100, pending: 7 }.allows_catching_up();
+    assert_eq!([56, 57].map(allows_catching_up), [false, true]);
 }
 
 #[test]

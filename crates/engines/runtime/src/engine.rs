@@ -69,6 +69,12 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// far, but must catch up by itself when writes stop: removing a member can wait for that.
     fn flushed(&self) -> Position;
 
+    /// The disk space that the engine may yet take for what it has applied, as when it flushes and compacts.
+    /// The runtime counts that space as used when it decides whether there is room for more.
+    fn pending_bytes(&self) -> u64 {
+        0
+    }
+
     /// Resolves with the first fault that the engine has met, wherever that was, and at once if it has met
     /// one already. It is called many times.
     fn failed(&self) -> impl Future<Output = Fault>;
@@ -208,7 +214,11 @@ pub enum Fault {
     /// It holds transactions that the log does not. Its files are replaced too, but kept for the operator.
     #[error("the store has diverged from the log: {0}")]
     Diverged(String),
-    /// The disk is full or failing. The store stops.
+    /// A write found no room, and what was flushed before is intact. The engine is closed, and opened again
+    /// once the disk has room.
+    #[error("the store's disk is full: {0}")]
+    Full(String),
+    /// The disk is failing. The store stops.
     #[error("the store's disk failed: {0}")]
     Disk(String),
     /// Its files or the log are in a format that this build does not know. The store stops.

@@ -54,6 +54,12 @@ pub(crate) fn endpoints<E: Engine>(metrics: Metrics, state: &Arc<State<E>>) -> E
     show("rebuild_bytes_left", "What remains of a checkpoint being fetched", |state| {
         state.rebuild.lock().as_ref().map_or(0, |rebuild| rebuild.meter.left())
     });
+    let measured = state.clone();
+    metrics.computed(
+        "synod_store_disk_pending_bytes",
+        "Free disk space that counts as used: the next flush and compaction will take it",
+        move || measured.pressure.lock().disk.map_or(0.0, |disk| disk.pending as f64),
+    );
     let (of_primary, in_all) = (state.clone(), state.clone());
     metrics.computed(
         "synod_store_write_headroom_bytes",

@@ -105,7 +105,12 @@ mod tests {
         let file =
             |file| SegmentInfo { span: Span { after: point(file), through: point(file + 1) }, bytes: 100 };
         let retention = Retention { flushed: Position(flushed), needed: Position(needed) };
-        Policy::new(&settings, retention, (0..10).map(file).collect(), Some(DiskSpace { free, reserve: 0 }))
+        Policy::new(
+            &settings,
+            retention,
+            (0..10).map(file).collect(),
+            Some(DiskSpace { free, reserve: 0, pending: 0 }),
+        )
     }
 
     /// The last file that may go.

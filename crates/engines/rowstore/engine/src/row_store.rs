@@ -79,6 +79,10 @@ impl Engine for RowStore {
         self.0.flushed()
     }
 
+    fn pending_bytes(&self) -> u64 {
+        self.0.pending_bytes()
+    }
+
     async fn failed(&self) -> Fault {
         fault(self.0.failed().await)
     }
@@ -156,6 +160,7 @@ fn fault(error: impl Into<store::Error>) -> Fault {
     match error.into() {
         store::Error::Fault(store::Fault::Corrupt(why)) => Fault::Corrupt(why),
         store::Error::Fault(store::Fault::Diverged(why)) => Fault::Diverged(why),
+        store::Error::Fault(store::Fault::Full(why)) => Fault::Full(why),
         store::Error::Fault(store::Fault::Disk(why)) => Fault::Disk(why),
         store::Error::Fault(store::Fault::Incompatible(why)) => Fault::Incompatible(why),
         other => Fault::Disk(other.to_string()),

@@ -84,7 +84,10 @@ pub enum Fault {
     /// Its files are damaged. No damaged row was served, and a peer's checkpoint repairs it.
     #[error("the store's files are damaged: {0}")]
     Corrupt(String),
-    /// The disk is full or failing, or the folder is in use.
+    /// A flush or a compaction found no room. What was flushed before is intact.
+    #[error("the store's disk is full: {0}")]
+    Full(String),
+    /// The disk is failing, or the folder is in use.
     #[error("the store's disk failed: {0}")]
     Disk(String),
     /// It was given transactions that do not continue the ones it holds.

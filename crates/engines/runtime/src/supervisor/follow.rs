@@ -68,7 +68,7 @@ impl<E: Engine> Follower<'_, E> {
             unmeasured += batch.body().len();
             if unmeasured > MEASURE_DISK_EVERY_BYTES {
                 unmeasured = 0;
-                self.supervisor.wait_for_room().await;
+                self.supervisor.wait_for_room("applying more of the log").await;
             }
             self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
             self.engine.apply(batch).await?;

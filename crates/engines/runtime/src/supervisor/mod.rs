@@ -11,6 +11,7 @@ mod primary;
 mod rejoin;
 mod repair;
 mod report;
+mod space;
 mod watchdog;
 
 use std::sync::Arc;
@@ -130,6 +131,15 @@ impl<E: Engine> Supervisor<E> {
                     self.state.withdraw();
                     (carryover.needs_checkpoint_at, carryover.may_stand) = (Some(oldest), false);
                 }
+                Err(Interruption::Fault(Fault::Full(why))) => {
+                    tracing::warn!("the disk is full ({why}); serving nothing until it has room");
+                    self.state.withdraw();
+                    carryover.forget_engine();
+                    tokio::select! {
+                        engine = self.reopen_with_room() => self.state.replace_engine(engine?),
+                        () = self.state.stop_requested() => return Ok(()),
+                    }
+                }
                 Err(Interruption::Fault(fault)) => self.repair(&mut carryover, fault).await?,
                 Err(Interruption::Stop) => return self.stop(carryover).await,
                 Err(Interruption::Fatal(error)) => return Err(error),
@@ -214,7 +224,8 @@ impl<E: Engine> Supervisor<E> {
             credentials: &self.credentials,
             state: &self.state,
             incoming: self.files.folder().incoming(),
-            measure_disk: &|| self.measure_disk(),
+            // The rows that are being replaced take no more writes, so no room is kept for them.
+            measure_disk: &|| self.measure_disk().map(|disk| DiskSpace { pending: 0, ..disk }),
             oldest,
         };
         let donors = self.peers(carryover).into_iter().map(|(id, at)| (id, at.store)).collect();
@@ -230,25 +241,6 @@ impl<E: Engine> Supervisor<E> {
         *self.state.rebuild.lock() = None;
         self.files.remove_retired();
         Ok(())
-    }
-
-    /// Measures the store's own disk.
-    fn measure_disk(&self) -> Option<DiskSpace> {
-        let disk = self.files.folder().disk(self.config.store.disk_reserve);
-        self.state.pressure.lock().disk = disk;
-        disk
-    }
-
-    /// Waits until the disk can take more rows. Filling it would stop the store, and also a log node that
-    /// shares the disk.
-    async fn wait_for_room(&self) {
-        let has_room = || self.measure_disk().is_none_or(DiskSpace::allows_catching_up);
-        if !has_room() {
-            tracing::warn!("the disk is nearly full: waiting for room before applying more of the log");
-            while !has_room() {
-                sleep(self.config.lease).await;
-            }
-        }
     }
 
     /// Starts serving reads, unless it does already.

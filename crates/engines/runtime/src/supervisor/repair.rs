@@ -56,6 +56,17 @@ impl EngineFiles {
         .await
     }
 
+    /// Opens the files of an engine that was closed for want of room. Gives `None` if there is still none.
+    pub async fn reopen<E: Engine>(&self) -> Result<Option<E>, Error> {
+        let this = self.clone();
+        blocking(move || match E::open(&this.folder.engine(), &this.config) {
+            Ok(engine) => Ok(Some(engine)),
+            Err(Fault::Full(_)) => Ok(None),
+            Err(fault) => this.set_aside(fault).and_then(|()| this.open_now()).map(Some),
+        })
+        .await
+    }
+
     /// Opens a complete checkpoint in the place of `old`.
     pub async fn replace<E: Engine>(&self, old: E, checkpoint: PathBuf) -> Result<E, Error> {
         let this = self.clone();
@@ -103,7 +114,7 @@ impl EngineFiles {
                     kept.display()
                 );
             }
-            Fault::Disk(why) => return Err(Error::Disk(why)),
+            Fault::Full(why) | Fault::Disk(why) => return Err(Error::Disk(why)),
             Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
         }
         self.counters.damage.inc();

@@ -49,8 +49,13 @@ pub(super) fn advice(members: &[MemberReport]) -> Vec<String> {
     let fullest = disks.clone().map(|(_, _, disk)| disk.headroom()).min().filter(|_| throttling.is_some());
     for (id, process, disk) in disks {
         if disk.headroom().is_used_up() || Some(disk.headroom()) == fullest {
+            let pending = match disk.pending >> 20 {
+                0 => String::new(),
+                pending => format!(", needs {pending} MiB to finish writing its rows"),
+            };
             lines.push(format!(
-                "Member {id}'s {process} has only {} MiB of disk left, and keeps {} MiB in reserve. Make room there.",
+                "Member {id}'s {process} has only {} MiB of disk left{pending}, and keeps {} MiB in reserve. Make \
+                 room there.",
                 disk.free >> 20,
                 disk.reserve >> 20
             ));

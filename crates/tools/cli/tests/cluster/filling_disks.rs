@@ -1,6 +1,8 @@
 //! Disks that fill, on file systems that really are small. Mounting those takes root, so for any
 //! other user these tests say that they are skipped.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use synod_types::MemberId;
@@ -14,24 +16,57 @@ const RESERVE: u64 = DISK_BYTES / 8;
 /// A log takes its space a MiB at a time, so with less it could go from roomy to full in one step.
 const HEADROOM: u64 = 2 * MIB;
 const MEMO_BYTES: usize = 4096;
+const LARGE_MEMO_BYTES: usize = 32 << 10;
 
 /// A small file system in the place of one process's folder.
-struct SmallDisk(PathBuf);
+pub struct SmallDisk(PathBuf);
 
 impl SmallDisk {
+    /// Gives this thread mounts of its own, which go away even if the test is killed. False if it may not.
+    pub async fn may_mount() -> bool {
+        // SAFETY: this changes only the calling thread's view of the mounts.
+        if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
+            eprintln!("skipped: cannot mount a small disk ({})", std::io::Error::last_os_error());
+            return false;
+        }
+        run("mount", &["--make-rprivate", "/"]).await.ok();
+        true
+    }
+
+    pub async fn mount(folder: PathBuf, bytes: u64) -> Self {
+        std::fs::create_dir_all(&folder).unwrap();
+        let size = format!("size={bytes}");
+        run("mount", &["-t", "tmpfs", "-o", &size, "small", folder.to_str().unwrap()]).await.ok();
+        Self(folder)
+    }
+
+    pub async fn resize(&self, bytes: u64) {
+        run("mount", &["-o", &format!("remount,size={bytes}"), self.0.to_str().unwrap()]).await.ok();
+    }
+
     /// Takes up room, until writes may use only `bytes` more.
     fn leave(&self, bytes: u64) {
         self.leave_free(RESERVE + bytes);
     }
 
-    fn leave_free(&self, bytes: u64) {
+    pub fn leave_free(&self, bytes: u64) {
         let stats = rustix::fs::statvfs(&self.0).unwrap();
-        let spare = stats.f_bavail * stats.f_frsize - bytes;
-        std::fs::write(self.0.join("ballast"), vec![1; spare as usize]).unwrap();
+        let spare = (stats.f_bavail * stats.f_frsize).saturating_sub(bytes);
+        self.ballast().write_all(&vec![1; spare as usize]).unwrap();
     }
 
-    fn make_room(&self) {
+    /// Leaves no room at all, though the process may be writing too.
+    fn take_all_room(&self) {
+        let full = std::io::copy(&mut std::io::repeat(1), &mut self.ballast()).unwrap_err();
+        assert_eq!(full.kind(), std::io::ErrorKind::StorageFull);
+    }
+
+    pub fn make_room(&self) {
         std::fs::remove_file(self.0.join("ballast")).unwrap();
+    }
+
+    fn ballast(&self) -> File {
+        File::options().create(true).append(true).open(self.0.join("ballast")).unwrap()
     }
 }
 
@@ -43,20 +78,12 @@ impl Drop for SmallDisk {
 
 /// Three members with member 1 as the primary, and `process` on a small disk.
 async fn start(setup: Setup, process: Process) -> Option<(Cluster, SmallDisk)> {
-    // In a namespace of this thread's own, the mount goes away even if the test is killed.
-    // SAFETY: this changes only the calling thread's view of the mounts.
-    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
-        eprintln!("skipped: cannot mount a small disk ({})", std::io::Error::last_os_error());
+    if !SmallDisk::may_mount().await {
         return None;
     }
-    run("mount", &["--make-rprivate", "/"]).await.ok();
     // The lease is long enough that a busy machine does not move the primary to another disk.
     let cluster = setup.set("lease=4s").create();
-    let folder = cluster.data(process);
-    std::fs::create_dir_all(&folder).unwrap();
-    let size = format!("size={DISK_BYTES}");
-    run("mount", &["-t", "tmpfs", "-o", &size, "small", folder.to_str().unwrap()]).await.ok();
-    let disk = SmallDisk(folder);
+    let disk = SmallDisk::mount(cluster.data(process), DISK_BYTES).await;
     if let Process::Log(member) = process {
         cluster.folder.found(Path::new(BINARY), member).unwrap();
     }
@@ -224,4 +251,79 @@ async fn a_log_that_cannot_be_trimmed_stops_growing_and_writes_resume_once_the_s
     payments.wait_for_more(100).await;
     cluster.restart(store(3)).await;
     payments.finish().await.check(&cluster).await;
+}
+
+/// Waits until status asks for room on member 2's store, which must keep running.
+async fn expect_advice_to_make_room(cluster: &Cluster) {
+    let advice = eventually("status to ask for room", async || {
+        assert!(cluster.pid(store(2)).is_some(), "it ran out of room, and stopped");
+        let advice = cluster.status().await.advice.join("\n");
+        advice.contains("Member 2's store has only").then_some(advice)
+    });
+    let advice = advice.await;
+    assert!(!advice.contains("no help"), "{advice}");
+}
+
+/// Gives member 2's store more rows than it could flush or compact with `free` bytes.
+async fn outgrow(setup: Setup, free: u64, rows: u64) {
+    let Some((cluster, disk)) = start(setup, store(2)).await else { return };
+    disk.leave_free(free);
+    let payments = cluster.pay_with(4, LARGE_MEMO_BYTES).await;
+    payments.wait_for_more(rows as usize / LARGE_MEMO_BYTES).await;
+    let ledger = payments.finish().await;
+    expect_advice_to_make_room(&cluster).await;
+    cluster.wait_for_output(store(2), "waiting for room").await;
+    // RocksDB outlives a compaction that fills the disk, but a log node on the same disk would not.
+    let complaints = std::fs::read_to_string(disk.0.join("engine/LOG")).unwrap() + &cluster.output(store(2));
+    assert!(!complaints.contains("No space left"), "it let its disk fill up: {complaints}");
+
+    disk.make_room();
+    ledger.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_replica_keeps_room_for_its_next_flush() {
+    // Its write buffer is then larger than what is free.
+    outgrow(Cluster::of(3).set("store.memory=256MiB"), 10 * MIB, 18 * MIB).await;
+}
+
+#[tokio::test]
+async fn a_replica_keeps_room_for_its_next_compaction() {
+    // Four flushes fit, but not the copy that compacting them makes.
+    outgrow(Cluster::of(3), 24 * MIB, 20 * MIB).await;
+}
+
+#[tokio::test]
+async fn rows_that_are_only_in_memory_count_against_a_primarys_disk() {
+    // Nothing is flushed, and the binlog stays small, so the disk itself never looks any fuller.
+    let setup = Cluster::of(3).set("store.flush_interval=1h").set("log.segment_size=64KiB");
+    let Some((cluster, disk)) = start(setup.set("store.memory=1GiB"), store(1)).await else { return };
+    [2, 3].into_iter().for_each(|member| cluster.kill(store(member)));
+    let payments = pay_into_little_room(&cluster, &disk).await;
+    expect_slowing_and_then_refusal(&cluster, store(1)).await;
+
+    disk.make_room();
+    payments.wait_for_more(100).await;
+    payments.finish().await.check_member(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_store_whose_room_is_taken_before_a_flush_waits_and_then_goes_on_by_itself() {
+    let Some((cluster, disk)) = start(Cluster::of(3).set("store.flush_interval=200ms"), store(2)).await
+    else {
+        return;
+    };
+    let (pid, payments) = (cluster.pid(store(2)), cluster.pay().await);
+    wait_until("a flush to fail", async || {
+        disk.take_all_room();
+        cluster.output(store(2)).contains("No space left")
+    })
+    .await;
+    payments.wait_for_more(100).await;
+    expect_advice_to_make_room(&cluster).await;
+
+    disk.make_room();
+    payments.finish().await.check(&cluster).await;
+    assert_eq!(cluster.pid(store(2)), pid);
+    assert_eq!(cluster.metric(store(2), "synod_store_damage_total").await, 0.0);
 }

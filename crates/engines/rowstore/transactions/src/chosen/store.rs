@@ -148,6 +148,12 @@ impl Store {
         Position(self.shared().flushed.load(SeqCst))
     }
 
+    /// The disk space that what has been applied may yet take, when it is written, flushed and compacted.
+    pub fn pending_bytes(&self) -> u64 {
+        // A flush and a compaction each make a copy of what has not reached the engine.
+        2 * self.shared().unwritten_bytes.load(SeqCst) as u64 + self.engine().pending_bytes()
+    }
+
     /// How far it has got.
     pub fn stats(&self) -> Stats {
         let (flushed, written) = (self.flushed(), self.written());

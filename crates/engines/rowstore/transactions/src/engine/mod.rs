@@ -6,6 +6,7 @@
 
 mod gate;
 mod latency;
+mod pending;
 mod rocks;
 mod tuning;
 
@@ -98,6 +99,10 @@ pub(crate) trait StorageEngine: Send + Sync {
 
     /// Makes all updates so far durable.
     fn flush(&self) -> Result<()>;
+
+    /// The most disk space that flushing and compacting the updates so far may take, beyond what the files
+    /// take now. It was measured at the last write or flush, so asking never waits for the engine.
+    fn pending_bytes(&self) -> u64;
 
     /// Makes `dir` a copy that holds all updates so far.
     fn checkpoint(&self, dir: &Path) -> Result<()>;

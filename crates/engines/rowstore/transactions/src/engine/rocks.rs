@@ -15,6 +15,7 @@ use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteO
 use synod_types::{Position, Tip};
 
 use super::latency::ReadLatency;
+use super::pending::PendingSpace;
 use super::{
     FirstFault, Lookup, MAX_QUICK_ROW_BYTES, ReadGate, ReadView, RowVisitor, ScanLength, StorageEngine,
     Update, tuning,
@@ -40,6 +41,7 @@ pub(crate) struct Rocks {
     /// Scrubs take turns, since they use one folder.
     scrubbing: Mutex<()>,
     freezes: AtomicU64,
+    pending: PendingSpace,
 }
 
 struct Shared {
@@ -71,6 +73,7 @@ impl Rocks {
         let [newest_gate, snapshot_gate] = [largest_row; 2].map(ReadGate::new);
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
+        let pending = PendingSpace::of(&db, options);
         let open = RwLock::new(Some(OpenDb { snapshots: Mutex::default(), cached_only, db }));
         let shared = Arc::new(Shared {
             open,
@@ -79,7 +82,16 @@ impl Rocks {
             newest_gate,
             snapshot_gate,
         });
-        Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0) })
+        Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0), pending })
+    }
+
+    /// Runs a write or a flush, and then measures the space that is pending.
+    fn change(&self, work: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
+        self.shared.with(|OpenDb { db, .. }| {
+            work(db).map_err(classify)?;
+            self.pending.measure(db);
+            Ok(())
+        })
     }
 }
 
@@ -154,11 +166,15 @@ impl StorageEngine for Rocks {
         }
         let mut options = WriteOptions::default();
         options.disable_wal(true);
-        self.shared.with(|open| open.db.write_opt(batch, &options).map_err(classify))
+        self.change(|db| db.write_opt(batch, &options))
     }
 
     fn flush(&self) -> Result<()> {
-        self.shared.with(|open| open.db.flush().map_err(classify))
+        self.change(DB::flush)
+    }
+
+    fn pending_bytes(&self) -> u64 {
+        self.pending.bytes()
     }
 
     fn checkpoint(&self, dir: &Path) -> Result<()> {
@@ -354,13 +370,15 @@ fn unreadable(what: &str) -> Fault {
     Fault::Corrupt(format!("{what} cannot be read"))
 }
 
-/// Tells damage, which a peer's checkpoint repairs, from a disk fault, which needs an operator.
+/// Tells damage, which a peer's checkpoint repairs, from a full disk and from one that is failing.
 fn classify(error: rocksdb::Error) -> Fault {
     let kind = error.kind();
     let text = error.into_string();
     // RocksDB calls a missing file an I/O error, and a damaged footer or CURRENT all sorts of things.
     if kind != ErrorKind::IOError || text.contains("No such file") {
         Fault::Corrupt(text)
+    } else if text.contains("No space left") || text.contains("quota exceeded") {
+        Fault::Full(text)
     } else if text.contains("LOCK") {
         Fault::Disk(format!("another store is using the folder ({text})"))
     } else {

@@ -10,8 +10,17 @@ const WRITE_BUFFERS: usize = 4;
 /// Larger buffers only make each insert slower.
 const MAX_WRITE_BUFFER_BYTES: usize = 128 << 20;
 
+/// The share of a write buffer that its filter takes.
+const BUFFER_FILTER_RATIO: f64 = 0.02;
+
 /// One of these jobs flushes, and the rest compact.
 const BACKGROUND_JOBS: i32 = 4;
+
+const FILE_BYTES: u64 = 128 << 20;
+
+/// The room that the compactions of a large store take at once. Each merges one file with the ten or so that
+/// it overlaps in the next level. This is not a limit: a backlog in level 0 can be larger.
+pub(super) const COMPACTION_BYTES: u64 = (BACKGROUND_JOBS as u64 - 1) * 11 * FILE_BYTES;
 
 /// Compaction gets about a thirtieth of a core that commits want too. `SCHED_IDLE` would give it
 /// next to nothing, and flushes are left alone: writes soon wait for those.
@@ -27,6 +36,18 @@ fn start_compaction_threads() {
     _ = std::thread::Builder::new().spawn(start).map(|thread| thread.join());
 }
 
+fn buffer_bytes(options: &Options) -> usize {
+    (options.write_buffer_bytes() / WRITE_BUFFERS).min(MAX_WRITE_BUFFER_BYTES)
+}
+
+fn staggered_buffer_bytes(options: &Options) -> usize {
+    buffer_bytes(options) / 16 * (16 - usize::from(options.stagger % 5))
+}
+
+pub(super) fn buffer_filter_bytes(options: &Options) -> u64 {
+    (staggered_buffer_bytes(options) as f64 * BUFFER_FILTER_RATIO) as u64
+}
+
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     start_compaction_threads();
     let mut db = common(options.open_files);
@@ -34,12 +55,11 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.set_atomic_flush(true);
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
 
-    let buffer_bytes = (options.write_buffer_bytes() / WRITE_BUFFERS).min(MAX_WRITE_BUFFER_BYTES);
-    db.set_write_buffer_size(buffer_bytes / 16 * (16 - usize::from(options.stagger % 5)));
+    db.set_write_buffer_size(staggered_buffer_bytes(options));
     db.set_max_write_buffer_number(WRITE_BUFFERS as i32);
     // Every insert first asks for a key that is not there. A filter answers without a search.
     db.set_memtable_whole_key_filtering(true);
-    db.set_memtable_prefix_bloom_ratio(0.02);
+    db.set_memtable_prefix_bloom_ratio(BUFFER_FILTER_RATIO);
     // One thread writes, in key order, so each insert can start from where the last one ended.
     db.set_allow_concurrent_memtable_write(false);
 
@@ -47,8 +67,8 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.set_max_background_jobs(BACKGROUND_JOBS);
     db.set_level_zero_slowdown_writes_trigger(48);
     db.set_level_zero_stop_writes_trigger(64);
-    db.set_max_bytes_for_level_base(8 * buffer_bytes as u64);
-    db.set_target_file_size_base(128 << 20);
+    db.set_max_bytes_for_level_base(8 * buffer_bytes(options) as u64);
+    db.set_target_file_size_base(FILE_BYTES);
     // The newest files are rewritten soon, so they are not worth compressing.
     db.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
     // The log node may share the disk. Its fsync must not queue behind a whole file of dirty pages.
