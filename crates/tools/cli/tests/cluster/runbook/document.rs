@@ -27,6 +27,6 @@ impl Section {
     /// The first command within the prose that starts with `start`.
     pub fn inline(&self, start: &str) -> Vec<String> {
         let (_, rest) = self.0.split_once(&format!("`{start}")).unwrap_or_else(|| panic!("no `{start}`"));
-        vec![format!("{start}{}", rest.split('`').next().unwrap())]
+        vec![format!("{start}{}", rest.split('`').next().unwrap().replace('\n', " "))]
     }
 }

@@ -3,6 +3,8 @@
 //! The commands are read from the document, so that the two cannot drift apart.
 
 mod document;
+mod incidents;
+mod outages;
 mod site;
 
 use std::fs;
@@ -15,7 +17,7 @@ use synod_types::Position;
 
 use self::document::Section;
 use self::site::Machine::{Member, Operator, Router};
-use self::site::Site;
+use self::site::{Machine, Site};
 use crate::support::*;
 
 const CHANGING_MEMBERS: &str = "A lost machine, or growing and shrinking";
@@ -28,12 +30,18 @@ struct Scene {
 
 impl Scene {
     async fn of(members: u8) -> Self {
+        Self::prepared(members, async |_, _| {}).await
+    }
+
+    /// `prepare` is called for each new machine, before anything is installed on it.
+    async fn prepared(members: u8, mut prepare: impl AsyncFnMut(&Site, Machine)) -> Self {
         let [init, member, router, check] = Section::named("Deploying").blocks();
         let site = Site::new(members);
         site.follow(Operator, &init).await;
         let router = [&member[..3], &router].concat();
         for (machine, commands) in (1..=members).map(|id| (Member(id), &member)).chain([(Router, &router)]) {
             site.buy(machine);
+            prepare(&site, machine).await;
             site.copy_files_to(machine).await;
             site.follow(machine, commands).await;
         }
@@ -153,6 +161,7 @@ async fn renewing_revoking_and_replacing_the_authority() {
         }
     };
     follow_and_deploy([renew, revoke].concat()).await;
+    scene.site.follow(Operator, &Section::named("Certificates").inline("synod cert status")).await;
     // The authority is replaced only once every member can take part.
     scene.site.follow(Operator, &Section::named(CHANGING_MEMBERS).inline("synod member remove")).await;
     follow_and_deploy(rotate).await;
@@ -226,4 +235,6 @@ async fn laying_out_many_clusters() {
     site.follow(Operator, &[init]).await;
     let sizes = ["F/c001", "F/c002"].map(|it| Folder::new(site.path(Operator, it)).members().len());
     assert_eq!(sizes, [3, 5], "the runbook says three and five in turn");
+    site.follow(Operator, &section.inline("synod fleet export")).await;
+    assert!(!files_in(&site.path(Operator, "SHARE")).is_empty());
 }
