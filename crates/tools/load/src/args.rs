@@ -67,6 +67,11 @@ pub struct Args {
     #[arg(long, value_enum, default_value_t = Style::Oneshot)]
     pub style: Style,
 
+    /// Read each balance with `SELECT ... FOR UPDATE` before writing it. An interactive payment then
+    /// writes a balance that it has worked out from the one it read
+    #[arg(long)]
+    pub for_update: bool,
+
     /// Random letters in each payment's row; raise it to fill the log quickly
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(1..=1 << 23))]
     pub memo_bytes: u32,
@@ -111,7 +116,11 @@ pub struct Args {
 impl Args {
     /// A thread is kept well under what it can send, so that its own queue does not show as latency.
     pub(crate) fn thread_count(&self) -> u32 {
-        let round_trips = if self.style == Style::Oneshot { 1 } else { 5 };
+        let round_trips = match self.style {
+            Style::Oneshot => 1,
+            Style::Interactive if self.for_update => 7,
+            Style::Interactive => 5,
+        };
         let wanted = match self.rate {
             Rate::PerSecond(rate) => (rate * round_trips).div_ceil(15_000) as u32,
             Rate::Max => self.connections.div_ceil(64),
@@ -185,7 +194,7 @@ pub enum PaymentKind {
 pub enum Style {
     /// All its statements in one round trip
     Oneshot,
-    /// One round trip for each statement
+    /// One round trip for each statement: five for a transfer (BEGIN, two UPDATEs, INSERT, COMMIT)
     Interactive,
 }
 

@@ -26,6 +26,8 @@ pub struct LoadReport {
     pub skew: Skew,
     /// How payments were sent.
     pub style: Style,
+    /// Whether each balance was read `FOR UPDATE` before it was written.
+    pub for_update: bool,
     /// How many connections sent them.
     pub connections: u32,
     /// The seed, which gives the same payments again.
@@ -119,6 +121,7 @@ impl LoadReport {
             payment: args.payment,
             skew: args.skew,
             style: args.style,
+            for_update: args.for_update,
             connections: args.connections,
             seed: workload.seed,
             tables: workload.tables.prefix.clone(),
@@ -167,7 +170,11 @@ impl fmt::Display for LoadReport {
         let (payment, skew, style) = (spelled(self.payment), spelled(self.skew), spelled(self.style));
         let offered = self.offered.map_or("closed loop".into(), |rate| format!("{rate}/s offered"));
         let Latency { p50_ms, p99_ms, p999_ms, max_ms } = self.latency;
-        writeln!(f, "work         {payment}, {skew}, {style}, {} connections, {offered}", self.connections)?;
+        let (locking, connections) = (if self.for_update { ", for update" } else { "" }, self.connections);
+        writeln!(
+            f,
+            "work         {payment}, {skew}, {style}{locking}, {connections} connections, {offered}"
+        )?;
         writeln!(f, "rate         {:.0} payments/s over {:.1} s", self.rate, self.measured_s)?;
         writeln!(
             f,

@@ -79,6 +79,8 @@ async fn load_makes_exactly_the_payments_that_were_due() {
     let cluster = Cluster::start().await;
     for options in [
         "--skew uniform --payment transfer --style interactive",
+        "--skew zipf --payment transfer --style interactive --for-update",
+        "--skew hot --payment double-entry --for-update",
         "--skew zipf --payment double-entry --scans --large-transactions 1000",
         "--skew hot --payment double-entry --style interactive --memo-bytes 5000 --drop",
     ] {

@@ -11,7 +11,7 @@ use super::worker::{DuePayment, Worker};
 use crate::Style;
 use crate::servers::{code, within};
 use crate::tally::PaymentState;
-use crate::workload::SEPARATOR;
+use crate::workload::{BALANCE_READ, SEPARATOR};
 
 /// Waits before connecting again are drawn from this range, so that connections do not move in step.
 const REDIAL_MILLISECONDS: std::ops::Range<u64> = 5..50;
@@ -122,8 +122,13 @@ impl Payer {
         if self.worker.run.args.style == Style::Oneshot {
             return connection.query_each(&self.sql, |_| {}).await.map(drop);
         }
+        let mut balance = String::new();
         for statement in self.sql.split(|&byte| byte == SEPARATOR) {
-            connection.query_each(statement.trim_ascii_start(), |_| {}).await?;
+            let parts: Vec<_> = statement.trim_ascii_start().split(|&byte| byte == BALANCE_READ).collect();
+            let statement = parts.join(balance.as_bytes());
+            connection
+                .query_each(statement, |row| balance = row[0].as_i64().unwrap_or(0).to_string())
+                .await?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use self::random::{Picker, Random};
 pub use self::tables::{OPENING_BALANCE, Tables};
-use crate::{Args, PaymentKind, Skew};
+use crate::{Args, PaymentKind, Skew, Style};
 
 const HOT_ACCOUNT: u64 = 1;
 const MAX_AMOUNT: u64 = 100;
@@ -15,6 +15,9 @@ const MAX_FEE: u64 = 3;
 
 /// What stands between two statements of a payment. No value contains it.
 pub const SEPARATOR: u8 = b';';
+
+/// Stands in a statement for the balance that the statement before it has read. No value contains it.
+pub const BALANCE_READ: u8 = b'?';
 
 /// All that is needed to say what any payment of a run is.
 pub struct Workload {
@@ -26,6 +29,8 @@ pub struct Workload {
     pub tables: Tables,
     account_bytes: usize,
     keeps_accounts: bool,
+    for_update: bool,
+    style: Style,
     skew: Skew,
     picker: Picker,
 }
@@ -62,6 +67,8 @@ impl Workload {
             tables: Tables::new(args.keep_accounts.clone()),
             account_bytes: args.account_bytes.into(),
             keeps_accounts: args.keep_accounts.is_some(),
+            for_update: args.for_update,
+            style: args.style,
             skew: args.skew,
             picker: Picker::new(args.skew, args.accounts),
         }
@@ -95,7 +102,14 @@ impl Workload {
         write!(sql, "BEGIN")?;
         for (account, change) in payment.changes() {
             let (sign, size) = (if change < 0 { '-' } else { '+' }, change.abs());
-            write!(sql, "; UPDATE {accounts} SET balance = balance {sign} {size} WHERE id = {account}")?;
+            if self.for_update {
+                write!(sql, "; SELECT balance FROM {accounts} WHERE id = {account} FOR UPDATE")?;
+            }
+            write!(sql, "; UPDATE {accounts} SET balance = ")?;
+            // A payment that is sent in one piece cannot wait to hear what it has read.
+            let has_read = self.for_update && self.style == Style::Interactive;
+            sql.extend(if has_read { &[BALANCE_READ][..] } else { b"balance" });
+            write!(sql, " {sign} {size} WHERE id = {account}")?;
         }
         write!(sql, "; INSERT INTO {payments} (id, payer, payee, amount, memo) ")?;
         write!(sql, "VALUES ({id}, {payer}, {payee}, {amount}, '")?;
