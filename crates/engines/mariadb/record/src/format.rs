@@ -69,6 +69,9 @@ pub enum Error {
         /// Its kind.
         kind: u8,
     },
+    /// Its events cannot be decoded, though a server may well be able to apply them.
+    #[error("the transaction at position {0} has a binlog event or a column type that cannot be printed")]
+    Events(Position),
 }
 
 /// Whether `payload` claims to be a MariaDB record, of any version.

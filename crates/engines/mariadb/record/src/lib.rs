@@ -1,10 +1,13 @@
 //! The payload of each transaction in the log of a MariaDB cluster.
 //!
 //! A primary collects the server's binlog events in a [`Draft`], and a replica reads them back as a
-//! [`Record`]. Neither copies or parses the events.
+//! [`Record`]. Neither copies or parses the events. Only [`to_json`] does, for `synod tail`.
 
 #![forbid(unsafe_code)]
 
+mod binlog;
 mod format;
+mod json;
 
 pub use format::{Draft, Error, Record, is_record};
+pub use json::to_json;

@@ -99,7 +99,11 @@ async fn relay(log: &Client, printed: &mut Position, end: Position) -> Result<()
 fn print(batch: &Batch, end: Position) -> Result<()> {
     let mut out = BufWriter::new(io::stdout().lock());
     for txn in batch.txns().take_while(|txn| txn.position <= end) {
-        writeln!(out, "{}", synod_transactions::record::to_json(txn)?)?;
+        let json = match synod_mariadb_record::is_record(txn.payload) {
+            true => synod_mariadb_record::to_json(txn)?,
+            false => synod_transactions::record::to_json(txn)?,
+        };
+        writeln!(out, "{json}")?;
     }
     Ok(out.flush()?)
 }

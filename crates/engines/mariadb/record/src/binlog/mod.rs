@@ -1,0 +1,115 @@
+//! Reads the binlog events in a record, as far as `synod tail` needs them. Replicas never come here: they
+//! give the events to the server.
+//!
+//! The `mysql_common` crate reads MySQL's events, and gets some of MariaDB's wrong: see
+//! `journal/decoding-write-sets.md`. Nothing here trusts its input, so bad bytes give `None`.
+
+mod cursor;
+mod decimal;
+mod table;
+mod temporal;
+mod text;
+mod value;
+
+use serde_json::{Map, Value as Json};
+
+use self::cursor::{Cursor, bit};
+pub(crate) use self::table::Table;
+
+const HEADER_BYTES: usize = 19;
+const CHECKSUM_BYTES: usize = 4;
+
+const QUERY: u8 = 2;
+const FORMAT_DESCRIPTION: u8 = 15;
+const TABLE_MAP: u8 = 19;
+const WRITE_ROWS: u8 = 23;
+const UPDATE_ROWS: u8 = 24;
+const DELETE_ROWS: u8 = 25;
+/// Events that change nothing: a commit mark, the text of a statement whose rows follow, a checkpoint, a
+/// GTID and a list of GTIDs.
+const REMARKS: [u8; 5] = [16, 160, 161, 162, 163];
+
+/// The columns of a row that an event has, by name.
+pub(crate) type Image = Map<String, Json>;
+
+/// One thing that the events of a record do.
+pub(crate) enum Change<'a> {
+    Statement { database: &'a [u8], text: &'a [u8] },
+    Row { table: &'a Table<'a>, before: Option<Image>, after: Option<Image> },
+}
+
+/// Shows each change in `events` to `visit`, in order. Gives `None` at the first event that it cannot read.
+pub(crate) fn for_each_change(events: &[u8], mut visit: impl FnMut(Change<'_>)) -> Option<()> {
+    let (mut events, mut tables, mut trailer) = (Cursor(events), Vec::<Table<'_>>::new(), 0);
+    while !events.is_empty() {
+        let mut header = Cursor(events.take(HEADER_BYTES)?);
+        let (_time, kind, _server) = (header.take(4)?, header.byte()?, header.take(4)?);
+        let body = events.take((header.little(4)? as usize).checked_sub(HEADER_BYTES)?)?;
+        if kind == FORMAT_DESCRIPTION {
+            // It says whether the events after it end in a checksum. The log has checked them already.
+            let algorithm = *body.iter().nth_back(CHECKSUM_BYTES)?;
+            trailer = if algorithm == 0 { 0 } else { CHECKSUM_BYTES };
+            continue;
+        }
+        let body = Cursor(&body[..body.len().checked_sub(trailer)?]);
+        match kind {
+            QUERY => visit(statement(body)?),
+            TABLE_MAP => {
+                let table = Table::decode(body)?;
+                tables.retain(|other| other.id != table.id);
+                tables.push(table);
+            }
+            WRITE_ROWS | UPDATE_ROWS | DELETE_ROWS => rows(kind, body, &tables, &mut visit)?,
+            _ if REMARKS.contains(&kind) => {}
+            _ => return None,
+        }
+    }
+    Some(())
+}
+
+fn statement(mut body: Cursor<'_>) -> Option<Change<'_>> {
+    let (_thread_and_duration, database_bytes, _error) = (body.take(8)?, body.byte()?, body.take(2)?);
+    let _session_settings = body.counted(2)?;
+    let (database, _terminator) = (body.take(database_bytes.into())?, body.byte()?);
+    Some(Change::Statement { database, text: body.0 })
+}
+
+fn rows(
+    kind: u8,
+    mut body: Cursor<'_>,
+    tables: &[Table<'_>],
+    visit: &mut impl FnMut(Change<'_>),
+) -> Option<()> {
+    let (id, _flags, columns) = (body.little(6)?, body.take(2)?, body.packed()?);
+    if body.0.len() <= 1 && !tables.iter().any(|table| table.id == id) {
+        // An event without rows only marks the end of a statement.
+        return Some(());
+    }
+    let table = tables.iter().find(|table| table.id == id && table.columns.len() == columns)?;
+    let mut bitmap_if =
+        |is_there| if is_there { body.take(columns.div_ceil(8)).map(Some) } else { Some(None) };
+    let (in_before, in_after) = (bitmap_if(kind != WRITE_ROWS)?, bitmap_if(kind != DELETE_ROWS)?);
+    loop {
+        let left = body.0.len();
+        let mut image_of = |present| match present {
+            Some(present) => image(table, present, &mut body).map(Some),
+            None => Some(None),
+        };
+        let (before, after) = (image_of(in_before)?, image_of(in_after)?);
+        visit(Change::Row { table, before, after });
+        // A row of nothing but defaults takes no bytes, and is alone in its event.
+        if body.is_empty() || body.0.len() == left {
+            return body.is_empty().then_some(());
+        }
+    }
+}
+
+fn image(table: &Table<'_>, present: &[u8], body: &mut Cursor<'_>) -> Option<Image> {
+    let columns = table.columns.iter().enumerate().filter(|(index, _)| bit(present, *index));
+    let nulls = body.take(columns.clone().count().div_ceil(8))?;
+    let values = columns.enumerate().map(|(index, (_, column))| {
+        let value = if bit(nulls, index) { Json::Null } else { value::decode(column, body)? };
+        Some((column.name.clone(), value))
+    });
+    values.collect()
+}
