@@ -94,6 +94,7 @@ impl Cluster {
                 _ = synod_transactions::record::to_json(Txn {
                     id: TxnId::default(),
                     position: Position(1),
+                    time: synod_types::Timestamp(0),
                     payload: bytes,
                 });
             }

@@ -2,12 +2,19 @@
 //!
 //! A [`Batch`] is valid by construction. Decoding one walks its transactions and works out the
 //! running checksum again, so the chain is checked at every hop and at every read from disk.
+//!
+//! ```text
+//! body = (number time length payload)*
+//! ```
+//!
+//! The first three are varints. A transaction's number and time are given as differences from those of the
+//! one before, so they take about a byte each, and no encoding can make the time go backward.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Checksum, Epoch, Position, TxnId};
+use crate::{Checksum, Epoch, Position, Timestamp, TxnId};
 
 /// The largest transaction: room for 64 MiB of rows, each with a before and an after image.
 pub const MAX_TXN_BYTES: usize = 144 << 20;
@@ -15,9 +22,12 @@ pub const MAX_TXN_BYTES: usize = 144 << 20;
 /// The largest batch body: one transaction of the largest size, and 4 MiB of others.
 pub const MAX_BATCH_BYTES: usize = MAX_TXN_BYTES + (4 << 20);
 
-/// The size of the header before each payload: the transaction's number (8 bytes) and the payload's length
-/// (4).
-const TXN_HEADER_BYTES: usize = 12;
+/// The most that comes before a payload.
+const MAX_TXN_HEADER_BYTES: usize = 25;
+
+/// A new batch starts with room for as much as the last one held, up to this, so that it seldom has to grow
+/// under an engine's commit lock.
+const MAX_RESERVED_BYTES: usize = 32 << 10;
 
 /// Where a chain of transactions ends. The default is the empty chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,19 +36,27 @@ pub struct Tip {
     pub position: Position,
     /// The last transaction's ID.
     pub id: TxnId,
-    /// A running checksum of the ID and payload of every transaction so far. It does not depend on how they
-    /// were batched.
+    /// The last transaction's commit time.
+    pub time: Timestamp,
+    /// A running checksum of the ID, time and payload of every transaction so far. It does not depend on how
+    /// they were batched.
     pub checksum: Checksum,
 }
 
 impl Tip {
     /// The tip after one more transaction.
-    pub fn then(self, id: TxnId, payload: &[u8]) -> Self {
-        let mut name = [0; 16];
+    pub fn then(self, id: TxnId, time: Timestamp, payload: &[u8]) -> Self {
+        let mut name = [0; 24];
         name[..8].copy_from_slice(&id.epoch.0.to_le_bytes());
-        name[8..].copy_from_slice(&id.number.to_le_bytes());
+        name[8..16].copy_from_slice(&id.number.to_le_bytes());
+        name[16..].copy_from_slice(&time.0.to_le_bytes());
         let seed = xxh3_64_with_seed(&name, self.checksum.0);
-        Self { position: self.position.next(), id, checksum: Checksum(xxh3_64_with_seed(payload, seed)) }
+        Self {
+            position: self.position.next(),
+            id,
+            time,
+            checksum: Checksum(xxh3_64_with_seed(payload, seed)),
+        }
     }
 }
 
@@ -49,6 +67,8 @@ pub struct Txn<'a> {
     pub id: TxnId,
     /// Its place in the log.
     pub position: Position,
+    /// When the primary sequenced it. This is never earlier than the time of the transaction before.
+    pub time: Timestamp,
     /// The database's change record. The log never looks inside.
     pub payload: &'a [u8],
 }
@@ -90,12 +110,7 @@ impl Batch {
 
     /// The transactions, in log order.
     pub fn txns(&self) -> impl Iterator<Item = Txn<'_>> {
-        let (mut rest, mut position) = (&self.body[..], self.after.position);
-        std::iter::from_fn(move || {
-            let (number, payload) = take_txn(&mut rest)?;
-            position = position.next();
-            Some(Txn { id: TxnId { epoch: self.epoch(), number }, position, payload })
-        })
+        Txns::new(self.epoch(), self.after, &self.body)
     }
 
     /// The transactions up to and including `position`, and those after it.
@@ -106,11 +121,9 @@ impl Batch {
         if position >= self.through.position {
             return (Some(self.clone()), None);
         }
-        let (mut middle, mut offset) = (self.after, 0);
-        for txn in self.txns().take_while(|txn| txn.position <= position) {
-            middle = middle.then(txn.id, txn.payload);
-            offset += TXN_HEADER_BYTES + txn.payload.len();
-        }
+        let mut txns = Txns::new(self.epoch(), self.after, &self.body);
+        let middle = chain(self.after, txns.by_ref().take(position.since(self.after.position) as usize));
+        let offset = self.body.len() - txns.rest.len();
         (
             Some(Batch { after: self.after, through: middle, body: self.body.slice(..offset) }),
             Some(Batch { after: middle, through: self.through, body: self.body.slice(offset..) }),
@@ -118,13 +131,41 @@ impl Batch {
     }
 }
 
-fn take_txn<'a>(rest: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
-    let (number, tail) = rest.split_first_chunk()?;
-    let (length, tail) = tail.split_first_chunk()?;
-    let (payload, tail) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    *rest = tail;
-    Some((u64::from_le_bytes(*number), payload))
+fn chain<'a>(after: Tip, txns: impl Iterator<Item = Txn<'a>>) -> Tip {
+    txns.fold(after, |tip, txn| tip.then(txn.id, txn.time, txn.payload))
 }
+
+/// Reads a body. If that is malformed, it stops before `rest` is empty.
+struct Txns<'a> {
+    last: Txn<'a>,
+    rest: &'a [u8],
+}
+
+impl<'a> Txns<'a> {
+    fn new(epoch: Epoch, Tip { position, id, time, .. }: Tip, body: &'a [u8]) -> Self {
+        Self { last: Txn { id: TxnId { epoch, ..id }, position, time, payload: &[] }, rest: body }
+    }
+}
+
+impl<'a> Iterator for Txns<'a> {
+    type Item = Txn<'a>;
+
+    fn next(&mut self) -> Option<Txn<'a>> {
+        let ((step, elapsed, payload), rest) = postcard::take_from_bytes::<Framed<'_>>(self.rest).ok()?;
+        let Txn { id, position, time, .. } = self.last;
+        self.last = Txn {
+            id: TxnId { number: id.number.wrapping_add_signed(step), ..id },
+            position: position.next(),
+            time: Timestamp(time.0.checked_add(elapsed)?),
+            payload,
+        };
+        self.rest = rest;
+        Some(self.last)
+    }
+}
+
+/// A transaction in a body: the step from the last number, the time since the last, and the payload.
+type Framed<'a> = (i64, u64, &'a [u8]);
 
 /// Why bytes that claim to be a batch are not one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -154,10 +195,10 @@ impl TryFrom<Unchecked> for Batch {
         if body.is_empty() || body.len() > MAX_BATCH_BYTES {
             return Err(MalformedBatch::Size);
         }
-        let (mut rest, mut tip) = (&body[..], after);
-        while !rest.is_empty() {
-            let (number, payload) = take_txn(&mut rest).ok_or(MalformedBatch::Truncated)?;
-            tip = tip.then(TxnId { epoch: through.id.epoch, number }, payload);
+        let mut txns = Txns::new(through.id.epoch, after, &body);
+        let tip = chain(after, txns.by_ref());
+        if !txns.rest.is_empty() {
+            return Err(MalformedBatch::Truncated);
         }
         if tip != through || tip.position.0 == u64::MAX {
             return Err(MalformedBatch::Chain);
@@ -172,13 +213,20 @@ pub struct BatchBuilder {
     epoch: Epoch,
     after: Tip,
     tip: Tip,
+    time: Timestamp,
     body: Vec<u8>,
 }
 
 impl BatchBuilder {
     /// Starts a chain of `epoch`'s transactions that follows `after`.
     pub fn new(epoch: Epoch, after: Tip) -> Self {
-        Self { epoch, after, tip: after, body: Vec::new() }
+        Self { epoch, after, tip: after, time: after.time, body: Vec::new() }
+    }
+
+    /// Sets the commit time of the transactions that are pushed from now on. While `now` is behind a time
+    /// that is in the chain already, as it may be after a failover, they get that time instead.
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.time = now.max(self.tip.time);
     }
 
     /// Adds transaction `epoch-number` and returns the new tip.
@@ -187,11 +235,13 @@ impl BatchBuilder {
     /// If the batch would pass [`MAX_BATCH_BYTES`]. Callers refuse payloads over
     /// [`MAX_TXN_BYTES`] and [`take`](Self::take) a batch well before it holds 4 MiB.
     pub fn push(&mut self, number: u64, payload: &[u8]) -> Tip {
-        assert!(self.body.len() + TXN_HEADER_BYTES + payload.len() <= MAX_BATCH_BYTES, "batch too large");
-        self.body.extend_from_slice(&number.to_le_bytes());
-        self.body.extend_from_slice(&(payload.len() as u32).to_le_bytes());
+        assert!(self.body.len() + MAX_TXN_HEADER_BYTES + payload.len() <= MAX_BATCH_BYTES, "batch too large");
+        let step = number.wrapping_sub(self.tip.id.number) as i64;
+        let mut header = [0; MAX_TXN_HEADER_BYTES];
+        let header = postcard::to_slice(&(step, self.time.0 - self.tip.time.0, payload.len()), &mut header);
+        self.body.extend_from_slice(header.expect("a header has room for its numbers"));
         self.body.extend_from_slice(payload);
-        self.tip = self.tip.then(TxnId { epoch: self.epoch, number }, payload);
+        self.tip = self.tip.then(TxnId { epoch: self.epoch, number }, self.time, payload);
         self.tip
     }
 
@@ -207,10 +257,11 @@ impl BatchBuilder {
 
     /// Closes the current batch, if it holds anything. The next one follows it.
     pub fn take(&mut self) -> Option<Batch> {
+        let room = self.body.len().min(MAX_RESERVED_BYTES);
         (!self.body.is_empty()).then(|| Batch {
             after: std::mem::replace(&mut self.after, self.tip),
             through: self.tip,
-            body: std::mem::take(&mut self.body).into(),
+            body: std::mem::replace(&mut self.body, Vec::with_capacity(room)).into(),
         })
     }
 }
@@ -222,7 +273,8 @@ mod tests {
     fn batch_of(payloads: &[&str]) -> Batch {
         let mut builder = BatchBuilder::new(Epoch(11), Tip::default());
         for (number, payload) in (1..).zip(payloads) {
-            builder.push(number, payload.as_bytes());
+            builder.set_time(Timestamp(1000 * number));
+            builder.push(number ^ 1, payload.as_bytes());
         }
         builder.take().unwrap()
     }
@@ -234,6 +286,17 @@ mod tests {
         assert_eq!(head, batch_of(&["a", ""]));
         assert_eq!((tail.after(), tail.through()), (head.through(), whole.through()));
         assert!(head.txns().chain(tail.txns()).eq(whole.txns()));
+    }
+
+    #[test]
+    fn time_stands_still_while_a_new_primary_has_a_slower_clock() {
+        let mut builder = BatchBuilder::new(Epoch(22), batch_of(&["a", "b"]).through());
+        for (number, now) in (1..).zip([1500, 2500, 2400, 2600]) {
+            builder.set_time(Timestamp(now));
+            builder.push(number, b"");
+        }
+        let times: Vec<_> = builder.take().unwrap().txns().map(|txn| txn.time.0).collect();
+        assert_eq!(times, [2000, 2500, 2500, 2600]);
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod outcome;
 pub mod planted;
 mod space;
 mod state;
+mod timestamp;
 
 pub use access::{Identity, Revocations, Serial};
 pub use base::{Base, Closing, EpochStart};
@@ -34,3 +35,4 @@ pub use membership::{Addresses, Member, Membership};
 pub use outcome::{Outcome, TurnedAway};
 pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};
+pub use timestamp::Timestamp;

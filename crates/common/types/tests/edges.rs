@@ -52,13 +52,13 @@ fn a_forced_epoch_lies_above_an_earlier_one_though_the_clock_has_gone_back() {
 fn a_batch_is_never_empty_and_may_be_as_large_as_the_limit_and_no_larger() {
     let decodes = |payload_bytes: usize| {
         let payload = vec![0; payload_bytes];
-        let body = [&0_u64.to_le_bytes()[..], &(payload_bytes as u32).to_le_bytes(), &payload].concat();
-        let through = Tip::default().then(TxnId::default(), &payload);
+        let body = [&postcard::to_stdvec(&(0, 0, payload_bytes)).unwrap()[..], &payload].concat();
+        let through = Tip::default().then(TxnId::default(), Timestamp(0), &payload);
         let encoded = postcard::to_stdvec(&(Tip::default(), through, bytes::Bytes::from(body))).unwrap();
         postcard::from_bytes::<Batch>(&encoded).is_ok()
     };
     assert_eq!(MAX_BATCH_BYTES, 148 << 20, "peers of another build must take the same batches");
-    assert!(decodes(MAX_BATCH_BYTES - 12) && !decodes(MAX_BATCH_BYTES - 11));
+    assert!(decodes(MAX_BATCH_BYTES - 6) && !decodes(MAX_BATCH_BYTES - 5));
     let empty = postcard::to_stdvec(&(Tip::default(), Tip::default(), bytes::Bytes::new())).unwrap();
     assert!(postcard::from_bytes::<Batch>(&empty).is_err());
 }

@@ -110,8 +110,9 @@ pub trait Engine: Clone + Send + Sync + 'static {
 /// One term as primary, which lasts for one epoch.
 ///
 /// Sessions push their transactions on a [`BatchBuilder`](synod_types::BatchBuilder) under the engine's
-/// commit lock, and wait. The runtime takes the batches and says what became of them. If the term is
-/// dropped without being [settled](Self::settle), those still waiting must be told "unknown".
+/// commit lock, each after [setting the time](synod_types::BatchBuilder::set_time), and wait. The runtime
+/// takes the batches and says what became of them. If the term is dropped without being
+/// [settled](Self::settle), those still waiting must be told "unknown".
 pub trait Term: Send + Sync + 'static {
     /// The last position given to a transaction. It must take the commit lock: it is called before each
     /// renewal, so that an engine that is stuck loses the lease.

@@ -23,7 +23,7 @@ use synod_types::{ClusterId, DiskSpace};
 
 use crate::Error;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// The folder, which no other process can take while this lives.
 pub(crate) struct Folder {

@@ -226,7 +226,7 @@ impl Oracle {
                     let is_unannounced =
                         |it: &ForcedRecovery| txn.id.epoch <= it.after && !it.in_doubt.contains(&txn.id);
                     ensure!(!self.forced.iter().any(is_unannounced), "force commits {} unannounced", txn.id);
-                    tip = tip.then(txn.id, txn.payload);
+                    tip = tip.then(txn.id, txn.time, txn.payload);
                 }
                 ensure!(
                     batch.after() == self.base.tip && batch.through() == tip,

@@ -17,7 +17,7 @@ const ROLLBACK_TO: &[u8] = b"ROLLBACK TO ";
 /// The images hold only what the server logged: `before` has the primary key, and `after` the columns that
 /// were given a value.
 pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
-    let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "changes": [] });
+    let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "time": txn.time.to_string(), "changes": [] });
     let events = match Record::decode(txn.payload)? {
         Record::WriteSet { events, .. } | Record::SchemaChange { events, .. } => events,
         Record::SchemaResult { change, error, message } => {

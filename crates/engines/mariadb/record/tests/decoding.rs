@@ -2,13 +2,13 @@
 
 use serde_json::{Value, json};
 use synod_mariadb_record::{Draft, Error, to_json};
-use synod_types::{Position, Txn, TxnId};
+use synod_types::{Position, Timestamp, Txn, TxnId};
 
 /// A binlog file is four magic bytes, and then events.
 const EVENTS: &[u8] = include_bytes!("every_type.binlog").split_at(4).1;
 
 fn describe(payload: &[u8]) -> Result<Value, Error> {
-    to_json(Txn { id: TxnId::default(), position: Position(7), payload })
+    to_json(Txn { id: TxnId::default(), position: Position(7), time: Timestamp(0), payload })
 }
 
 fn write_set(events: &[u8]) -> Result<Value, Error> {

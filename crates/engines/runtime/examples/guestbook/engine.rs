@@ -14,7 +14,7 @@ use synod_config::Config;
 use synod_runtime::{
     Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList, Term,
 };
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip, TxnId};
+use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip, TxnId};
 use tokio::sync::{Notify, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -132,6 +132,7 @@ impl Sequencer {
     pub fn push(&mut self, line: &str) -> Option<Tip> {
         let has_room = !self.is_full && self.batches.bytes() + line.len() <= MAX_QUEUED_BYTES;
         let number = self.batches.tip().position.next().0;
+        self.batches.set_time(Timestamp::now());
         (has_room && !self.is_deposed).then(|| self.batches.push(number, line.as_bytes()))
     }
 }

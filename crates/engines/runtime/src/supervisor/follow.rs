@@ -215,7 +215,7 @@ pub(super) async fn check_not_given_up<E: Engine>(
 async fn first_tip(subscription: &mut Subscription) -> Result<Tip, synod_client::Error> {
     let batch = subscription.next().await?;
     let first = batch.txns().next().expect("no batch is empty");
-    Ok(batch.after().then(first.id, first.payload))
+    Ok(batch.after().then(first.id, first.time, first.payload))
 }
 
 fn expect_same(rows: Tip, log: Tip) -> Result<(), Interruption> {

@@ -1,7 +1,8 @@
 //! A folder stored byte for byte. If it no longer reads, a format has changed and needs a new version.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use synod_segments::{Folder, SimDisk};
 use synod_storage::{Lookup, Reincarnation};
@@ -9,10 +10,33 @@ use synod_types::*;
 
 use crate::support::*;
 
+fn fixture() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixture")
+}
+
+#[test]
+#[ignore = "it replaces the fixture, which is right only when a version has been raised"]
+fn write_the_fixture() {
+    let chain = Chain::through(16);
+    let disk = chain.on_disk(14);
+    let outcomes = open(&disk).storage.history().open_outcomes().unwrap();
+    for entry in chain.between(1, 14) {
+        outcomes.record(&entry);
+        outcomes.save(Duration::from_secs(entry.slot.0 * 600), Duration::from_secs(24 * 3600)).unwrap();
+    }
+    fs::remove_dir_all(fixture()).unwrap();
+    fs::create_dir(fixture()).unwrap();
+    for (name, size) in disk.files() {
+        let mut bytes = vec![0; size as usize];
+        disk.open(&name).unwrap().unwrap().read_at(&mut bytes, 0).unwrap();
+        fs::write(fixture().join(name), bytes).unwrap();
+    }
+}
+
 #[test]
 fn a_stored_folder_is_still_read() {
     let disk = SimDisk::new(0);
-    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixture")).unwrap() {
+    for file in fs::read_dir(fixture()).unwrap() {
         let file = file.unwrap();
         let copy = disk.create(file.file_name().to_str().unwrap()).unwrap();
         copy.write_at(&fs::read(file.path()).unwrap(), 0).unwrap();

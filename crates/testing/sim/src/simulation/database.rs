@@ -59,7 +59,7 @@ impl Database {
         while term.tips.len() < term.acknowledged + MAX_UNACKNOWLEDGED && random.random_bool(0.7) {
             // IDs need not be in log order.
             let id = TxnId { epoch: term.epoch, number: (term.tips.len() as u64 + 2) ^ 1 };
-            term.tips.push(term.tips.last().unwrap_or(&term.began).then(id, &payload(id)));
+            term.tips.push(term.tips.last().unwrap_or(&term.began).then(id, term.began.time, &payload(id)));
         }
         let from = if random.random_bool(0.5) { sent } else { term.acknowledged.saturating_sub(2) };
         let middle = random.random_range(from..=term.tips.len());

@@ -195,9 +195,13 @@ async fn tail_follows_through_a_failover_without_gap_or_repeat() {
     tail.args(["tail", "--follow", "--dir"]).arg(cluster.folder.path());
     let mut tail = tail.stdout(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
+    let mut time = String::from("2025");
     let mut expect = async |position: usize| {
         let line = tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
-        assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["position"], position);
+        let line: Value = serde_json::from_str(&line).unwrap();
+        assert_eq!(line["position"], position);
+        let earlier = std::mem::replace(&mut time, line["time"].as_str().unwrap().to_owned());
+        assert!(earlier <= time, "{time} follows {earlier}");
     };
     expect(1).await;
 

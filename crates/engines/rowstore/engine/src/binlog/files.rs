@@ -11,7 +11,7 @@ use synod_telemetry::Counter;
 use synod_types::{Batch, Epoch, Position};
 
 /// The first byte of every record.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// How many files are kept even if everything in them is chosen: the tail, and the last full one.
 const KEEP_FILES: usize = 2;

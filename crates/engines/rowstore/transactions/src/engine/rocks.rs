@@ -24,7 +24,7 @@ use crate::data::{Version, varint};
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
 /// The version of what is stored under each key. It is the first byte of the stored tip.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const TIP_KEY: &[u8] = b"\0tip";
 const CATALOG_KEY: &[u8] = b"\0catalog";
 const LARGEST_ROW_KEY: &[u8] = b"\0largest-row";

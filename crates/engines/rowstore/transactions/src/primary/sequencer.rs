@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Tip};
+use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip};
 
 use super::ids::IdAllocator;
 use super::throttle::Throttle;
@@ -61,6 +61,7 @@ impl Sequencer {
         if self.open.bytes() >= FULL_BATCH_BYTES {
             self.close_batch();
         }
+        self.open.set_time(Timestamp::now());
         self.open.push(number, payload)
     }
 

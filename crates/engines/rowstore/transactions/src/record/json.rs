@@ -7,10 +7,10 @@ use super::{Change, ChangeRecord, malformed};
 use crate::data::{TableMap, varint};
 use crate::{Column, Key, Result, Row, SchemaChange, Value};
 
-/// Describes one transaction of the log: its `position`, its `id`, and either its row `changes`
+/// Describes one transaction of the log: its `position`, its `id`, its `time`, and either its row `changes`
 /// (each with `op`, `table`, `key`, `before` and `after`) or its `schema` change.
 pub fn to_json(txn: Txn<'_>) -> Result<Json> {
-    let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "changes": [] });
+    let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "time": txn.time.to_string(), "changes": [] });
     match ChangeRecord::decode(txn.payload)? {
         ChangeRecord::Schema(change) => json["schema"] = schema_change(&change),
         ChangeRecord::Rows { table_maps, changes } => {

@@ -3,7 +3,7 @@
 use serde_json::json;
 use synod_transactions::record::to_json;
 use synod_transactions::*;
-use synod_types::{Position, Txn, TxnId};
+use synod_types::{Position, Timestamp, Txn, TxnId};
 
 use crate::bank::*;
 
@@ -14,7 +14,7 @@ const FORMAT_1: &[u8] = b"\x01\x00\x1e\x1d\x02\x04bank\x08accounts\x02\x02id\x07
     \x04\x81\x02\x81\x03\x00\x02\x19\x01";
 
 fn decode(payload: &[u8]) -> Result<serde_json::Value> {
-    to_json(Txn { id: TxnId::default(), position: Position(4), payload })
+    to_json(Txn { id: TxnId::default(), position: Position(4), time: Timestamp(5), payload })
 }
 
 #[tokio::test]
@@ -40,7 +40,10 @@ async fn a_record_is_read_without_a_store() {
         change("delete", 2, Some(20), None),
         change("insert", 3, None, Some(0)),
     ];
-    assert_eq!(decode(FORMAT_1).unwrap(), json!({ "position": 4, "id": "0-0", "changes": changes }));
+    assert_eq!(
+        decode(FORMAT_1).unwrap(),
+        json!({ "position": 4, "id": "0-0", "time": "1970-01-01T00:00:00.000005Z", "changes": changes })
+    );
 
     let create = to_json(Bank::open().await.log[0].txns().nth(1).unwrap()).unwrap();
     assert_eq!((&create["schema"]["op"], &create["schema"]["key"]), (&json!("create table"), &json!(["id"])));
