@@ -49,6 +49,10 @@ impl Charge {
         Self { session: None, bytes, counted: 0 }
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Counts `bytes` more, if the budget has room.
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         self.resize(self.bytes + bytes)

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::{Control, Interrupt, Limits, ProcessListRow};
 use crate::Login;
 use crate::error::{Error, Result};
+use crate::plan::PlanCache;
 
 /// How often the watchdog looks, and so how late it may be.
 const WATCH_EVERY: Duration = Duration::from_millis(200);
@@ -26,6 +27,7 @@ pub struct Sessions(Arc<Registry>);
 
 struct Registry {
     shared: Arc<SharedLimits>,
+    plans: PlanCache,
     /// The open sessions, in order of arrival.
     open: Mutex<BTreeMap<u64, Arc<Control>>>,
     arrivals: AtomicU64,
@@ -88,7 +90,7 @@ impl Sessions {
             measured.drawn_bytes.load(Relaxed) as f64
         });
         let (open, arrivals, arrived) = Default::default();
-        Self(Arc::new(Registry { shared, open, arrivals, arrived }))
+        Self(Arc::new(Registry { shared, plans: PlanCache::new(metrics), open, arrivals, arrived }))
     }
 
     /// Interrupts the sessions that are overdue or have lost their clients. Never returns.
@@ -101,6 +103,10 @@ impl Sessions {
             let now = Instant::now();
             self.0.open.lock().values().for_each(|session| session.interrupt_if_overdue(now));
         }
+    }
+
+    pub(crate) fn plans(&self) -> &PlanCache {
+        &self.0.plans
     }
 
     pub(crate) fn register(&self, login: Login) -> Registration {

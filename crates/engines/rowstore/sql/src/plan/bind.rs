@@ -4,14 +4,18 @@ use std::borrow::Cow;
 
 use synod_transactions::Table;
 
-use super::expr::order_of_like;
+use super::expr::{Written, order_of_like};
 use super::types::{Class, Typed};
-use super::{Context, Expr, NAME_COMPARISON, same_column};
+use super::{Binding, Context, Expr, NAME_COMPARISON, same_column};
 use crate::error::{Error, Result};
 use crate::limits::work;
 use crate::syntax::ast::{self, Aggregate, ColumnName, ExprKind, Function, Listed, TableName, Unary};
 use crate::value::{Number, Strictness};
 use crate::{ColumnType, Value};
+
+/// The most parameters in an `IN` list of a plan for any values. They are compared one by one, whereas
+/// constants are sorted and searched.
+const MAX_UNSORTED: usize = 16;
 
 /// A value that a statement works out once, and that its expressions then refer to by index.
 #[derive(Debug)]
@@ -35,6 +39,8 @@ pub struct Binder<'c, 'q> {
     /// How many of a row's leading columns the statement needs.
     pub width: usize,
     pub registers: Vec<Register<'q>>,
+    /// The number that follows the last parameter bound.
+    next_parameter: usize,
 }
 
 impl<'c, 'q> Binder<'c, 'q> {
@@ -48,6 +54,7 @@ impl<'c, 'q> Binder<'c, 'q> {
             saw_plain_column: false,
             width: 0,
             registers,
+            next_parameter: 0,
         }
     }
 
@@ -59,9 +66,10 @@ impl<'c, 'q> Binder<'c, 'q> {
                 expr: Expr::Constant(Value::Bytes(Cow::Borrowed(bytes))),
                 kind: ColumnType::VarBinary(bytes.len() as u32),
             }),
-            ExprKind::Parameter(index) => Ok(Typed::constant(
-                self.context.parameters.map_or(Value::Null, |given| given[*index].borrowed()),
-            )),
+            ExprKind::Parameter(index) => Ok(self.parameter(*index)),
+            ExprKind::Variable { .. } if matches!(self.context.parameters, Binding::TypesOf(_)) => {
+                Err(needs_values())
+            }
             ExprKind::Variable { name, global } => {
                 let value = self.context.variables.variable(name, *global)?;
                 work::allocate(value.string_bytes()).map(|()| Typed::constant(value))
@@ -72,8 +80,9 @@ impl<'c, 'q> Binder<'c, 'q> {
             ExprKind::Arithmetic(operator, pair) => {
                 let (left, right) = (self.bind(&pair[0])?, self.bind(&pair[1])?);
                 let kind = ColumnType::arithmetic(*operator, left.kind, right.kind)?;
+                let written = Written { text: expr.text, next_parameter: self.next_parameter };
                 Ok(Typed {
-                    expr: Expr::Arithmetic(*operator, Box::new([left.expr, right.expr]), expr.text),
+                    expr: Expr::Arithmetic(*operator, Box::new([left.expr, right.expr]), written),
                     kind,
                 })
             }
@@ -87,6 +96,17 @@ impl<'c, 'q> Binder<'c, 'q> {
             }
             ExprKind::Call(function, arguments) => self.call(*function, arguments.first()),
             ExprKind::Aggregate(aggregate, argument) => self.aggregate(*aggregate, argument.as_deref()),
+        }
+    }
+
+    fn parameter(&mut self, index: usize) -> Typed<'q> {
+        self.next_parameter = index + 1;
+        match self.context.parameters {
+            Binding::Unknown => Typed::constant(Value::Null),
+            Binding::Values(values) => Typed::constant(values[index].borrowed()),
+            Binding::TypesOf(values) => {
+                Typed { expr: Expr::Parameter(index), kind: ColumnType::of(&values[index]) }
+            }
         }
     }
 
@@ -161,6 +181,11 @@ impl<'c, 'q> Binder<'c, 'q> {
     }
 }
 
+/// Says that no one plan serves all values. Clients never see this error.
+fn needs_values() -> Error {
+    Error::unsupported("a plan that depends on values")
+}
+
 fn logical(expr: Expr<'_>) -> Typed<'_> {
     Typed { expr, kind: ColumnType::BigInt }
 }
@@ -170,6 +195,8 @@ fn unary(operator: Unary, operand: Typed<'_>) -> Result<Typed<'_>> {
         Unary::IsNull => (ColumnType::BigInt, operand.expr),
         Unary::Length => (ColumnType::BigInt, operand.shown()),
         Unary::Not => operand.kind.numeric().map(|_| (ColumnType::BigInt, operand.expr))?,
+        // The type of a negated constant depends on its value.
+        Unary::Negate if matches!(operand.expr, Expr::Parameter(_)) => return Err(needs_values()),
         Unary::Negate => {
             if let Expr::Constant(value) = &operand.expr
                 && let Some(negated) = value.negated()
@@ -194,7 +221,11 @@ fn listed(operator: Listed, mut list: Vec<Typed<'_>>) -> Result<Typed<'_>> {
             ColumnType::computed(class, list.iter().map(|item| item.kind.scale()).max().unwrap_or(0))
         }
     };
-    if operator == Listed::In {
+    if operator == Listed::In && list.iter().any(|item| matches!(item.expr, Expr::Parameter(_))) {
+        if list.len() > 1 + MAX_UNSORTED || list.iter().any(|item| item.kind.class() != Class::Int) {
+            return Err(needs_values());
+        }
+    } else if operator == Listed::In {
         read_quoted_numbers(&mut list);
         if is_searchable(&list) {
             return Ok(logical(among(list)));

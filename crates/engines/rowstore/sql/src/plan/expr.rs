@@ -7,6 +7,7 @@ use synod_transactions::Value as Stored;
 use super::types::Class;
 use crate::error::{Error, Result};
 use crate::limits::work;
+use crate::syntax::Parameters;
 use crate::syntax::ast::{Arithmetic, Comparison, Listed, Unary};
 use crate::value::{Number, Strictness, calculate};
 use crate::{Decimal, MAX_PACKET_BYTES, Value};
@@ -14,13 +15,14 @@ use crate::{Decimal, MAX_PACKET_BYTES, Value};
 #[derive(Debug)]
 pub enum Expr<'q> {
     Constant(Value<'q>),
+    /// A parameter, in a plan that serves any values.
+    Parameter(usize),
     /// A column of the current row.
     Column(usize),
     /// A function's or an aggregate's value; see [`Register`](super::Register).
     Register(usize),
     Unary(Unary, Box<Expr<'q>>),
-    /// An arithmetic operation, with its text for error messages.
-    Arithmetic(Arithmetic, Box<[Expr<'q>; 2]>, &'q [u8]),
+    Arithmetic(Arithmetic, Box<[Expr<'q>; 2]>, Written<'q>),
     Compare(Comparison, Box<[Expr<'q>; 2]>),
     List(Listed, Vec<Expr<'q>>),
     /// `IN` over sorted constants of the subject's own type, so a long list costs a search.
@@ -31,17 +33,30 @@ pub enum Expr<'q> {
     Round(u8, Box<Expr<'q>>),
 }
 
+/// An expression's text, for error messages.
+#[derive(Debug)]
+pub struct Written<'q> {
+    pub text: &'q [u8],
+    /// The number that follows its last parameter.
+    pub next_parameter: usize,
+}
+
 /// What an expression is evaluated against.
 #[derive(Clone, Copy)]
 pub struct Scope<'v> {
     pub row: &'v [Stored],
+    pub parameters: &'v Parameters<'v>,
     pub registers: &'v [Value<'static>],
     pub strictness: Strictness,
 }
 
 impl<'v> Scope<'v> {
-    pub fn new(registers: &'v [Value<'static>], strictness: Strictness) -> Self {
-        Self { row: &[], registers, strictness }
+    pub fn new(
+        parameters: &'v Parameters<'v>,
+        registers: &'v [Value<'static>],
+        strictness: Strictness,
+    ) -> Self {
+        Self { row: &[], parameters, registers, strictness }
     }
 
     pub fn at(self, row: &'v [Stored]) -> Self {
@@ -65,14 +80,15 @@ impl Expr<'_> {
     fn compute<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
         match self {
             Self::Constant(value) => Ok(value.borrowed()),
+            Self::Parameter(index) => Ok(scope.parameters.values[*index].borrowed()),
             Self::Column(index) => Ok((&scope.row[*index]).into()),
             Self::Register(index) => Ok(scope.registers[*index].borrowed()),
             Self::Unary(operator, operand) => unary(*operator, &operand.evaluate(scope)?, scope.strictness),
-            Self::Arithmetic(operator, pair, text) => calculate(
+            Self::Arithmetic(operator, pair, written) => calculate(
                 *operator,
                 [&pair[0].evaluate(scope)?, &pair[1].evaluate(scope)?],
                 scope.strictness,
-                text,
+                || scope.parameters.restore(written.text, written.next_parameter),
             ),
             Self::Compare(comparison, pair) => {
                 compare(*comparison, &pair[0].evaluate(scope)?, &pair[1], scope).map(logical)
@@ -116,7 +132,7 @@ impl Expr<'_> {
     /// Whether it is the same for every row.
     pub fn is_constant(&self) -> bool {
         match self {
-            Self::Constant(_) | Self::Register(_) => true,
+            Self::Constant(_) | Self::Parameter(_) | Self::Register(_) => true,
             Self::Column(_) => false,
             Self::Unary(_, operand)
             | Self::Among(operand, _)

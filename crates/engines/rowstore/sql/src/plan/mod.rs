@@ -1,9 +1,10 @@
 //! From a statement to a plan: names resolved, types checked, seeks worked out.
 //!
-//! Planning reads the catalog and nothing else, and is cheap enough to do at every execution. So
-//! there is no cache to go stale, and a parameter is planned like the literal that it stands for.
+//! A statement is planned either for one execution, with each parameter as the literal that it stands for, or
+//! once for the [`PlanCache`], knowing only its parameters' types. Both plans give the same answers.
 
 mod bind;
+mod cache;
 mod define;
 mod expr;
 mod rows;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use synod_transactions::{Catalog, Table};
 
 pub use bind::Register;
+pub use cache::{MAX_CACHED_REQUEST_BYTES, PlanCache, Planned, Template};
 pub use define::{check_database_name, schema};
 pub use expr::{Expr, Scope, order_of_like};
 pub use rows::{Change, RowSelection, Select, Write, change, constant, select};
@@ -35,8 +37,18 @@ pub struct Context<'c, 'q> {
     pub catalog: &'c Catalog,
     pub database: Option<&'c str>,
     pub variables: &'c dyn Variables,
-    /// `None` while a statement is being prepared: each parameter then counts as `NULL`.
-    pub parameters: Option<&'q [Value<'q>]>,
+    pub parameters: Binding<'c, 'q>,
+}
+
+/// What planning knows of a statement's parameters.
+#[derive(Clone, Copy)]
+pub enum Binding<'c, 'q> {
+    /// The statement is being prepared, and each parameter counts as `NULL`.
+    Unknown,
+    /// The plan is for one execution, with these values.
+    Values(&'q [Value<'q>]),
+    /// The plan must serve any values that have the same types as these, in any session.
+    TypesOf(&'c [Value<'c>]),
 }
 
 impl<'c> Context<'c, '_> {

@@ -6,7 +6,7 @@ use synod_transactions::Table;
 
 use super::bind::Binder;
 use super::types::Typed;
-use super::{Context, Expr, NAME_COMPARISON, Register, same_column, table_column};
+use super::{Binding, Context, Expr, NAME_COMPARISON, Register, same_column, table_column};
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
 use crate::syntax::ast::{self, Action, Aggregate, Count, ExprKind, Item, Selection, Source};
@@ -184,7 +184,7 @@ fn order_column<'q>(
 fn count(context: &Context<'_, '_>, count: Option<Count>) -> Result<Option<u64>> {
     match (count, context.parameters) {
         (Some(Count::Literal(count)), _) => Ok(Some(count)),
-        (Some(Count::Parameter(index)), Some(parameters)) => {
+        (Some(Count::Parameter(index)), Binding::Values(parameters)) => {
             let count = str::from_utf8(&parameters[index].text()).ok().and_then(|text| text.parse().ok());
             count.map(Some).ok_or_else(|| Error::bad_arguments("LIMIT"))
         }

@@ -127,6 +127,7 @@ impl<'q> Typed<'q> {
     pub fn shown(self) -> Expr<'q> {
         match (&self.expr, self.kind) {
             (Expr::Column(_), _) => self.expr,
+            (Expr::Parameter(_), kind) if kind.scale() < MAX_SCALE => self.expr,
             (Expr::Constant(Value::Decimal(decimal)), _) if decimal.scale() <= MAX_SCALE => self.expr,
             (_, ColumnType::Decimal { scale, .. }) => Expr::Round(scale, Box::new(self.expr)),
             _ => self.expr,

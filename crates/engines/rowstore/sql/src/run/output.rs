@@ -78,7 +78,7 @@ impl<'o, S: Sink> Output<'o, S> {
     pub async fn finish(mut self, scope: Scope<'_>) -> Result<()> {
         if self.select.aggregated {
             let totals = std::mem::take(&mut self.totals);
-            self.emit(Scope::new(&totals, scope.strictness)).await?;
+            self.emit(Scope { row: &[], registers: &totals, ..scope }).await?;
         }
         self.start();
         Ok(())
@@ -144,8 +144,9 @@ fn next_total(
     if value.is_null() {
         return Ok(None);
     }
-    let add =
-        |sum: &Value<'_>, term| calculate(Arithmetic::Add, [sum, term], scope.strictness, b"an aggregate");
+    let add = |sum: &Value<'_>, term| {
+        calculate(Arithmetic::Add, [sum, term], scope.strictness, || b"an aggregate".into())
+    };
     let beats =
         |wanted| Ok::<_, Error>(value.compare(total, scope.strictness)?.is_none_or(|order| order == wanted));
     Ok(Some(match aggregate {

@@ -11,6 +11,7 @@ use crate::Value;
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
 use crate::plan::{Change, Expr, KeySpan, RowSelection, Scope, SeekPlan, Write};
+use crate::syntax::Parameters;
 use crate::value::{Strictness, cast};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,9 +29,10 @@ impl Counts {
 pub async fn write(
     txn: &mut Transaction,
     change: &Change<'_>,
+    parameters: &Parameters<'_>,
     registers: &[Value<'static>],
 ) -> Result<Counts> {
-    let (table, scope) = (&change.table, Scope::new(registers, Strictness::Strict));
+    let (table, scope) = (&change.table, Scope::new(parameters, registers, Strictness::Strict));
     match &change.write {
         Write::Insert { columns, values, rows } => {
             let mut row = blank_row(table, columns)?;
@@ -69,8 +71,8 @@ pub async fn write(
 }
 
 /// Keys that `change` will lock, as far as that is known without reading a row or calling a function.
-pub fn known_keys(change: &Change<'_>, most: usize) -> Result<Vec<Key>> {
-    let (table, scope) = (&change.table, Scope::new(&[], Strictness::Strict));
+pub fn known_keys(change: &Change<'_>, parameters: &Parameters<'_>, most: usize) -> Result<Vec<Key>> {
+    let (table, scope) = (&change.table, Scope::new(parameters, &[], Strictness::Strict));
     match &change.write {
         _ if !change.registers.is_empty() => Ok(Vec::new()),
         Write::Insert { columns, values, rows } => {

@@ -9,9 +9,11 @@ use super::transaction::{Open, State};
 use super::{Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::work;
+use crate::plan::{Binding, Planned};
 use crate::run::{self, Counts};
+use crate::syntax::Parameters;
 use crate::syntax::ast::{self, Action, Define, Statement, TableName};
-use crate::{Done, Sink, Value, plan};
+use crate::{Done, Sink, plan};
 
 /// How many statements, and keys of each, are read ahead: more than any payment has.
 const MAX_AHEAD: usize = 16;
@@ -25,7 +27,7 @@ impl Session {
     ) -> Result<()> {
         self.check_writable()?;
         let mut open = self.enter();
-        let result = self.write(&mut open, change, call.parameters).await;
+        let result = self.write(&mut open, change, call.planned, call.parameters).await;
         let (counts, position) = match result {
             Ok(counts) if !open.lasting => (counts, Some(self.commit_open(open).await?)),
             _ => {
@@ -46,13 +48,16 @@ impl Session {
     }
 
     /// Reads the rows that the coming changes of the open transaction name, before it takes any
-    /// lock. This plans them twice, so it is only worth it for a client whose rows others want.
+    /// lock. This works out their keys twice, so it is only worth it for a client whose rows others want.
     /// Whatever fails here fails again in its turn, and is reported then.
-    pub(super) async fn read_ahead(&mut self, coming: &[Result<Statement<'_>>]) {
-        for statement in coming.iter().take(MAX_AHEAD) {
-            let Ok(Statement::Change(change)) = statement else { return };
-            let context = self.context(&self.catalog, Some(&[]));
-            let keys = work::step(|| run::known_keys(&plan::change(&context, change)?, MAX_AHEAD));
+    pub(super) async fn read_ahead(&mut self, coming: &[Planned<'_>], parameters: &Parameters<'_>) {
+        for planned in coming.iter().take(MAX_AHEAD) {
+            let Statement::Change(change) = planned.statement else { return };
+            let context = self.context(&self.catalog, Binding::Values(parameters.values));
+            let keys = work::step(|| match planned.change(context.catalog.position()) {
+                Some(plan) => run::known_keys(plan, parameters, MAX_AHEAD),
+                None => run::known_keys(&plan::change(&context, change)?, parameters, MAX_AHEAD),
+            });
             let Ok(keys) = keys.await else { return };
             let State::Open(open) = &mut self.state else { return };
             for key in keys {
@@ -68,16 +73,24 @@ impl Session {
         &mut self,
         open: &mut Open,
         change: &ast::Change<'_>,
-        parameters: &[Value<'_>],
+        planned: &Planned<'_>,
+        parameters: &Parameters<'_>,
     ) -> Result<Counts> {
         (open.locked, open.unconfirmed) = (true, true);
         open.txn.start_statement();
         self.refresh_catalog();
         let result = async {
-            let context = self.context(&self.catalog, Some(parameters));
-            let (plan, _charge) = work::build(|| plan::change(&context, change)).await?;
-            let registers = self.call_functions(&plan.registers, None).await?;
-            run::write(&mut open.txn, &plan, &registers).await
+            let fresh;
+            let plan = match planned.change(self.catalog.position()) {
+                Some(cached) => cached,
+                None => {
+                    let context = self.context(&self.catalog, Binding::Values(parameters.values));
+                    fresh = work::build(|| plan::change(&context, change)).await?;
+                    &fresh.0
+                }
+            };
+            let registers = self.call_functions(&plan.registers, parameters, None).await?;
+            run::write(&mut open.txn, plan, parameters, &registers).await
         };
         match result.await {
             // This answer can be sent at once. It promises nothing until the commit, which waits until

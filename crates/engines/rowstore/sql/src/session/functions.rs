@@ -8,7 +8,8 @@ use super::Session;
 use super::transaction::State;
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
-use crate::plan::{self, Register, Scope};
+use crate::plan::{self, Binding, Register, Scope};
+use crate::syntax::Parameters;
 use crate::syntax::ast::{ExprKind, Function, Setting};
 use crate::value::Strictness;
 use crate::{SERVER_VERSION, Value};
@@ -18,6 +19,7 @@ impl Session {
     pub(super) async fn call_functions(
         &mut self,
         registers: &[Register<'_>],
+        parameters: &Parameters<'_>,
         snapshot: Option<Position>,
     ) -> Result<Vec<Value<'static>>> {
         let mut values = Vec::with_capacity(registers.len());
@@ -26,7 +28,7 @@ impl Session {
             let value = match register {
                 Register::Aggregate(..) => Value::Null,
                 Register::Call(_, Some(id)) => {
-                    let scope = Scope::new(&values, Strictness::Lenient);
+                    let scope = Scope::new(parameters, &values, Strictness::Lenient);
                     let (id, _charge) = work::build(|| id.evaluate(scope)).await?;
                     Box::pin(self.txn_status(&id)).await?
                 }
@@ -76,7 +78,7 @@ impl Session {
     pub(super) async fn set(
         &mut self,
         settings: &[Setting<'_>],
-        parameters: &[Value<'_>],
+        parameters: &Parameters<'_>,
     ) -> Result<Option<Position>> {
         let mut variables = self.variables.clone();
         for setting in settings {
@@ -87,11 +89,11 @@ impl Session {
                 }
                 Setting::Variable { name, value } => {
                     let catalog = self.admission.engine().catalog();
-                    let context = self.context(&catalog, Some(parameters));
+                    let context = self.context(&catalog, Binding::Values(parameters.values));
                     let ((expr, registers), _charge) =
                         work::build(|| plan::constant(&context, value)).await?;
-                    let registers = self.call_functions(&registers, None).await?;
-                    let scope = Scope::new(&registers, Strictness::Strict);
+                    let registers = self.call_functions(&registers, parameters, None).await?;
+                    let scope = Scope::new(parameters, &registers, Strictness::Strict);
                     work::step(|| variables.set(name, &expr.evaluate(scope)?)).await?;
                 }
                 Setting::Names { charset, collation } => {

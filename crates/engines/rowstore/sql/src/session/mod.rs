@@ -3,8 +3,8 @@
 //! A session belongs to the role that its member had at login, for good. When that role ends, the session
 //! still gives a true answer or an error to each request that it is handed, and asks to be closed.
 //!
-//! A text query enters at [`Session::query`]. `run_all` parses it, `run_each` and `run` put each
-//! statement under the session's limits, and `dispatch` hands it on: a write to `change`, a read to
+//! A text query enters at [`Session::query`]. `run_all` finds its shape in the plan cache or else
+//! parses it, `run_each` and `run` put each statement under the session's limits, and `dispatch` hands it on: a write to `change`, a read to
 //! `select`, and `BEGIN` or `COMMIT` to `transaction`. Answers go into a [`Sink`], which the server
 //! sends.
 
@@ -33,13 +33,18 @@ use variables::Variables;
 
 use crate::error::{Error, Result};
 use crate::limits::{Charge, ClientSocket, Control, Interrupt, Registration, Sessions, work};
-use crate::plan::Context;
-use crate::syntax::Parser;
+use crate::plan::{Binding, Context, MAX_CACHED_REQUEST_BYTES, Planned, Template};
 use crate::syntax::ast::{Show, Statement};
+use crate::syntax::{Parameters, Parser, lift_literals};
 use crate::{Done, Sink, Status, Value};
 
 /// The most of a client's text that is read outside a metered step. It is more than any name takes.
 const PEEK_BYTES: usize = 1024;
+
+/// These guesses size two vectors, so that they seldom have to grow: how much the plan cache appends to a
+/// request's text, and how much of that text there is for each literal.
+const KEY_ROOM_BYTES: usize = 80;
+const BYTES_PER_LITERAL: usize = 16;
 
 /// Who is at the other end.
 #[derive(Clone, Debug, Default)]
@@ -96,7 +101,8 @@ pub struct Session {
 
 /// One statement's surroundings.
 struct StatementCall<'c, S> {
-    parameters: &'c [Value<'c>],
+    planned: &'c Planned<'c>,
+    parameters: &'c Parameters<'c>,
     sink: &'c mut S,
     /// Whether another statement follows in the same query.
     more_results: bool,
@@ -150,6 +156,44 @@ impl Session {
     }
 
     async fn run_all(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) -> Result<()> {
+        let mut values = Vec::new();
+        if let Some(template) = self.template_of_query(sql, &mut values).await
+            && (multi_statements || template.statements().len() == 1)
+        {
+            let parameters = Parameters { values: &values, lifted_from: Some(sql) };
+            return self.run_each(template.statements(), &parameters, false, sink).await;
+        }
+        drop(values);
+        self.parse_and_run(sql, multi_statements, sink).await
+    }
+
+    /// Finds the template of a short query, and puts the query's literals into `values`.
+    async fn template_of_query<'q>(
+        &mut self,
+        sql: &'q [u8],
+        values: &mut Vec<Value<'q>>,
+    ) -> Option<Arc<Template>> {
+        if sql.len() > MAX_CACHED_REQUEST_BYTES {
+            return None;
+        }
+        let mut shape = Vec::with_capacity(sql.len() + KEY_ROOM_BYTES);
+        values.reserve(sql.len() / BYTES_PER_LITERAL);
+        lift_literals(sql, &mut shape, |value, _| values.push(value))?;
+        self.template(shape, values).await
+    }
+
+    async fn template(&mut self, text: Vec<u8>, values: &[Value<'_>]) -> Option<Arc<Template>> {
+        self.refresh_catalog();
+        let context = self.context(&self.catalog, Binding::Unknown);
+        self.registration.sessions.plans().template(text, values, &context).await
+    }
+
+    async fn parse_and_run(
+        &mut self,
+        sql: &[u8],
+        multi_statements: bool,
+        sink: &mut impl Sink,
+    ) -> Result<()> {
         // Even the first token may lie behind megabytes of comments.
         let start = || {
             work::spend(sql.len())?;
@@ -172,7 +216,12 @@ impl Session {
             let ((statements, ahead), _charge) =
                 work::build(parse).await.inspect_err(|error| self.fail_unparsed(error, &parser))?;
             parser = ahead;
-            self.run_each(statements, !parser.is_finished(), sink).await?;
+            // Only the last of them can be malformed.
+            let malformed = statements.last().and_then(|last| last.as_ref().err());
+            let parsed: Vec<_> = statements.iter().flatten().map(Planned::without_plan).collect();
+            let more_follow = malformed.is_some() || !parser.is_finished();
+            self.run_each(&parsed, &Parameters::NONE, more_follow, sink).await?;
+            malformed.cloned().map_or(Ok(()), Err)?;
         }
         Ok(())
     }
@@ -184,18 +233,18 @@ impl Session {
 
     async fn run_each(
         &mut self,
-        statements: Vec<Result<Statement<'_>>>,
+        statements: &[Planned<'_>],
+        parameters: &Parameters<'_>,
         more_follow: bool,
         sink: &mut impl Sink,
     ) -> Result<()> {
-        let mut statements = statements.into_iter();
-        while let Some(statement) = statements.next() {
+        let mut statements = statements.iter();
+        while let Some(planned) = statements.next() {
             let more_results = more_follow || statements.len() > 0;
-            let statement = statement?;
-            self.run(&statement, StatementCall { parameters: &[], sink, more_results }).await?;
+            self.run(StatementCall { planned, parameters, sink, more_results }).await?;
             self.progress.statements += 1;
-            if self.met_contention && matches!(statement, Statement::Begin { .. }) {
-                Box::pin(self.read_ahead(statements.as_slice())).await;
+            if self.met_contention && matches!(planned.statement, Statement::Begin { .. }) {
+                Box::pin(self.read_ahead(statements.as_slice(), parameters)).await;
             }
             if sink.is_full() && sink.flush().await.is_err() {
                 let error = Error::disconnected();
@@ -207,10 +256,10 @@ impl Session {
         Ok(())
     }
 
-    async fn run(&mut self, statement: &Statement<'_>, call: StatementCall<'_, impl Sink>) -> Result<()> {
-        let at_risk = self.at_risk_in(statement, call.more_results);
+    async fn run(&mut self, call: StatementCall<'_, impl Sink>) -> Result<()> {
+        let at_risk = self.at_risk_in(call.planned.statement, call.more_results);
         let (control, timeout) = (self.control().clone(), self.variables.statement_timeout());
-        let result = control.run(timeout, pin!(self.dispatch(statement, call))).await;
+        let result = control.run(timeout, pin!(self.dispatch(call))).await;
         result.inspect_err(|error| self.fail(error, at_risk))
     }
 
@@ -225,11 +274,8 @@ impl Session {
         result.inspect_err(|error| self.fail(error, self.at_risk()))
     }
 
-    async fn dispatch(
-        &mut self,
-        statement: &Statement<'_>,
-        call: StatementCall<'_, impl Sink>,
-    ) -> Result<()> {
+    async fn dispatch(&mut self, call: StatementCall<'_, impl Sink>) -> Result<()> {
+        let statement = call.planned.statement;
         self.admit(statement)?;
         if !matches!(statement, Statement::Show(Show::Warnings)) {
             self.last_error = None;
@@ -377,11 +423,7 @@ impl Session {
         }
     }
 
-    fn context<'c, 'q>(
-        &'c self,
-        catalog: &'c Catalog,
-        parameters: Option<&'q [Value<'q>]>,
-    ) -> Context<'c, 'q> {
+    fn context<'c, 'q>(&'c self, catalog: &'c Catalog, parameters: Binding<'c, 'q>) -> Context<'c, 'q> {
         Context { catalog, database: self.database.as_deref(), variables: &self.variables, parameters }
     }
 }

@@ -1,12 +1,14 @@
-//! Prepared statements: parsed once, and planned at each execution with that execution's values.
+//! Prepared statements. They share the plan cache with text queries, and are planned at each execution only
+//! if it has no plan for them.
 
 use std::pin::pin;
 
-use super::{Session, StatementCall};
+use super::{KEY_ROOM_BYTES, Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::{Charge, work};
-use crate::syntax::Parser;
+use crate::plan::{Binding, MAX_CACHED_REQUEST_BYTES, Planned};
 use crate::syntax::ast::{Statement, TableName};
+use crate::syntax::{Parameters, Parser};
 use crate::{Column, Sink, Value, plan};
 
 self_cell::self_cell! {
@@ -63,11 +65,15 @@ impl Session {
         let columns = match statement {
             Statement::Select(select) => {
                 let catalog = self.catalog_for(select.source.as_ref().map(|source| &source.name)).await;
-                work::step(|| Ok(plan::select(&self.context(&catalog, None), select)?.columns)).await?
+                work::step(|| Ok(plan::select(&self.context(&catalog, Binding::Unknown), select)?.columns))
+                    .await?
             }
             Statement::Change(change) => {
                 let catalog = self.catalog_for(Some(&change.source.name)).await;
-                work::step(|| plan::change(&self.context(&catalog, None), change).map(|_| Vec::new())).await?
+                work::step(|| {
+                    plan::change(&self.context(&catalog, Binding::Unknown), change).map(|_| Vec::new())
+                })
+                .await?
             }
             Statement::Show(show) => self.shown_columns(show),
             _ => Vec::new(),
@@ -81,7 +87,7 @@ impl Session {
         table: Option<&TableName<'_>>,
     ) -> std::sync::Arc<synod_transactions::Catalog> {
         self.catalog_with(|catalog| {
-            table.is_none_or(|table| self.context(catalog, None).table(table).is_ok())
+            table.is_none_or(|table| self.context(catalog, Binding::Unknown).table(table).is_ok())
         })
         .await
     }
@@ -93,9 +99,9 @@ impl Session {
         let result = if parameters.len() == prepared.parameters && parameters.iter().all(is_number) {
             let moved = self.database != prepared.database && !matches!(statement, Statement::Use(_));
             let current = moved.then(|| std::mem::replace(&mut self.database, prepared.database.clone()));
-            let (text, call) =
-                (prepared.parsed.borrow_owner(), StatementCall { parameters, sink, more_results: false });
-            let result = self.control().clone().serve(text, pin!(self.run(statement, call))).await;
+            let text = prepared.parsed.borrow_owner();
+            let result =
+                self.control().clone().serve(text, pin!(self.run_prepared(prepared, parameters, sink))).await;
             if let Some(current) = current {
                 self.database = current;
             }
@@ -104,6 +110,24 @@ impl Session {
             Err(Error::bad_arguments("mysqld_stmt_execute"))
         };
         self.end_request(result, sink);
+    }
+
+    async fn run_prepared(
+        &mut self,
+        prepared: &Prepared,
+        values: &[Value<'_>],
+        sink: &mut impl Sink,
+    ) -> Result<()> {
+        let (text, mut template) = (prepared.parsed.borrow_owner(), None);
+        if text.len() <= MAX_CACHED_REQUEST_BYTES {
+            let mut key = Vec::with_capacity(text.len() + KEY_ROOM_BYTES);
+            key.extend_from_slice(text);
+            template = self.template(key, values).await;
+        }
+        let own = Planned::without_plan(prepared.parsed.borrow_dependent());
+        let planned = template.as_ref().map_or(&own, |template| &template.statements()[0]);
+        let parameters = &Parameters { values, lifted_from: None };
+        self.run(StatementCall { planned, parameters, sink, more_results: false }).await
     }
 
     /// Fails an execution whose parameters could not be received, as if the statement itself had failed.
@@ -117,7 +141,7 @@ impl Session {
         let name = TableName { database: None, table: crate::error::quote(table) };
         let catalog =
             self.serve_other(table, async |session| Ok(session.catalog_for(Some(&name)).await)).await?;
-        let table = self.context(&catalog, None).table(&name)?;
+        let table = self.context(&catalog, Binding::Unknown).table(&name)?;
         Ok((0..table.columns.len()).map(|index| plan::table_column(table, index)).collect())
     }
 }

@@ -6,8 +6,9 @@ use super::transaction::Open;
 use super::{Session, StatementCall};
 use crate::error::Result;
 use crate::limits::work;
-use crate::plan::{self, Register, RowSelection, Scope, Select};
+use crate::plan::{self, Binding, Register, RowSelection, Scope, Select};
 use crate::run::{self, Output};
+use crate::syntax::Parameters;
 use crate::syntax::ast::{self, Function};
 use crate::value::Strictness;
 use crate::{Done, Sink, Status, Value};
@@ -27,11 +28,18 @@ impl Session {
             self.catch_up_for_snapshot().await?;
         }
         self.refresh_catalog();
-        let context = self.context(&self.catalog, Some(call.parameters));
-        let (mut plan, _charge) = work::build(|| plan::select(&context, select)).await?;
-        if select.selection.limit.is_none() {
-            plan.rows.limit = self.variables.select_limit;
-        }
+        let limit =
+            Some(self.variables.select_limit).filter(|&it| it < u64::MAX && select.selection.limit.is_none());
+        let (parameters, mut fresh) = (call.parameters, None);
+        let plan = match call.planned.select(self.catalog.position()).filter(|_| limit.is_none()) {
+            Some(cached) => cached,
+            None => {
+                let context = self.context(&self.catalog, Binding::Values(parameters.values));
+                let (plan, _charge) = fresh.insert(work::build(|| plan::select(&context, select)).await?);
+                plan.rows.limit = limit.unwrap_or(plan.rows.limit);
+                &*plan
+            }
+        };
         let (mut status, mut position) = (self.status_in(&call), None);
         if plan.table.is_some() || asks_position(&plan.registers) {
             if plan.table.is_none() {
@@ -41,14 +49,14 @@ impl Session {
             (status.in_transaction, status.read_only_transaction) =
                 (open.lasting, open.lasting && open.read_only);
             let read = match locking {
-                true => Box::pin(self.read_locking(&mut open, &plan, status, call.sink)).await,
-                false => self.read_snapshot(&mut open, &plan, status, call.sink).await,
+                true => Box::pin(self.read_locking(&mut open, plan, parameters, status, call.sink)).await,
+                false => self.read_snapshot(&mut open, plan, parameters, status, call.sink).await,
             };
             self.leave(open);
             position = Some(read?);
         } else {
-            let registers = self.call_functions(&plan.registers, None).await?;
-            without_table(&plan, &registers, status, call.sink).await?;
+            let registers = self.call_functions(&plan.registers, parameters, None).await?;
+            without_table(plan, parameters, &registers, status, call.sink).await?;
         }
         call.sink.end(&Done { status, position, ..Done::default() });
         Ok(())
@@ -58,17 +66,18 @@ impl Session {
         &mut self,
         open: &mut Open,
         plan: &Select<'_>,
+        parameters: &Parameters<'_>,
         status: Status,
         sink: &mut impl Sink,
     ) -> Result<Position> {
         let position = open.txn.snapshot().await?;
         // The transaction's own writes show through its snapshot, and so does what they rest on.
         open.txn.wait_for_dependencies().await?;
-        let registers = self.call_functions(&plan.registers, Some(position)).await?;
+        let registers = self.call_functions(&plan.registers, parameters, Some(position)).await?;
         let Some(table) = &plan.table else {
-            return without_table(plan, &registers, status, sink).await.map(|()| position);
+            return without_table(plan, parameters, &registers, status, sink).await.map(|()| position);
         };
-        let scope = Scope::new(&registers, Strictness::Lenient);
+        let scope = Scope::new(parameters, &registers, Strictness::Lenient);
         let mut output = Output::new(plan, &registers, status, sink);
         run::read_rows(&mut open.txn, table, plan, scope, &mut output).await?;
         output.finish(scope).await.map(|()| position)
@@ -80,11 +89,12 @@ impl Session {
         &mut self,
         open: &mut Open,
         plan: &Select<'_>,
+        parameters: &Parameters<'_>,
         status: Status,
         sink: &mut impl Sink,
     ) -> Result<Position> {
         let table = plan.table.as_ref().expect("only a table's rows are locked");
-        let mut registers = self.call_functions(&plan.registers, None).await?;
+        let mut registers = self.call_functions(&plan.registers, parameters, None).await?;
         let wanted = match plan.rows.limit {
             0 => 0,
             _ if plan.aggregated => u64::MAX,
@@ -92,7 +102,7 @@ impl Session {
         };
         open.locked = true;
         open.txn.start_statement();
-        let scope = Scope::new(&registers, Strictness::Lenient);
+        let scope = Scope::new(parameters, &registers, Strictness::Lenient);
         let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, scope).await {
             Err(error) if error.ends_transaction() => return Err(error),
             locked => self.confirm_locked_rows(open).await.and(locked)?,
@@ -103,7 +113,7 @@ impl Session {
                 *value = position.0.into();
             }
         }
-        let scope = Scope::new(&registers, Strictness::Lenient);
+        let scope = Scope::new(parameters, &registers, Strictness::Lenient);
         let mut output = Output::new(plan, &registers, status, sink);
         for lock in locked.matching {
             output.push(scope.at(&run::values_of(&open.txn, lock))).await?;
@@ -118,11 +128,13 @@ fn asks_position(registers: &[Register<'_>]) -> bool {
 
 async fn without_table(
     plan: &Select<'_>,
+    parameters: &Parameters<'_>,
     registers: &[Value<'static>],
     status: Status,
     sink: &mut impl Sink,
 ) -> Result<()> {
-    let (scope, RowSelection { filter, .. }) = (Scope::new(registers, Strictness::Lenient), &plan.rows);
+    let (scope, RowSelection { filter, .. }) =
+        (Scope::new(parameters, registers, Strictness::Lenient), &plan.rows);
     let mut output = Output::new(plan, registers, status, sink);
     if work::step(|| filter.as_ref().map_or(Ok(Some(true)), |filter| filter.truth(scope))).await?
         == Some(true)

@@ -8,6 +8,7 @@ use synod_transactions::{Catalog, ColumnType as Stored, Table};
 use super::{Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::{ProcessListRow, work};
+use crate::plan::Binding;
 use crate::syntax::ast::Show;
 use crate::{Column, ColumnType, Done, Sink, Value};
 
@@ -89,7 +90,7 @@ impl Session {
                     .collect()
             }
             Show::Columns(name) => {
-                let table = self.context(catalog, None).table(name)?;
+                let table = self.context(catalog, Binding::Unknown).table(name)?;
                 (0..table.columns.len()).map(|index| describe(table, index)).collect()
             }
             Show::Variables { global, like, names } => {

@@ -224,10 +224,9 @@ impl<'a> Parser<'a> {
             TokenKind::Word if matches!(self.token_text(), [b'_', ..] | [b'N' | b'n']) => {
                 return self.introduced_string();
             }
-            TokenKind::Integer | TokenKind::Decimal => match self.token_as_unsigned() {
-                Some(number) => number.into(),
-                None => Value::parse_decimal(self.token_text()).ok_or_else(|| self.unsupported())?,
-            },
+            kind @ (TokenKind::Integer | TokenKind::Decimal) => {
+                lexer::number(kind, self.token_text()).ok_or_else(|| self.unsupported())?
+            }
             TokenKind::Float => Value::parse_double(self.token_text())?,
             TokenKind::Keyword(NULL) => Value::Null,
             TokenKind::Keyword(TRUE) => Value::Int(1),

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use super::keyword::Keyword;
+use crate::Value;
 
 /// `/*!NNNNN ... */` is code for servers of at least this version, and a comment for older ones.
 const VERSION: u32 = 80036;
@@ -56,13 +57,27 @@ pub struct Lexer<'a> {
     in_code_comment: bool,
 }
 
-fn is_word(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'$' || byte >= 0x80
+pub fn is_word(byte: u8) -> bool {
+    static IS_WORD: [bool; 256] = {
+        let (mut table, mut byte) = ([false; 256], 0);
+        while byte < table.len() {
+            table[byte] =
+                matches!(byte as u8, b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'_' | b'$' | 0x80..);
+            byte += 1;
+        }
+        table
+    };
+    IS_WORD[usize::from(byte)]
 }
 
 impl<'a> Lexer<'a> {
     pub fn new(text: &'a [u8]) -> Self {
-        Self { text, at: 0, in_code_comment: false }
+        Self::starting_at(text, 0)
+    }
+
+    /// `at` must lie between two tokens, and outside any comment.
+    pub fn starting_at(text: &'a [u8], at: usize) -> Self {
+        Self { text, at, in_code_comment: false }
     }
 
     pub fn next(&mut self) -> Token {
@@ -193,6 +208,21 @@ impl<'a> Lexer<'a> {
             None => return Some(self.take(self.text.len() - self.at, TokenKind::Invalid)),
         }
         None
+    }
+}
+
+/// The value of a token of digits, if it fits.
+pub fn unsigned(digits: &[u8]) -> Option<u64> {
+    digits.iter().try_fold(0, |sum: u64, digit| sum.checked_mul(10)?.checked_add(u64::from(digit - b'0')))
+}
+
+/// The value of a token that is a number, if it is in range.
+#[inline]
+pub fn number(kind: TokenKind, token: &[u8]) -> Option<Value<'static>> {
+    match kind {
+        TokenKind::Integer => unsigned(token).map(Value::from).or_else(|| Value::parse_decimal(token)),
+        TokenKind::Decimal => Value::parse_decimal(token),
+        _ => Value::parse_double(token).ok(),
     }
 }
 

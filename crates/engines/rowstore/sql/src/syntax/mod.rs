@@ -12,7 +12,9 @@ mod lexer;
 mod parser;
 mod schema;
 mod session;
+mod shape;
 #[cfg(test)]
 mod tests;
 
 pub use parser::Parser;
+pub use shape::{Parameters, lift_literals};

@@ -52,6 +52,16 @@ impl<'a> Parser<'a> {
         Ok((statement, parser.parameters.unwrap_or(0)))
     }
 
+    /// Parses all the statements of a request's shape, whose parameters are numbered throughout.
+    pub fn shape(text: &'a [u8]) -> Result<Vec<Statement<'a>>> {
+        let mut parser = Self { parameters: Some(0), ..Self::new(text) };
+        let mut statements = vec![parser.statement()?];
+        while !parser.is_finished() {
+            statements.push(parser.statement()?);
+        }
+        Ok(statements)
+    }
+
     /// Whether nothing but blanks and comments is left.
     pub fn is_finished(&self) -> bool {
         self.token.kind == TokenKind::End
@@ -272,8 +282,7 @@ impl<'a> Parser<'a> {
     }
 
     pub(super) fn token_as_unsigned(&self) -> Option<u64> {
-        let push = |sum: u64, digit: &u8| sum.checked_mul(10)?.checked_add(u64::from(digit - b'0'));
-        (self.token.kind == TokenKind::Integer).then(|| self.token_text().iter().try_fold(0, push))?
+        (self.token.kind == TokenKind::Integer).then(|| lexer::unsigned(self.token_text()))?
     }
 
     /// The error for a token that has no place here: 1235 if it begins something that MySQL has.

@@ -4,12 +4,12 @@ use super::{Decimal, Number, Strictness, Value};
 use crate::error::{Error, Result, quote};
 use crate::syntax::ast::Arithmetic::{self, *};
 
-/// Applies `operator`. `text` is the expression as written, for the error if it overflows.
+/// Applies `operator`. `text` gives the expression as written, for the error if it overflows.
 pub fn calculate(
     operator: Arithmetic,
     [left, right]: [&Value<'_>; 2],
     strictness: Strictness,
-    text: &[u8],
+    text: impl FnOnce() -> Vec<u8>,
 ) -> Result<Value<'static>> {
     let read = if operator == Quotient { Number::of } else { Number::approximating };
     let (Some(left), Some(right)) = (read(left, strictness)?, read(right, strictness)?) else {
@@ -31,7 +31,7 @@ pub fn calculate(
         }
         _ => (decimals(operator, left, right), if operator == Quotient { "BIGINT" } else { "DECIMAL" }),
     };
-    result.ok_or_else(|| Error::overflow(kind, &quote(text)))
+    result.ok_or_else(|| Error::overflow(kind, &quote(&text())))
 }
 
 fn ints(operator: Arithmetic, left: i64, right: i64) -> Option<Value<'static>> {

@@ -6,6 +6,7 @@ mod failures;
 mod ids;
 mod interrupts;
 mod lost_updates;
+mod plans;
 mod ranges;
 mod rows;
 mod support;

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 pub struct Server {
     pub runtime: RowRuntime,
     pub sessions: Sessions,
+    metrics: Metrics,
     ids: AtomicU32,
     store: Store,
     gate: watch::Sender<bool>,
@@ -31,8 +32,10 @@ impl Server {
         let (folder, (gate, open)) = (TempDir::new().unwrap(), watch::channel(true));
         let store = Store::open(folder.path(), Options::default()).unwrap();
         let runtime = RowRuntime::solo_with_gate(store.clone(), open);
-        let sessions = Sessions::new(limits, &Metrics::new());
-        let server = Self { runtime, sessions, ids: AtomicU32::new(1), store, gate, _folder: folder };
+        let metrics = Metrics::new();
+        let sessions = Sessions::new(limits, &metrics);
+        let server =
+            Self { runtime, sessions, metrics, ids: AtomicU32::new(1), store, gate, _folder: folder };
         let schema = "CREATE DATABASE bank; USE bank; CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL)";
         server
             .login()
@@ -55,6 +58,12 @@ impl Server {
         let mut client = self.login();
         client.session.use_database(b"bank").await.unwrap();
         client
+    }
+
+    pub fn plan_cache_misses(&self) -> u64 {
+        let text = self.metrics.render();
+        let value = text.lines().find_map(|line| line.strip_prefix("synod_sql_plan_cache_misses_total "));
+        value.unwrap().parse().unwrap()
     }
 
     /// From now on commits are sequenced, but not chosen.

@@ -1,0 +1,133 @@
+//! Separates a request into its *shape* and its literals, in one pass that is much cheaper than parsing.
+//!
+//! The shape is the request with `?` for each literal, as a client would have prepared it. Requests of one
+//! shape can share their parsed statements and their plans.
+
+use super::lexer::{self, Lexer, TokenKind, is_word};
+use crate::Value;
+
+/// The values of a statement's `?`.
+#[derive(Clone, Copy)]
+pub struct Parameters<'v> {
+    pub values: &'v [Value<'v>],
+    /// The request in which the client wrote them as literals, if it did.
+    pub lifted_from: Option<&'v [u8]>,
+}
+
+impl Parameters<'_> {
+    pub const NONE: Parameters<'static> = Parameters { values: &[], lifted_from: None };
+
+    /// Gives `text` as the client wrote it. It is a part of a statement, whose last `?` is the one before
+    /// parameter number `end`.
+    #[cold]
+    pub fn restore(&self, text: &[u8], end: usize) -> Vec<u8> {
+        let Some(request) = self.lifted_from else { return text.to_vec() };
+        let mut literals = Vec::new();
+        lift_literals(request, &mut Vec::new(), |_, written| literals.push(written));
+        let mut restored = Vec::new();
+        let pieces = text.split(|&byte| byte == b'?');
+        let mut literals = literals[end + 1 - pieces.clone().count()..end].iter();
+        for piece in pieces {
+            restored.extend_from_slice(piece);
+            restored.extend_from_slice(literals.next().copied().unwrap_or_default());
+        }
+        restored
+    }
+}
+
+/// Appends the shape of `request` to `shape`, and calls `lifted` with each literal's value and text.
+///
+/// Literals stay where they are more than values: in a select list they are also headings, and in `ORDER BY`
+/// they name columns. The result is `None` for a request that only the parser can make sense of, such as one
+/// with a comment.
+pub fn lift_literals<'a>(
+    request: &'a [u8],
+    shape: &mut Vec<u8>,
+    mut lifted: impl FnMut(Value<'a>, &'a [u8]),
+) -> Option<()> {
+    if memchr::memchr(b'?', request).is_some() {
+        return None;
+    }
+    let (mut at, mut copied, mut is_lifting) = (0, 0, false);
+    while let Some(&byte) = request.get(at) {
+        let mut start = at;
+        at += 1;
+        match byte {
+            b'0'..=b'9' | b'\'' | b'"' | b'`' => {
+                let token = Lexer::starting_at(request, start).next();
+                at = token.end;
+                let text = &request[start..at];
+                let mut value = match token.kind {
+                    TokenKind::Word | TokenKind::Quoted => continue,
+                    TokenKind::Invalid | TokenKind::Hex => return None,
+                    _ if !is_lifting => continue,
+                    TokenKind::String { escaped } => Value::Bytes(lexer::unquote(text, escaped)),
+                    kind => lexer::number(kind, text)?,
+                };
+                // A sign belongs to its number, so that debits and credits have one shape.
+                if let [before @ .., b'-'] = &request[..start]
+                    && matches!(before.trim_ascii_end().last(), Some(b'(' | b',' | b'='))
+                    && let Some(negated) = value.negated()
+                {
+                    (value, start) = (negated, start - 1);
+                }
+                lifted(value, &request[start..at]);
+                shape.extend_from_slice(&request[copied..start]);
+                shape.push(b'?');
+                copied = at;
+            }
+            _ if is_word(byte) => {
+                at += request[at..].iter().take_while(|&&byte| is_word(byte)).count();
+                let is = |word: &[u8]| request[start..at].eq_ignore_ascii_case(word);
+                if is(b"INSERT") || is(b"UPDATE") || is(b"WHERE") {
+                    is_lifting = true;
+                } else if is(b"ORDER") || is(b"LIMIT") {
+                    is_lifting = false;
+                }
+            }
+            b';' => is_lifting = false,
+            b'#' | b'-' | b'/' | b'.' => {
+                if let [b'#', ..] | [b'-', b'-', ..] | [b'/', b'*', ..] | [b'.', b'0'..=b'9', ..] =
+                    request[start..]
+                {
+                    return None;
+                }
+            }
+            _ => {}
+        }
+    }
+    shape.extend_from_slice(&request[copied..]);
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shape(request: &str) -> Option<String> {
+        let mut shape = Vec::new();
+        lift_literals(request.as_bytes(), &mut shape, |_, _| {})?;
+        Some(String::from_utf8(shape).unwrap())
+    }
+
+    #[test]
+    fn only_literals_that_are_mere_values_are_lifted() {
+        for (request, wanted) in [
+            (
+                "UPDATE t1 SET a = a -5, `b 2` = -1.5 WHERE 3x = 'it''s'",
+                "UPDATE t1 SET a = a -?, `b 2` = ? WHERE 3x = ?",
+            ),
+            (
+                "SELECT 1, 'a' FROM t WHERE a > 2 ORDER BY 1 LIMIT 3",
+                "SELECT 1, 'a' FROM t WHERE a > ? ORDER BY 1 LIMIT 3",
+            ),
+            ("insert into t values (1e3, '-- ;'); select 2", "insert into t values (?, ?); select 2"),
+        ] {
+            assert_eq!(shape(request).as_deref(), Some(wanted));
+        }
+        for request in ["SELECT ?", "SELECT 1 -- 2", "SELECT /*!1*/", "SELECT .5", "SELECT 'a", "SELECT 0x1"]
+        {
+            assert_eq!(shape(request), None, "{request}");
+        }
+    }
+}
