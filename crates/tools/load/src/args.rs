@@ -18,7 +18,8 @@ pub struct Target {
     pub user: String,
     /// That user's password.
     pub password: String,
-    /// Where the tables are made; `synod_load` by default. It is created if it is missing.
+    /// Where the tables are made; `synod_load` by default. It is created if it is missing, except on
+    /// PostgreSQL, where the default is `postgres`.
     pub database: Option<String>,
 }
 
@@ -87,6 +88,10 @@ pub struct Args {
     /// Give up on a connection that has not answered for this long
     #[arg(long, default_value = "10s", value_parser = span)]
     pub timeout: Duration,
+
+    /// What the servers speak
+    #[arg(long, value_enum, default_value_t = Protocol::Mysql)]
+    pub protocol: Protocol,
 
     /// Use TLS, and trust the authority in this PEM file
     #[arg(long, value_name = "FILE")]
@@ -196,6 +201,15 @@ pub enum Style {
     Oneshot,
     /// One round trip for each statement: five for a transfer (BEGIN, two UPDATEs, INSERT, COMMIT)
     Interactive,
+}
+
+/// What the servers speak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Protocol {
+    /// MySQL's text protocol, as Synod and MariaDB do
+    Mysql,
+    /// PostgreSQL's simple query protocol
+    Postgres,
 }
 
 /// An option's value as it is typed.

@@ -1,7 +1,7 @@
 //! `synod load`: an open-loop payment benchmark that checks its answers.
 //!
 //! A run makes tables of its own, offers payments on a fixed schedule, and then reads everything
-//! back. It needs nothing but the MySQL protocol, so it can drive MariaDB as well as Synod.
+//! back. It needs nothing but plain SQL, so it can drive MariaDB and PostgreSQL as well as Synod.
 //!
 //! - Latency counts from when a payment was *due*, so a stall is charged to every payment that it
 //!   held up, and not just to those in flight.
@@ -13,6 +13,7 @@
 mod alongside;
 mod args;
 mod check;
+mod connection;
 mod drive;
 mod report;
 mod servers;
@@ -26,7 +27,7 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use crate::args::{Args, PaymentKind, Rate, Skew, Style, Target};
+pub use crate::args::{Args, PaymentKind, Protocol, Rate, Skew, Style, Target};
 pub use crate::check::CheckResult;
 pub use crate::report::{Gap, Latency, LoadReport, Second};
 use crate::servers::Servers;

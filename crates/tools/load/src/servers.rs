@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use synod_mysql_protocol::ServerError;
-use synod_mysql_protocol::client::{Connection, Error, Options, Reply, Tls};
+use synod_mysql_protocol::client::{Error, Options, Reply, Tls};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Args, Target, block_on};
+use crate::connection::{Connection, code};
+use crate::{Args, Protocol, Target, block_on};
 
 const OWN_DATABASE: &str = "synod_load";
 
@@ -27,21 +28,11 @@ const RETRY: Duration = Duration::from_millis(50);
 /// Connections that make and check the tables.
 const CLIENTS: usize = 8;
 
-/// The error numbers that a run tells apart.
-pub mod code {
-    pub const CHANGED_SINCE_READ: u16 = 1020;
-    pub const BUSY: u16 = 1040;
-    pub const DUPLICATE_KEY: u16 = 1062;
-    pub const OUTCOME_UNKNOWN: u16 = 1180;
-    pub const WAIT_RAN_OUT: u16 = 1205;
-    pub const DEADLOCK: u16 = 1213;
-    pub const NOT_PRIMARY: u16 = 1290;
-}
-
 /// The servers that might take writes.
 #[derive(Clone)]
 pub struct Servers {
     addresses: watch::Receiver<Vec<String>>,
+    protocol: Protocol,
     /// The options for logging in, which are the same for every server apart from the address.
     login: Options,
     /// The index of the one that took writes at the start.
@@ -53,17 +44,26 @@ pub struct Servers {
 impl Servers {
     /// Makes sure that one of them takes writes, and that there is a database to work in.
     pub async fn find(args: &Args, target: &Target) -> anyhow::Result<Self> {
+        let protocol = args.protocol;
+        ensure!(
+            protocol == Protocol::Mysql || args.tls_ca.is_none(),
+            "--tls-ca works only with MySQL's protocol"
+        );
         let trust = |path| std::fs::read(path).and_then(|pem| Tls::trusting(&pem));
         let tls = args.tls_ca.as_ref().map(trust).transpose().context("cannot use the file in --tls-ca")?;
         let login = Options { tls, ..Options::new("", &target.user, &target.password) };
         let mut servers =
-            Self { addresses: target.addresses.clone(), login, first: 0, timeout: args.timeout };
+            Self { addresses: target.addresses.clone(), protocol, login, first: 0, timeout: args.timeout };
         let (first, connection) = servers.primary(FIRST_CONNECT_TIMEOUT).await.with_context(|| {
             let addresses = target.addresses.borrow().join(" or ");
             format!("cannot write at {addresses}; is the cluster up, and the login right?")
         })?;
         servers.first = first;
 
+        if protocol == Protocol::Postgres {
+            servers.login.database.clone_from(&target.database);
+            return Ok(servers);
+        }
         let database = target.database.as_deref().unwrap_or(OWN_DATABASE);
         let create = format!("CREATE DATABASE IF NOT EXISTS `{}`", database.replace('`', "``"));
         RetryingClient { servers: &servers, connection: Some(connection) }.query(&create).await?;
@@ -82,10 +82,10 @@ impl Servers {
     pub async fn connect(&self, index: usize) -> Result<Connection, Error> {
         let options = Options { address: self.addresses.borrow()[index].clone(), ..self.login.clone() };
         within(self.timeout, async {
-            let mut connection = Connection::open(&options).await?;
-            match connection.scalar("SELECT @@read_only").await?.as_i64() {
-                Some(0) => Ok(connection),
-                _ => Err(ServerError::new(code::NOT_PRIMARY, "HY000", "this server is read-only").into()),
+            let mut connection = Connection::open(self.protocol, &options).await?;
+            match connection.takes_writes().await? {
+                true => Ok(connection),
+                false => Err(ServerError::new(code::NOT_PRIMARY, "HY000", "this server is read-only").into()),
             }
         })
         .await

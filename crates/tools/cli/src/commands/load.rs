@@ -28,7 +28,7 @@ pub struct Args {
     /// With --dir: go through the router on this machine
     #[arg(long, requires = "dir", conflicts_with = "address")]
     router: bool,
-    /// Any MySQL servers; of several, the one that takes writes is used
+    /// Any SQL servers; of several, the one that takes writes is used
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     address: Vec<String>,
     /// The SQL user [default: the one in admin.toml]

@@ -4,12 +4,13 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use synod_mysql_protocol::client::{Connection, Error};
+use synod_mysql_protocol::client::Error;
 use tokio::time::sleep;
 
 use super::worker::{DuePayment, Worker};
 use crate::Style;
-use crate::servers::{code, within};
+use crate::connection::{Connection, code};
+use crate::servers::within;
 use crate::tally::PaymentState;
 use crate::workload::{BALANCE_READ, SEPARATOR};
 
