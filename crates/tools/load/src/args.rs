@@ -39,6 +39,10 @@ pub struct Args {
     #[arg(long, default_value = "0s", value_parser = span)]
     pub warmup: Duration,
 
+    /// End early, once so many payments have been slower than this that the whole run's p99 would be too
+    #[arg(long, value_name = "LATENCY", value_parser = span)]
+    pub stop_above_p99: Option<Duration>,
+
     /// Connections, each with one payment in flight at most
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..=100_000))]
     pub connections: u32,

@@ -60,6 +60,14 @@ impl Tally {
         self.microseconds.add(&other.microseconds).expect("the histogram grows");
     }
 
+    /// Whether the p99 of `duration` at `rate` must exceed `limit`, if these are the figures of its first
+    /// `elapsed`. A payment that was due `limit` ago and was not acknowledged in time is late, wherever it is now.
+    pub fn cannot_hold(&self, limit: Duration, rate: u64, elapsed: Duration, duration: Duration) -> bool {
+        let due_in = |span: Duration| span.as_secs_f64() * rate as f64;
+        let in_time = self.microseconds.count_between(0, limit.as_micros() as u64);
+        due_in(elapsed.saturating_sub(limit)) - in_time as f64 > due_in(duration) / 100.0
+    }
+
     pub fn latency(&self) -> Latency {
         let at = |quantile| self.microseconds.value_at_quantile(quantile) as f64 / 1e3;
         Latency { p50_ms: at(0.5), p99_ms: at(0.99), p999_ms: at(0.999), max_ms: at(1.0) }
@@ -113,5 +121,25 @@ impl Ledger {
     /// Every payment from here on is absent.
     pub fn end(&self) -> u64 {
         (self.0.iter().map(|outcomes| outcomes.0.len()).max().unwrap_or(0) * 4 * self.0.len()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_is_hopeless_once_a_hundredth_of_all_its_payments_are_late_or_overdue() {
+        let (millis, seconds) = (Duration::from_millis, Duration::from_secs);
+        // Of the 60,000 payments 600 may be late. After two seconds, the last 10 of 2,000 may still be in time.
+        let is_hopeless = |in_time, late| {
+            let mut tally = Tally::default();
+            tally.record_latency(millis(9), in_time);
+            tally.record_latency(millis(11), late);
+            tally.cannot_hold(millis(10), 1000, seconds(2), seconds(60))
+        };
+        assert!(!is_hopeless(1391, 599));
+        assert!(is_hopeless(1389, 601));
+        assert!(is_hopeless(1389, 0));
     }
 }

@@ -127,6 +127,11 @@ impl Run {
             report.series.push(second);
             if !warming_up {
                 measured.add(&tally);
+                if let (Some(limit), Some(rate)) = (self.args.stop_above_p99, self.args.rate.per_second())
+                    && measured.cannot_hold(limit, rate, to - self.args.warmup, self.args.duration)
+                {
+                    self.end.fetch_min(to.as_nanos() as u64, Relaxed);
+                }
             }
             from = to;
         }
