@@ -106,6 +106,8 @@ impl Disk {
 
     /// Damages one of a process's files, and says which and where.
     pub fn damage(&self, process: Process, damage: Damage, rng: &mut impl Rng) -> Result<String> {
+        // A folder that cannot be listed must not pass for an empty one, or the fault would be left out unnoticed.
+        fs::read_dir(self.folder(process))?;
         let mut files = files_in(&self.folder(process));
         files.retain(|file| bytes_in(file) > 0);
         files.sort();
