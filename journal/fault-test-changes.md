@@ -36,9 +36,9 @@ file lists those changes.
 | `forgotten_epochs`, the script and the cluster test (320d9cd) | Rows now go only once a majority's stores have flushed. The cluster test allowed 2,047 switchovers where it had allowed 1,025, and flushes every 200 ms. The script sets its stores' flushes, runs longer, and compared the returning member with another where it had used the true log | Weaker as edited. The cluster test now stops at 1,025 epochs and waits for the flush, and the script compares both members with the end of the true log |
 | `scripts/planted` | The search for `CountInherited` starts at seed 106,000, not 44,000, because seeds play out differently. Three bugs were added | As strict: it must still find a seed that fails with the bug and passes without, and all nine are caught. Whether the simulator finds that bug as often as before is not known: it has been seen at 16666, 44922 and 106397, each time in another version |
 | `SimDisk` | It has no change times and no `sync_all`, which nothing uses any more. It has a memory, which a power cut clears | As strict: what a crash tears or loses is the same. Files overwritten in place leave no trace, as in the row on the plan of a seed |
-| simulator, `scripts/planted` | The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0 to 2999 give the same counts | pending |
-| simulator: when the next disk may be lost | Seeds 260633 and 279403 lost a majority of the disks at once and then demanded progress, because a rolled-back disk that was about to be exposed counted as repaired ([checking-the-core](checking-the-core.md)). The old conditions stay, with one more: the disks that are still lost, with the next, must be a minority. A loss that is held back happens later, except for the rollback in `rollback.rs`, which is dropped as it is under the old conditions | pending |
-| `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | pending |
-| `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | pending |
-| the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | pending |
+| simulator, `scripts/planted` | The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0 to 2999 give the same counts | As strict: the enum has the same 14 kinds in the order of the old list, and the same nine bugs, each searched for from the same seed. The commit that renamed things changes no number |
+| simulator: when the next disk may be lost | Seeds 260633 and 279403 lost a majority of the disks at once and then demanded progress, because a rolled-back disk that was about to be exposed counted as repaired ([checking-the-core](checking-the-core.md)). The old conditions stay, with one more: the disks that are still lost, with the next, must be a minority. A loss that is held back happens later, except for the rollback in `rollback.rs`, which is dropped as it is under the old conditions | As strict, within the promise: with and without the new condition, seeds 0 to 2999 lose 3,361 and 3,360 disks, 197 and 196 of them by rollback, and expose 158 and 159 old disks. Runs that lose a majority on purpose skip the condition, and no check changed |
+| `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | As strict: the story's steps are the same line for line, and each forged message still meets a copy of the cluster as it was on arrival. The position is still accepted at one year and refused at two, and now for no other reason. Without `has_liar`, the oracle and the limit of 10,000 messages are unchanged |
+| `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | Slightly weaker as edited: damage to a folder that could not be listed had been an error, and became a fault that was silently left out. It is an error again. Settings, leases, the order of files to damage, waiting for a freeze or a kill, and the search of the output for panics are the same |
+| the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were over, but one run refunded 1,588. Old records of a seed cannot be replayed |
 | `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | pending |
