@@ -60,6 +60,8 @@ fuzz: ## Fuzz the MySQL protocol, SQL, peer frames and segment recovery (FUZZ_SE
 lint: ## Check the format, and run clippy, ruff and shellcheck with warnings denied
 	@scripts/packages build lint
 	scripts/lint-scripts
+	python3 -m doctest bench/search.py
+	bench/run --check
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 
@@ -76,7 +78,6 @@ deny: $(DENY) ## Check the dependencies' licences and sources (CHECKS=advisories
 .PHONY: bench
 bench: build ## Measure Synod and its peers, and rewrite docs/benchmarks.md (BENCH=--help for less)
 	@scripts/packages bench
-	cargo build --release --package etcd-puts
 	bench/run $(BENCH)
 
 SEEDS    ?= 1-4

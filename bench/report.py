@@ -1,181 +1,182 @@
-"""From results to a table, a plot and a summary."""
+"""Results as lines of `key=value`, and the tables and the plot that are made of nothing else."""
 
-import json
-import os
-import re
-import time
-from pathlib import Path
-from typing import NamedTuple
+import hashlib
+import statistics
+from collections import defaultdict
+from contextlib import suppress
 
-import floor
-from shell import ROOT, Failure, run
-from systems import SYSTEMS
-from work import P99_LIMIT_MS
+from systems import SYSTEMS, Synod
+from work import P99_LIMIT_MS, PAYMENTS
 
 BEGIN, END = "<!-- bench/run writes from here -->", "<!-- to here -->"
+PAGE, PLOT = "benchmarks.md", "benchmarks.png"
+# A commit's hash may happen to read as a number.
+NOT_NUMBERS = {"commit"}
 
 
-class Target(NamedTuple):
-    title: str
-    row: str
-    figure: str
-    ratio: float  # To the best peer: at least this for a rate, and at most this for a cost.
-
-
-TARGETS = [
-    Target("Zipf, one round trip", "zipf", "rate", 10),
-    Target("One hot account, one round trip", "hot", "rate", 25),
-    Target("Uniform, one round trip", "uniform", "rate", 4),
-    Target("Zipf, five round trips", "zipf-interactive", "rate", 1.5),
-    Target("Uniform, five round trips", "uniform-interactive", "rate", 1.5),
-    Target("CPU per commit, all servers (uniform)", "uniform", "cpu_us", 1 / 4),
-    Target("One client, median latency", "one-client", "p50_ms", 2 / 3),
-    Target("The log alone, 256 bytes", "log", "rate", 25),
-]
-FORMATS = {"rate": "{:,.0f}/s", "cpu_us": "{:,.0f} µs", "p50_ms": "{:.2f} ms"}
-
-
-def describe_setting(options):
-    try:
-        commit = run("git", "-C", ROOT, "describe", "--always", "--dirty", "--exclude=*").strip()
-    except Failure:
-        commit = "unknown"
-    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
-    return {
-        "commit": commit,
-        "date": time.strftime("%Y-%m-%d"),
-        "machine": f"{len(os.sched_getaffinity(0))} cores" + (f" ({model[1]})" if model else ""),
-        "load_average": round(os.getloadavg()[0], 1),
-        "sync_us": floor.sync_us(options.dir),
-        "round_trip_us": floor.round_trip_us(),
-        "accounts": options.accounts,
-        "seconds": options.seconds,
-    }
-
-
-def comparisons(systems):
-    """For each target that was measured on both sides: it, Synod's run, the best peer's title and run, and a verdict."""
-    for target in TARGETS:
-        peers = {name: rows[target.row] for name, rows in systems.items() if target.row in rows}
-        ours = peers.pop("synod", None)
-        if ours and peers:
-            is_rate = target.figure == "rate"
-            best = (max if is_rate else min)(peers, key=lambda name: peers[name][target.figure])
-            ratio = ours[target.figure] / peers[best][target.figure]
-            is_met = ratio >= target.ratio if is_rate else ratio <= target.ratio
-            verdict = "missed" if not is_met else "met" if ours["p99_ms"] <= P99_LIMIT_MS else "missed: p99"
-            yield target, ours, best, peers[best], ratio, verdict
-
-
-def markdown_table(header, rows):
-    """A heading that starts with `>` is aligned to the right."""
-    rule = ["--:" if title.startswith(">") else "---" for title in header]
-    return "\n".join(
-        "| " + " | ".join(map(str, row)) + " |" for row in [[title.lstrip(">") for title in header], rule, *rows]
+def to_line(result):
+    return " ".join(
+        f"{key}={value:g}" if isinstance(value, float) else f"{key}={value}" for key, value in result.items()
     )
 
 
-def ratio_table(systems):
-    def line(target, ours, peer, theirs, ratio, verdict):
-        shown = FORMATS[target.figure].format
-        wanted = f"{'≥' if target.figure == 'rate' else '≤'} {target.ratio:.2g}x"
-        figures = [shown(ours[target.figure]), f"{ours['p99_ms']:.1f}", shown(theirs[target.figure])]
-        return [target.title, *figures, SYSTEMS[peer].title, f"**{ratio:.3g}x**", wanted, verdict]
+def from_line(line):
+    def typed(key, text):
+        for number in () if key in NOT_NUMBERS else (int, float):
+            with suppress(ValueError):
+                return key, number(text)
+        return key, text
 
-    header = ["Work", ">Synod", ">its p99, ms", ">Best peer", "which is", ">Ratio", ">Target", ""]
-    return markdown_table(header, [line(*comparison) for comparison in comparisons(systems)])
+    return dict(typed(*word.split("=", 1)) for word in line.split())
 
 
-def detail_table(systems):
-    columns = {"threads": ",", "rate": ",.0f", "p50_ms": ".2f", "p99_ms": ".2f", "cpu_us": ",.0f", "catch_up_s": ".1f"}
-    header = [
-        "System",
-        "Row",
-        ">Threads",
-        ">Commits/s",
-        ">p50, ms",
-        ">p99, ms",
-        ">CPU, µs/commit",
-        ">Replicas' catch-up, s",
+def read(file):
+    return [from_line(line) for line in file.read_text().splitlines() if line.strip() and not line.startswith("#")]
+
+
+def by_system(results, row):
+    """Every run of a row counts, and one that failed counts as a rate of 0. Each build of Synod is a system."""
+    groups = defaultdict(list)
+    for result in sorted(results, key=lambda result: list(SYSTEMS).index(result["system"])):
+        if result["row"] == row:
+            kind = SYSTEMS[result["system"]]
+            title = f"{kind.title}, {result['commit']}" if issubclass(kind, Synod) else kind.title
+            groups[title].append({"rate": 0} | result)
+    return groups
+
+
+def median_run(runs, figure):
+    """Of an even number of runs, the one below the middle."""
+    return sorted(runs, key=lambda run: run.get(figure, 0))[(len(runs) - 1) // 2]
+
+
+def table(header, rows):
+    rule = ["---"] + ["--:"] * (len(header) - 1)
+    return "\n".join("| " + " | ".join(map(str, row)) + " |" for row in [header, rule, *rows])
+
+
+def cells(run, **forms):
+    return [format(run[key], form) if key in run else "" for key, form in forms.items()]
+
+
+def count(runs):
+    failed = sum("failed" in run for run in runs)
+    return f"{len(runs)}, of which {failed} failed" if failed else len(runs)
+
+
+def payment_tables(groups):
+    def limited(title, runs):
+        rates = [run["rate"] for run in runs]
+        spread = [f"{min(rates):,}", f"**{statistics.median_low(rates):,}**", f"{max(rates):,}"]
+        details = cells(median_run(runs, "rate"), conns=",", p50=".1f", p99=".1f", cpu=",", bytes=",", lag=".2f")
+        return [title, count(runs), *spread, *details]
+
+    def unlimited(title, runs):
+        rates = [run.get("max", 0) for run in runs]
+        spread = [f"{rate:,}" for rate in (min(rates), statistics.median_low(rates), max(rates))]
+        return [title, *spread, *cells(median_run(runs, "max"), max_conns=",", max_p99=".1f", max_lag=".2f")]
+
+    spread, seconds = ["Worst", "Median", "Best", "Connections"], distinct(groups.values(), "seconds")
+    details = ["p50, ms", "p99, ms", "Primary's CPU, µs", "Log, bytes", "Lag, s"]
+    return [
+        f"Open loop: the highest rate that held p99 ≤ {P99_LIMIT_MS} ms for {seconds} s.",
+        table(["Payments a second", "Runs", *spread, *details], [limited(*group) for group in groups.items()]),
+        "Closed loop: the highest rate at any latency.",
+        table(["Payments a second", *spread, "p99, ms", "Lag, s"], [unlimited(*group) for group in groups.items()]),
     ]
-    lines = [
-        [
-            SYSTEMS[name].title,
-            row,
-            *(format(result[key], form) if key in result else "" for key, form in columns.items()),
-        ]
-        for name, rows in systems.items()
-        for row, result in rows.items()
-    ]
-    return markdown_table(header, lines)
 
 
-def plot(systems, file):
-    import matplotlib  # Here, because it is slow to load and only the end of a run needs it.
+def round_table(groups):
+    def line(title, run):
+        ratio = f"**{run['p50'] / run['round']:.2f}**" if "round" in run else "failed" if "failed" in run else ""
+        return [title, *cells(run, p50=".3f", p99=".3f", sync=".3f", round_trip=".3f", round=".3f"), ratio]
+
+    header = ["Each run, ms", "p50", "p99", "One sync", "One round trip", "Floor", "p50 / floor"]
+    return [table(header, [line(title, run) for title, runs in groups.items() for run in runs])]
+
+
+def steady_tables(groups):
+    summary = (
+        "{title}, offered {offered:,} payments a second for {seconds} s, made {rate:,}: p50 {p50:.1f} ms, p99 {p99:.1f}"
+        " ms, **p99.9 {p999:.1f} ms**, and the slowest took {slowest:.0f} ms."
+    )
+    series = {"log_mb": "log on disk", "store_mb": "store on disk", "memory_mb": "memory"}
+    for title, runs in groups.items():
+        for run in runs:
+            if "failed" in run:
+                yield f"{title} failed."
+                continue
+            rows = [[name, *str(run[key]).split("/")] for key, name in series.items()]
+            moments = [f"{run['seconds'] * index // (len(rows[0]) - 1)} s" for index in range(1, len(rows[0]))]
+            yield summary.format(title=title, **run)
+            yield table(["The primary's MB after", *moments], rows)
+
+
+def distinct(groups, key):
+    return ", ".join(sorted({str(run[key]) for runs in groups for run in runs if key in run}))
+
+
+def markdown(results):
+    if not results:
+        return "No run by this method has been recorded yet."
+    commits, machines = (distinct([results], key) for key in ("commit", "machine"))
+    dates = sorted(result["date"] for result in results)
+    loads = [result["load"] for result in results]
+    setting = (
+        f"Commits: {commits}. From {dates[0]} to {dates[-1]}. Cores and processor: {machines}."
+        f" The load average before a run was {min(loads)} to {max(loads)}, which includes what was left of the last."
+        " Figures beside the rates are those of the median run."
+    )
+    parts = [setting, f"![The highest rates within the limit]({PLOT})"]
+    sections = [(row, work.title, payment_tables) for row, work in PAYMENTS.items()]
+    sections += [("round", "One round of the log", round_table), ("steady", "A steady run", steady_tables)]
+    for row, title, tables in sections:
+        if groups := by_system(results, row):
+            parts += [f"### {title}", *tables(groups)]
+    return "\n\n".join(parts)
+
+
+def fingerprint(results):
+    """Goes into the plot's file, whose other bytes depend on the version of matplotlib."""
+    return hashlib.sha256(markdown(results).encode()).hexdigest()
+
+
+def plot(results, file):
+    import matplotlib  # Here, because it is slow to load, and measuring and checking do without it.
 
     matplotlib.use("Agg")
-    from matplotlib import pyplot, ticker
+    from matplotlib import pyplot
 
-    figure, (closed, opened) = pyplot.subplots(1, 2, figsize=(11, 4.2), sharey=True, layout="constrained")
-    for name, rows in systems.items():
-        if "zipf" in rows:
-            trials = rows["zipf"]["trials"] or [rows["zipf"]]
-            closed.plot(*zip(*[(trial["rate"], trial["p99_ms"]) for trial in trials]), "o-", label=SYSTEMS[name].title)
-    trials = systems.get("synod", {}).get("open-loop", {}).get("trials", [])
-    for key, label, style in [("p999_ms", "p99.9", "o:"), ("p99_ms", "p99", "o-"), ("p50_ms", "p50", "o--")]:
-        opened.plot(
-            [trial["rate"] for trial in trials], [trial[key] for trial in trials], style, color="C0", label=label
-        )
+    panels = [(work.title, groups) for row, work in PAYMENTS.items() if (groups := by_system(results, row))]
+    heights = [len(groups) + 2 for _, groups in panels]
+    figure = pyplot.figure(figsize=(9, 0.6 + 0.22 * sum(heights)), layout="constrained")
+    grid = figure.add_gridspec(len(panels), height_ratios=heights) if panels else []
+    for cell, (title, groups) in zip(grid, panels):
+        axes = figure.add_subplot(cell)
+        for name, runs in groups.items():
+            rates = [run["rate"] for run in runs]
+            median, colour = statistics.median_low(rates), "C0" if name.startswith(Synod.title) else "silver"
+            bars = axes.barh(name, median, xerr=[[median - min(rates)], [max(rates) - median]], color=colour)
+            axes.bar_label(bars, [f"{median:,}"], padding=4)
+        axes.set_title(title, loc="left", fontsize="medium")
+        axes.set(xticks=[], xmargin=0.12, frame_on=False)
+        axes.invert_yaxis()
+    figure.suptitle(f"Payments a second at p99 ≤ {P99_LIMIT_MS} ms: the median, and the range of the runs")
+    figure.savefig(file, dpi=110, metadata={"Description": fingerprint(results)})
 
-    closed.set(
-        title="Zipf transfers, sysbench: p99 as threads are added", xscale="log", yscale="log", ylabel="latency, ms"
-    )
-    opened.set(title="Synod: Zipf double-entry payments, open loop", xlim=0)
-    for axis in (closed.xaxis, closed.yaxis):
-        axis.set_major_locator(ticker.LogLocator(subs=(1, 3)))
-    for axes in (closed, opened):
-        axes.axhline(P99_LIMIT_MS, color="grey", linewidth=1)
-        axes.set_xlabel("payments a second")
-        axes.xaxis.set_major_formatter(ticker.StrMethodFormatter("{x:,.0f}"))
-        axes.xaxis.set_minor_formatter(ticker.NullFormatter())
-        axes.yaxis.set_minor_formatter(ticker.NullFormatter())
-        axes.yaxis.set_major_formatter(ticker.StrMethodFormatter("{x:g}"))
-        axes.grid(alpha=0.25)
-        if axes.get_legend_handles_labels()[0]:
-            axes.legend(fontsize="small")
-    figure.savefig(file, dpi=110)
+
+def page_with(results, folder):
+    text = (folder / PAGE).read_text() if (folder / PAGE).exists() else f"{BEGIN}{END}\n"
+    return text.partition(BEGIN)[0] + "\n\n".join([BEGIN, markdown(results), END]) + text.partition(END)[2]
 
 
 def write(results, folder):
-    """Writes benchmarks.json and .png, and replaces the marked part of benchmarks.md."""
-    folder.mkdir(parents=True, exist_ok=True)
-    (folder / "benchmarks.json").write_text(json.dumps(results, indent=1) + "\n")
-    plot(results["systems"], folder / "benchmarks.png")
-    setting = (
-        "Commit `{commit}`, {date}, on {machine}, with a load average of {load_average} beforehand. "
-        "A synced 4 KiB write took {sync_us} µs there, and a loopback round trip {round_trip_us} µs. "
-        "{accounts:,} accounts; runs of {seconds} s; {minutes} minutes in all. "
-        "Every run, trials included, is in [benchmarks.json](benchmarks.json)."
-    ).format(**results["setting"])
-    figure = "![Latency against load](benchmarks.png)"
-    section = "\n\n".join(
-        [BEGIN, setting, ratio_table(results["systems"]), figure, detail_table(results["systems"]), END]
-    )
-    page = folder / "benchmarks.md"
-    text = page.read_text() if page.exists() else f"{BEGIN}{END}\n"
-    page.write_text(text.partition(BEGIN)[0] + section + text.partition(END)[2])
+    (folder / PAGE).write_text(page_with(results, folder))
+    if results:
+        plot(results, folder / PLOT)
 
 
-def summary(results):
-    lines = [
-        f"{name} {row}: {result['rate']:.0f}/s p50 {result['p50_ms']:.2f} p99 {result['p99_ms']:.2f} ms"
-        + (f" cpu {result['cpu_us']:.0f} us" if "cpu_us" in result else "")
-        + (f" threads {result['threads']}" if "threads" in result else "")
-        for name, rows in results["systems"].items()
-        for row, result in rows.items()
-        if name == "synod" or "synod" not in results["systems"]
-    ]
-    for target, _, peer, theirs, ratio, verdict in comparisons(results["systems"]):
-        figure = FORMATS[target.figure].format(theirs[target.figure])
-        lines.append(f"{target.title}: {ratio:.3g}x {peer}'s {figure} (target {target.ratio:.2g}x, {verdict})")
-    return "\n".join(lines + [f"{name} FAILED: {why}" for name, why in results["failures"].items()])
+def is_current(results, folder):
+    """Whether the page's marked part and the plot are what these results make."""
+    has_plot = (folder / PLOT).exists() and fingerprint(results).encode() in (folder / PLOT).read_bytes()
+    return (has_plot or not results) and (folder / PAGE).read_text() == page_with(results, folder)

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -65,3 +66,18 @@ def cpu_seconds(pids):
     if not all(pid in ticks for pid in pids):
         raise Failure("a server has died")
     return sum(map(with_descendants, pids)) / os.sysconf("SC_CLK_TCK")
+
+
+def resident_megabytes(pids):
+    pages = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids)
+    return round(pages * os.sysconf("SC_PAGE_SIZE") / 1e6)
+
+
+def disk_megabytes(folder):
+    """Files may come and go meanwhile."""
+    blocks = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with suppress(FileNotFoundError):
+                blocks += Path(parent, name).stat().st_blocks
+    return round(blocks * 512 / 1e6)

@@ -1,158 +1,173 @@
-"""The systems under test. Each is three members on loopback, and knows how to start, stop and settle."""
+"""The systems under test. Each runs on loopback, and knows how to start, stop, and be asked about its replicas."""
 
-import json
+import tempfile
+from contextlib import contextmanager
+from pathlib import Path
 
 from cluster import Cluster
 from shell import ROOT, Failure, run, wait_until
 
 HOST, LOGIN = "127.0.0.1", "bench"
-MEMBERS = (1, 2, 3)
-ROUTER = 0  # Its port is where a member 0's would be.
 
 
 class System:
     title = None
-    driver = "mysql"
-    # Thread counts worth trying, by row. They lie around each peer's best on 32 cores.
-    threads = {
-        "zipf": [4, 16, 64, 256],
-        "hot": [2, 4, 16],
-        "uniform": [64, 256, 512],
-        "zipf-interactive": [8, 16, 64],
-        "uniform-interactive": [64, 256, 512],
-    }
+    protocol = "mysql"
+    members = (1, 2, 3)
 
     def __init__(self, folder, options):
         self.folder, self.options = folder, options
 
+    @classmethod
+    @contextmanager
+    def started(cls, options):
+        """A new, empty cluster, whose files go with it."""
+        with tempfile.TemporaryDirectory(prefix="synod-bench-", dir=options.dir) as home:
+            Path(home).chmod(0o755)
+            system = cls(Path(home) / "data", options)
+            try:
+                system.start()
+                yield system
+            finally:
+                system.stop()
+
     def port(self, member):
         return self.options.port + member
 
-    def writer(self):
-        return 1
+    def load_options(self):
+        addresses = ",".join(f"{HOST}:{self.port(member)}" for member in self.writers)
+        login = [f"--{option}={LOGIN}" for option in ("user", "password", "database")]
+        return [f"--protocol={self.protocol}", f"--address={addresses}", *login]
 
-    def sysbench_options(self, member):
-        settings = {"host": HOST, "port": self.port(member), "user": LOGIN, "password": LOGIN, "db": LOGIN}
-        return [f"--db-driver={self.driver}"] + [f"--{self.driver}-{key}={value}" for key, value in settings.items()]
-
-    def check(self):
-        """Checks of the system's own, once all the work is done."""
+    def settle(self):
+        wait_until(f"the replicas of {self.title} to catch up", self.is_settled)
 
 
 class Synod(System):
     title = "Synod"
-    threads = {
-        "zipf": [16, 64, 128, 256, 384, 512],
-        "hot": [128, 192, 256],
-        "uniform": [128, 256, 384, 512],
-        "zipf-interactive": [32, 48, 64],
-        "uniform-interactive": [128, 192, 256],
-    }
+    writers = System.members
+    up = []
 
     def __init__(self, folder, options):
         super().__init__(folder, options)
-        self.cluster = Cluster(options.binary, folder, options.port)
+        self.cluster = Cluster(self.binary(options), folder, options.port)
+
+    @staticmethod
+    def binary(options):
+        return options.binary
 
     def start(self):
-        login = ["--user", LOGIN, "--password", LOGIN, "--database", LOGIN]
-        self.cluster.create(*login, *self.options.up)
-        self.epoch = self.cluster.status()["epoch"]
+        self.cluster.create("--user", LOGIN, "--password", LOGIN, "--database", LOGIN, *self.up, *self.options.up)
+        status = self.cluster.status()
+        self.epoch, self.primary = status["epoch"], status["primary"]
 
     def stop(self):
         self.cluster.down()
 
-    def pids(self):
-        router = [self.folder / "router.pid"] if self.options.router else []
-        return [int(file.read_text()) for file in [*self.folder.glob("m*/*.pid"), *router]]
+    def primary_pids(self):
+        return self.cluster.pids(self.primary)
 
-    def writer(self):
-        return ROUTER if self.options.router else self.cluster.status()["primary"]
+    def logged(self):
+        """The bytes in the replicated log, and the transactions. Only differences count, before any trimming."""
+        primary = next(member for member in self.cluster.status()["members"] if member["id"] == self.primary)
+        return primary["log_bytes"], primary["chosen"]
 
     def is_settled(self):
         members = self.cluster.status()["members"]
         return len({member[position] for member in members for position in ("chosen", "applied")}) == 1
 
-    def check(self):
+    def check_replicas(self, _tables):
         self.cluster.synod("verify")
+        self.expect_no_failover()
+
+    def expect_no_failover(self):
         if self.cluster.status()["epoch"] != self.epoch:
             raise Failure("the cluster failed over under the load")
+
+
+class OtherBuild(Synod):
+    @staticmethod
+    def binary(options):
+        return options.other
 
 
 class Peer(System):
     kind = None
     environment = {}
+    writers = (1,)
 
     def start(self):
-        run(
-            ROOT / "bench/peers/peer",
-            "up",
-            self.kind,
-            self.folder,
-            PEER_PORT=str(self.options.port),
-            **self.environment,
-        )
+        run(ROOT / "bench/peers/peer", "up", self.kind, self.folder, PEER_PORT=str(self.port(0)), **self.environment)
 
     def stop(self):
         if (self.folder / "kind").exists():
             run(ROOT / "bench/peers/peer", "down", self.folder)
 
-    def pids(self):
-        return [int(file.read_text()) for file in self.folder.glob("n*.pid")]
+    def primary_pids(self):
+        return [int((self.folder / "n1.pid").read_text())]
+
+    def check_replicas(self, tables):
+        """`synod load` has read everything back from the primary. The replicas' totals must be the same as its."""
+        totals = (
+            f"SELECT COUNT(*), SUM(amount * payer), (SELECT SUM(id * balance) FROM {tables}_accounts)"
+            f" FROM {tables}_payments"
+        )
+        answers = [self.ask(member, totals) for member in self.members]
+        if any(answer != answers[0] for answer in answers):
+            raise Failure(f"the members' totals differ: {answers}")
 
 
 class Postgres(Peer):
-    title, kind, driver = "PostgreSQL", "postgres", "pgsql"
+    title, kind, protocol = "PostgreSQL", "postgres", "postgres"
+
+    def ask(self, member, sql):
+        return run("psql", "-XAtF ", "-c", sql, f"postgresql://{LOGIN}:{LOGIN}@{HOST}:{self.port(member)}").split()
+
+    def logged(self):
+        return map(int, self.ask(1, "SELECT pg_current_wal_lsn() - '0/0', pg_snapshot_xmax(pg_current_snapshot())"))
 
     def is_settled(self):
         replayed = "SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= pg_current_wal_flush_lsn()"
-        return run("psql", "-XAtc", replayed, f"postgresql://{LOGIN}:{LOGIN}@{HOST}:{self.port(1)}/{LOGIN}") == "2\n"
+        return self.ask(1, replayed) == ["2"]
 
 
 class MariaDB(Peer):
-    progress = None
+    title, kind, members = "one MariaDB, unreplicated", "mariadb", (1,)
+    progress = "SELECT @@gtid_current_pos"
+    log_counters = ("Binlog_bytes_written", "Binlog_commits")
+
+    def ask(self, member, sql):
+        login = [f"-h{HOST}", f"-P{self.port(member)}", f"-u{LOGIN}", f"-p{LOGIN}", LOGIN]
+        return run("mariadb", "--no-defaults", *login, "-NBe", sql).split()
+
+    def logged(self):
+        words = self.ask(1, f"SHOW GLOBAL STATUS WHERE Variable_name IN {self.log_counters}")
+        return (int(words[words.index(counter) + 1]) for counter in self.log_counters)
 
     def is_settled(self):
-        login = ["--no-defaults", f"-h{HOST}", f"-u{LOGIN}", f"-p{LOGIN}", "-NBe"]
-        return len({run("mariadb", *login, self.progress, f"-P{self.port(member)}") for member in MEMBERS}) == 1
+        return len({tuple(self.ask(member, self.progress)) for member in self.members}) == 1
 
 
-class SemiSync(MariaDB):
-    title, kind, progress = "MariaDB semi-sync", "semisync", "SELECT @@gtid_current_pos"
-    # Its replicas fsync after every event, which sets the rate whatever the thread count.
-    threads = {"zipf": [4, 16, 64], "hot": [16], "uniform": [64], "zipf-interactive": [16], "uniform-interactive": [64]}
+class SemiSyncSynced(MariaDB):
+    title, kind, members = "MariaDB semi-sync, relay log synced", "semisync", System.members
 
 
-class SemiSyncUnsynced(SemiSync):
-    title, environment, threads = "MariaDB semi-sync, relay log unsynced", {"PEER_SYNC_RELAY_LOG": "0"}, System.threads
+class SemiSync(SemiSyncSynced):
+    title, environment = "MariaDB semi-sync", {"PEER_SYNC_RELAY_LOG": "0"}
 
 
 class Galera(MariaDB):
-    title, kind, progress = "Galera", "galera", "SHOW GLOBAL STATUS LIKE 'wsrep_last_committed'"
-
-
-class Etcd(Peer):
-    title, kind, driver = "etcd", "etcd", None
-
-    def etcdctl(self, member, *words):
-        return json.loads(run("etcdctl", f"--endpoints={HOST}:{self.port(member)}", "-wjson", *words, ETCDCTL_API="3"))
-
-    def revision(self, member):
-        """It starts at 1, and each put adds one."""
-        return self.etcdctl(member, "endpoint", "status")[0]["Status"]["header"]["revision"]
-
-    def is_settled(self):
-        return len({self.revision(member) for member in MEMBERS}) == 1
-
-
-def settle(system):
-    wait_until(f"the replicas of {system.title} to catch up", system.is_settled)
+    title, kind, members = "Galera", "galera", System.members
+    progress = "SHOW GLOBAL STATUS LIKE 'wsrep_last_committed'"
+    log_counters = ("wsrep_replicated_bytes", "wsrep_replicated")
 
 
 SYSTEMS = {
     "synod": Synod,
+    "other": OtherBuild,
     "postgres": Postgres,
     "semisync": SemiSync,
-    "semisync-unsynced": SemiSyncUnsynced,
+    "semisync-synced": SemiSyncSynced,
     "galera": Galera,
-    "etcd": Etcd,
+    "mariadb": MariaDB,
 }

@@ -1,190 +1,197 @@
-"""The rows of the table: what is run for each, and how its answers are checked.
-
-A row first tries several thread counts briefly, and then runs the best one again for longer. Only
-that second run is reported, so a lucky trial cannot be. A peer's best is its highest rate at any
-latency; Synod's is its highest with p99 within the limit.
-"""
+"""The rows of the table: what is run for each, and which figures come of it."""
 
 import json
-import re
+import subprocess
+import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from functools import partial
-from itertools import accumulate
+from pathlib import Path
+from typing import NamedTuple
 
-from shell import ROOT, Failure, cpu_seconds, run, say
-from systems import HOST, MEMBERS, Etcd, Synod, settle
+import search
+from shell import PATIENCE_SECONDS, Failure, cpu_seconds, disk_megabytes, resident_megabytes, run, say
+from systems import Synod
 
 P99_LIMIT_MS = 10
-# A short trial meets fewer flushes and compactions than the run that follows it.
-TRIAL_P99_LIMIT_MS = 9
+CONNECTIONS = 1000
+# A peer may use any of these, and so may every system when latency does not matter.
+CONNECTION_COUNTS = [2, 4, 8, 16, 32, 64, 128, 256, 512, CONNECTIONS]
+SWEEP_SECONDS, CLOSED_LOOP_SECONDS = 2, 8
+PROBE_SECONDS, WARMUP_SECONDS = 3, 3
+ROUND_SECONDS = 5
+STEADY_SECONDS, STEADY_SAMPLES = 600, 10
 
-# Skew and style.
-TRANSFERS = {
-    "one-client": ("uniform", "oneshot"),
-    "zipf": ("zipf", "oneshot"),
-    "hot": ("hot", "oneshot"),
-    "uniform": ("uniform", "oneshot"),
-    "zipf-interactive": ("zipf", "interactive"),
-    "uniform-interactive": ("uniform", "interactive"),
+
+class Work(NamedTuple):
+    title: str
+    load: str  # Options of `synod load`.
+    seconds: int = 10
+    runs: int = 1
+
+
+PAYMENTS = {
+    "main": Work("The main number: double-entry Zipf payments", "--payment=double-entry --skew=zipf", 60, runs=3),
+    "uniform": Work("Uniform transfers", "--skew=uniform"),
+    "zipf": Work("Zipf transfers", "--skew=zipf"),
+    "hot": Work("Transfers to one hot account", "--skew=hot"),
+    "five-trips": Work("Zipf transfers in five round trips", "--skew=zipf --style=interactive"),
+    "for-update": Work("Zipf transfers that read FOR UPDATE", "--skew=zipf --style=interactive --for-update"),
 }
-ROWS = [*TRANSFERS, "open-loop", "log"]
-
-OPEN_LOOP_RATES = [10_000, 30_000, 50_000, 75_000, 100_000, 125_000, 150_000, 200_000]
-LOG_IN_FLIGHT = [2048, 4096, 8192]
-ETCD_CLIENTS = [256, 1024, 2048]
+SYNOD_ONLY = ["round", "steady"]
+ROWS = [*PAYMENTS, *SYNOD_ONLY]
 
 
-def measure_system(system, options):
-    """Returns each row's reported run, with its trials. A wrong answer voids them all."""
-    transfers = [row for row in TRANSFERS if row in options.rows and system.driver]
-    results = {}
-    if transfers or (isinstance(system, Synod) and "open-loop" in options.rows):
-        with started(system):
-            results |= measure_transfers(system, transfers, options)
-            if isinstance(system, Synod) and "open-loop" in options.rows:
-                results["open-loop"] = measure_open_loop(system, options)
-            system.check()
-    if "log" in options.rows and isinstance(system, Synod):
-        results["log"] = measure_log_alone(system, options)
-    if "log" in options.rows and isinstance(system, Etcd):
-        with started(system):
-            results["log"] = measure_etcd(system, options)
-    return results
+def measure(kind, row, options, hint):
+    """Returns the figures of one run of a row. `hint` has a rate, and maybe a count of connections, to start from."""
+    if row == "round":
+        return measure_round(kind, options)
+    if row == "steady":
+        return measure_steady(kind, options)
+    work, seconds = PAYMENTS[row], options.seconds or PAYMENTS[row].seconds
+    with kind.started(options) as system:
+        counts, closed_loop = measure_closed_loop(system, work, hint.get("max_conns"))
+        counts = [CONNECTIONS] if issubclass(kind, Synod) else counts
+        start = search.step_near(hint.get("rate") or closed_loop["max"] * 0.6)
+        connections, step = search.best_probe(lambda count, rate: probe(system, work, count, rate), counts, start)
+
+    figures = {"seconds": seconds, "conns": connections, "probed": search.rate_at(step)}
+    for rate in search.descend(step):
+        with kind.started(options) as system:
+            if confirmed := confirm(system, work, connections, rate, seconds):
+                return {"rate": rate} | figures | confirmed | closed_loop
+    return {"rate": 0} | figures | closed_loop
 
 
-@contextmanager
-def started(system):
-    say(f"Starting {system.title}")
-    try:
-        system.start()
-        yield
-    finally:
-        system.stop()
+def pay(system, work, connections, rate, seconds, *flags, warmup=1, each_second=lambda _second: None):
+    """Returns the report of `synod load`, which fails unless it can read every acknowledged payment back.
+
+    The report also gets `lag_s`: how long the replicas needed, after the last answer, to apply everything.
+    """
+    options = system.options
+    command = [options.binary, "load", "--json", *system.load_options(), *work.load.split(), *flags]
+    command += [f"--accounts={options.accounts}", f"--connections={connections}", f"--rate={rate}"]
+    command += [f"--warmup={warmup}s", f"--duration={seconds}s", f"--timeout={PATIENCE_SECONDS}s"]
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as load:
+            try:
+                lag, last_line = follow(load.stderr, system, each_second)
+            except BaseException:
+                load.kill()
+                raise
+        if load.returncode != 0:
+            raise Failure(f"`synod load` ended with: {last_line}")
+        output.seek(0)
+        report = json.load(output) | {"lag_s": lag}
+    figures = "{measured_s:3.0f} s {rate:9,.0f}/s   p50 {p50_ms:7.2f} ms   p99 {p99_ms:7.2f} ms".format(**report)
+    say(f"  {rate:>7} due on {connections:4} connections: {figures}")
+    return report
 
 
-def trial_seconds(options):
-    return max(1, options.seconds * 3 // 8)
+def follow(progress, system, each_second):
+    """Acts on each line of the load's progress. Returns the replicas' lag, and the last line."""
+    second, lag, line = 0, None, ""
+    for line in progress:
+        if " p99 " in line:
+            each_second(second := second + 1)
+        elif line.startswith("Reading everything back"):
+            began = time.monotonic()
+            system.settle()
+            lag = round(time.monotonic() - began, 2)
+    return lag, line.strip()
 
 
-def show(row, load, result):
-    figures = "{rate:11,.0f}/s   p50 {p50_ms:7.2f} ms   p99 {p99_ms:7.2f} ms".format(**result)
-    say(f"  {row:20}{load:>14}{figures}" + (f"{result['cpu_us']:8.0f} µs CPU" if "cpu_us" in result else ""))
-    return result
+def pay_briefly(system, work, connections, rate, seconds, *flags):
+    """Making the accounts takes longer than a probe, so the probes on one cluster share theirs."""
+    return pay(system, work, connections, rate, seconds, "--keep-accounts=accounts", *flags)
 
 
-def with_cost(system, drive, threads, seconds):
-    """Adds the servers' CPU time, counted until the replicas have applied everything too."""
-    before = cpu_seconds(system.pids())
-    result = drive(threads, seconds)
-    ended = time.monotonic()
-    settle(system)
-    result["catch_up_s"] = round(time.monotonic() - ended, 1)
-    result["cpu_us"] = (cpu_seconds(system.pids()) - before) / result["committed"] * 1e6
-    return result
+def measure_closed_loop(system, work, start):
+    """Returns the three best counts of connections, and the figures of a longer run with the best."""
+    rates = {}
+
+    def rate_with(count):
+        if count not in rates:
+            rates[count] = pay_briefly(system, work, count, "max", SWEEP_SECONDS)["rate"]
+        return rates[count]
+
+    # It climbs to a count that is better than both its neighbours.
+    best, count = None, start or (256 if isinstance(system, Synod) else 32)
+    while count != best:
+        best, at = count, CONNECTION_COUNTS.index(count)
+        count = max(CONNECTION_COUNTS[max(at - 1, 0) : at + 2], key=rate_with)
+    report = pay_briefly(system, work, best, "max", min(CLOSED_LOOP_SECONDS, system.options.seconds or work.seconds))
+    figures = {"max": round(report["rate"]), "max_conns": best, "max_p99": report["p99_ms"], "max_lag": report["lag_s"]}
+    return sorted(rates, key=rates.get, reverse=True)[:3], figures
 
 
-def best_of(system, row, counts, drive, options):
-    """`drive(threads, seconds)` does the work, and returns its rate and latency."""
-
-    def timed(threads, seconds):
-        return show(row, f"{threads} threads", {"threads": threads, **drive(threads, seconds)})
-
-    def merit(trial):
-        too_slow = isinstance(system, Synod) and trial["p99_ms"] > TRIAL_P99_LIMIT_MS
-        return -trial["p99_ms"] if too_slow else trial["rate"]
-
-    trials = [timed(threads, trial_seconds(options)) for threads in counts] if len(counts) > 1 else []
-    threads = max(trials, key=merit)["threads"] if trials else counts[0]
-    return {**timed(threads, options.seconds), "trials": trials}
+def has_held(report, seconds):
+    is_complete = report["measured_s"] == seconds and report["unsent"] == report["check"]["unknown"] == 0
+    return is_complete and report["p99_ms"] <= P99_LIMIT_MS
 
 
-def measure_transfers(system, rows, options):
-    if not rows:
-        return {}
-    writer, committed = system.writer(), 0
-
-    def sysbench(member, *words):
-        compiled = options.jit or "run" not in words
-        script = ROOT / ("bench/peers/transfer.lua" if compiled else "bench/interpreted.lua")
-        return run("sysbench", script, f"--accounts={options.accounts}", *system.sysbench_options(member), *words)
-
-    def transfer(skew, style, threads, seconds):
-        nonlocal committed
-        load = [f"--skew={skew}", f"--style={style}", f"--threads={threads}", f"--time={seconds}"]
-        result = parse_sysbench(sysbench(writer, *load, "--histogram=on", "run"))
-        committed += result["committed"]
-        return result
-
-    sysbench(writer, "prepare")
-    settle(system)
-    results = {}
-    for row in rows:
-        skew, style = TRANSFERS[row]
-        counts = [1] if row == "one-client" else options.threads or system.threads[row]
-        drive = partial(with_cost, system, partial(transfer, skew, style))
-        results[row] = best_of(system, row, counts, drive, options)
-
-    with ThreadPoolExecutor() as pool:
-        for verdict in pool.map(lambda member: sysbench(member, "verify"), MEMBERS):
-            if f"match {committed} payments" not in verdict:
-                raise Failure(f"{committed} payments were acknowledged, but a member says: {verdict.strip()}")
-    say(f"  every member holds all {committed:,} payments, and the balances match")
-    return results
-
-
-def parse_sysbench(output):
-    committed = int(re.search(r"total number of events:\s+(\d+)", output)[1])
-    seconds = float(re.search(r"total time:\s+([\d.]+)s", output)[1])
-    buckets = [(float(ms), int(count)) for ms, count in re.findall(r"^\s*([\d.]+) \|[* ]*(\d+)$", output, re.MULTILINE)]
-
-    def percentile(share):
-        running = accumulate(count for _, count in buckets)
-        return next(ms for (ms, _), so_far in zip(buckets, running) if so_far >= share * committed)
-
-    return {"committed": committed, "rate": committed / seconds, "p50_ms": percentile(0.5), "p99_ms": percentile(0.99)}
-
-
-def measure_open_loop(system, options):
-    """Raises the rate until the limit is well passed. Reports the highest that stayed within it."""
-    work = ["--payment=double-entry", "--skew=zipf", "--connections=1000", f"--accounts={options.accounts}"]
-    timing = ["--warmup=1s", f"--duration={trial_seconds(options)}s"]
-    trials = []
-    for rate in OPEN_LOOP_RATES:
-        result = system.cluster.load(*work, *timing, f"--rate={rate}", "--drop")
-        trials.append({key: result[key] for key in ("offered", "rate", "p50_ms", "p99_ms", "p999_ms")})
-        show("open-loop", f"{rate} due", result)
-        settle(system)
-        if result["p50_ms"] > P99_LIMIT_MS:
+def probe(system, work, connections, rate):
+    """One stall spoils a short probe where a full run could absorb it. So a probe that kept up gets a second try."""
+    for _ in range(2):
+        report = pay_briefly(system, work, connections, rate, PROBE_SECONDS, f"--stop-above-p99={P99_LIMIT_MS}ms")
+        if has_held(report, PROBE_SECONDS) or report["p50_ms"] > P99_LIMIT_MS / 2:
             break
-    within = [trial for trial in trials if trial["p99_ms"] <= P99_LIMIT_MS] or trials[:1]
-    return {**within[-1], "trials": trials}
+    return has_held(report, PROBE_SECONDS)
 
 
-def measure_etcd(system, options):
-    committed = 0
+def confirm(system, work, connections, rate, seconds):
+    """Returns the figures of a full run on an empty cluster, if it holds."""
+    logged, cpu = [], []
+    # The last second is left out of the CPU time, since connections close in it and PostgreSQL's processes with them.
+    first, last = WARMUP_SECONDS, WARMUP_SECONDS + seconds - 1
 
-    def put(clients, seconds):
-        nonlocal committed
-        leader = f"{HOST}:{system.port(1)}"
-        result = json.loads(run(ROOT / "target/release/etcd-puts", leader, "--clients", clients, "--seconds", seconds))
-        committed += result["committed"]
-        return result
+    def sample(second):
+        if second < first:
+            logged.append(tuple(system.logged()))
+        elif second in (first, last):
+            cpu.append(cpu_seconds(system.primary_pids()))
 
-    result = best_of(system, "log", options.threads or ETCD_CLIENTS, partial(with_cost, system, put), options)
-    if any(system.revision(member) != 1 + committed for member in MEMBERS):
-        raise Failure(f"not every member holds the {committed} puts that were acknowledged")
-    return result
+    limit = f"--stop-above-p99={P99_LIMIT_MS}ms"
+    report = pay(system, work, connections, rate, seconds, limit, warmup=WARMUP_SECONDS, each_second=sample)
+    if not has_held(report, seconds):
+        return None
+    system.check_replicas(report["tables"])
+    payments = sum(second["rate"] for second in report["series"][first:last])
+    figures = latencies(report) | {"cpu": round((cpu[1] - cpu[0]) / payments * 1e6), "lag": report["lag_s"]}
+    log_bytes, transactions = (after - before for before, after in zip(*logged))
+    return figures | ({"bytes": round(log_bytes / transactions)} if log_bytes > 0 else {})
 
 
-def measure_log_alone(system, options):
+def latencies(report):
+    return {name: report[f"{name}_ms"] for name in ("p50", "p99", "p999")}
+
+
+def measure_round(kind, options):
     """`synod load-log` starts log nodes of its own, and fails unless it can read everything back."""
+    seconds = options.seconds or ROUND_SECONDS
+    with tempfile.TemporaryDirectory(prefix="synod-bench-", dir=options.dir) as home:
+        where = ["--dir", Path(home) / "data", "--port", options.port]
+        output = run(kind.binary(options), "load-log", *where, "--in-flight=1", f"--duration={seconds}s", "--json")
+    report = json.loads(output.splitlines()[-1])
+    # Older builds do not measure the floor.
+    floor = {name.removesuffix("_ms"): round(ms, 3) for name, ms in report.get("floor", {}).items()}
+    return {"seconds": seconds} | {name: round(ms, 3) for name, ms in latencies(report).items()} | floor
 
-    def append(in_flight, seconds):
-        where = ["--dir", system.folder.with_name("log-alone"), "--port", options.port]
-        load = ["--in-flight", in_flight, f"--duration={seconds}s", *{"--no-tls"}.intersection(options.up)]
-        result = json.loads(run(options.binary, "load-log", *where, *load, "--json").splitlines()[-1])
-        return {key: result[key] for key in ("rate", "p50_ms", "p99_ms")}
 
-    return best_of(system, "log", options.threads or LOG_IN_FLIGHT, append, options)
+def measure_steady(kind, options):
+    """The main row's payments at one rate for a long time, with samples of the primary's disk use and memory."""
+    seconds = options.seconds or STEADY_SECONDS
+    moments = {WARMUP_SECONDS + seconds * (index + 1) // STEADY_SAMPLES for index in range(STEADY_SAMPLES)}
+    samples = {"log_mb": [], "store_mb": [], "memory_mb": []}
+    with kind.started(options) as system:
+
+        def sample(second):
+            if second in moments:
+                for process in ("log", "store"):
+                    samples[f"{process}_mb"].append(disk_megabytes(system.folder / f"m{system.primary}" / process))
+                samples["memory_mb"].append(resident_megabytes(system.primary_pids()))
+
+        work = PAYMENTS["main"]
+        report = pay(system, work, CONNECTIONS, options.rate, seconds, warmup=WARMUP_SECONDS, each_second=sample)
+        system.expect_no_failover()
+    figures = {"seconds": seconds, "offered": options.rate, "rate": round(report["rate"])} | latencies(report)
+    figures |= {"slowest": report["max_ms"], "lag": report["lag_s"]}
+    return figures | {name: "/".join(map(str, values)) for name, values in samples.items()}

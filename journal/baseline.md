@@ -35,7 +35,7 @@ So the baseline keeps up with 30,000/s, but misses 10 ms there by a wide margin.
 **A flaw in these figures.** Every sysbench trial at 512 threads or more, and most at 256, collapsed,
 and the fault was the client's: see [benchmark-method.md](benchmark-method.md). The rows above are
 what plain sysbench shows, but they understate what the baseline can do with more threads.
-Measured again without the flaw, its median on Zipf was 92,016/s: see [the benchmarks](../docs/benchmarks.md#against-the-baseline).
+Measured again without the flaw, its median on Zipf was 92,016/s: see [below](#d944d6f-against-the-baseline).
 
 With sysbench's compiler off (`bench/run --seconds 4 --threads 128,256,512` as of `9ea7527`, three
 times, on another such machine whose host was busier):
@@ -49,3 +49,22 @@ times, on another such machine whose host was busier):
 
 Compare a later version with the table that used the same client. The difference between the two
 tables is no gain of Synod's.
+
+## `d944d6f` against the baseline
+
+The median and the range of three alternating runs of 6 s, with sysbench in a closed loop. Every run is in
+`bench/results/comparison.json` at 401ae64.
+
+| | Baseline | `d944d6f` | |
+|---|--:|--:|---|
+| Zipf, commits/s | 92,016 (30,322-98,733) | 98,537 (79,640-109,967) | no gain shown |
+| One hot account, commits/s | 21,946 (20,384-23,754) | 42,814 (38,890-48,565) | **1.95x** |
+| Uniform, commits/s | 44,587 (27,240-92,331) | 97,371 (51,081-113,118) | mostly the thread count chosen; with 384, 92,331 against 97,371-113,118 |
+| CPU per commit (uniform), µs | 150 (121-216) | 122 (114-164) | no gain shown |
+| One client's median, ms | 1.14 (0.92-1.27) | 1.10 (0.90-1.14) | no gain shown |
+| Open loop at 30,000/s, p99 ms | 22 (5.5-36) | 6.8 (5.9-7.3) | within 10 ms in three runs, against one |
+| Open loop at 50,000/s, p99 ms | 189 (40-238) | 12 (10-18) | **a sixteenth** |
+
+So the Zipf figure comes from the design, which the baseline already had. Tuning since then doubled
+the hot account and cut the tail under load. Each open-loop point lasted only 2 s. No run
+kept up with 75,000/s; p99 there was 129, 381 and 515 ms.

@@ -1,5 +1,29 @@
 # Measuring without fooling ourselves
 
+## One search for every system
+
+**The problem.** Until 401ae64 `make bench` did not measure the main number. It ran sysbench in a closed loop for 6 s on the
+lighter payment, which gave 98,500/s where the main number was about 30,000. Each peer ran once and Synod three times, only
+Synod's thread counts had been refined, the log alone was set against single puts to etcd, and the generated table had been
+edited by hand. That table is in `docs/benchmarks.md` at that commit. [The method now](../docs/benchmarks.md#how-it-is-measured)
+came from these choices, none of which was settled by a measurement:
+
+- **One generator.** pgbench has an open loop, but its own Zipf, its own arrivals and no check, and a difference between clients
+  would pass for one between servers. So `synod load` speaks PostgreSQL through `tokio-postgres`. The price is 28 more entries in
+  `Cargo.lock`, and a hop between two tasks for each request, which only PostgreSQL pays. All systems get text and not
+  prepared statements, so all parse every statement.
+- **Ending early.** A rule such as "three bad seconds" could stop a run that would have passed. The rule used cannot: a run ends
+  once more than a hundredth of all its payments are late. It counts the payments that were in time and not those that were late,
+  because a stalled server acknowledges nothing, late or not.
+- **Probes err upwards.** The full run can only lower the rate, so a probe that one stall has spoiled gets a second try. The result
+  is a rate that did hold, and may be a step or two below the highest that could have.
+- **A new cluster for each full run.** Dropping tables deletes files, which is itself a cause of stalls, and keeping them
+  would give later runs more data than earlier ones.
+- **Lines, not a document.** A result is one line with its own commit, machine and load average, so runs can be made in pieces
+  and appended. The page is a function of those lines, and the lint checks that it still is.
+
+The sections on sysbench and on thread counts below are about the old method.
+
 ## sysbench was the bottleneck
 
 The first quiet run of the baseline (`a32bc37`) showed Zipf payments at 40,000/s with 128 threads,
@@ -16,9 +40,9 @@ them under one lock. On one cluster (shared machine, one run each, Zipf, payment
 | 256 | 38,200 63,400 56,900 58,000 (p99 81 ms in the first) | 63,300 58,700 62,500 59,500 |
 | 512 | 16,100 16,000 17,700 22,200 (p99 435-707 ms) | 65,900 69,600 72,500 69,400 (p99 29-34 ms) |
 
-A warm-up would have had to last longer than the runs. So `bench/interpreted.lua` turns the compiler
-off and loads `transfer.lua` unchanged, for every system alike (`0e5b8c7`). Someone who uses plain
-sysbench will see less than our table above about 128 threads; `bench/run --jit` shows how much.
+A warm-up would have had to last longer than the runs. So `bench/interpreted.lua` turned the compiler
+off and loaded `transfer.lua` unchanged, for every system alike (`0e5b8c7`). Someone who uses plain
+sysbench will see less than the server can do above about 128 threads.
 
 ## `synod load`
 
