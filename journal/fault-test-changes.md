@@ -41,4 +41,4 @@ file lists those changes.
 | `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | As strict: the story's steps are the same line for line, and each forged message still meets a copy of the cluster as it was on arrival. The position is still accepted at one year and refused at two, and now for no other reason. Without `has_liar`, the oracle and the limit of 10,000 messages are unchanged |
 | `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | Slightly weaker as edited: damage to a folder that could not be listed had been an error, and became a fault that was silently left out. It is an error again. Settings, leases, the order of files to damage, waiting for a freeze or a kill, and the search of the output for panics are the same |
 | the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were over, but one run refunded 1,588. Old records of a seed cannot be replayed |
-| `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | pending |
+| `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
