@@ -5,6 +5,7 @@ confirms it, so a lucky probe cannot be reported.
 """
 
 import math
+from functools import partial
 
 STEP = 1.05
 ON_THE_LADDER = 120_000
@@ -22,15 +23,17 @@ def step_near(rate):
 LOWEST = step_near(LOWEST_RATE)
 
 
-def bracket(holds, start):
+def bracket(holds, start, good=None):
     """The highest step whose rate `holds`, or the lowest step if none does. Strides double, and then halve.
+
+    `good` is a step below `start` that is known to hold.
 
     >>> [rate_at(bracket(lambda rate: rate <= 31_000, step_near(start))) for start in (1, 30_000, 10**6)]
     [30600, 30600, 30600]
     >>> bracket(lambda rate: False, 0) == LOWEST
     True
     """
-    good, bad, step, stride = None, None, start, 2
+    bad, step, stride = None, start, 2
     while good is None or bad is None or bad - good > 1:
         if step == LOWEST or holds(rate_at(step)):
             good = step
@@ -52,10 +55,10 @@ def best_probe(holds, counts, start):
     >>> best_probe(lambda count, rate: rate <= {8: 120_000, 16: 126_000, 32: 126_000}[count], [8, 16, 32], 0)
     (16, 1)
     """
-    best, step = counts[0], bracket(lambda rate: holds(counts[0], rate), start)
+    best, step = counts[0], bracket(partial(holds, counts[0]), start)
     for count in counts[1:]:
         if holds(count, rate_at(step + 1)):
-            best, step = count, max(step + 1, bracket(lambda rate, count=count: holds(count, rate), step + 3))
+            best, step = count, bracket(partial(holds, count), step + 3, good=step + 1)
     return best, step
 
 

@@ -4,6 +4,7 @@ import json
 import subprocess
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -51,7 +52,7 @@ def measure(kind, row, options, hint):
         counts, closed_loop = measure_closed_loop(system, work, hint.get("max_conns"))
         counts = [CONNECTIONS] if issubclass(kind, Synod) else counts
         start = search.step_near(hint.get("rate") or closed_loop["max"] * 0.6)
-        connections, step = search.best_probe(lambda count, rate: probe(system, work, count, rate), counts, start)
+        connections, step = search.best_probe(partial(probe, system, work), counts, start)
 
     figures = {"seconds": seconds, "conns": connections, "probed": search.rate_at(step)}
     for rate in search.descend(step):
