@@ -91,7 +91,7 @@ impl Cluster {
             Step::Invent(bytes) => {
                 decode_as_everything(bytes);
                 decode_as_everything(&framed(bytes));
-                _ = synod_transactions::record::to_json(Txn {
+                _ = synod_transactions::record::Decoder::default().decode(Txn {
                     id: TxnId::default(),
                     position: Position(1),
                     time: synod_types::Timestamp(0),

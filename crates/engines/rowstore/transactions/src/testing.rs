@@ -105,7 +105,7 @@ pub fn tamper(dir: &Path, database: &str, table: &str) -> serde_json::Value {
     }
     let altered = table.row(&values).expect("the altered row fits");
     let tip = store.applied();
-    let puts = vec![Put { key: key.as_bytes(), position: tip.position, row: Some(altered.as_bytes()) }];
+    let puts = vec![Put { key, position: tip.position, row: Some(altered.as_bytes()) }];
     store
         .engine()
         .write(&Update { tip, puts, catalog: None, dropped: Vec::new() })

@@ -1,11 +1,14 @@
 //! `synod tail`.
 
 use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use serde_json::Value as Json;
 use synod_client::{Client, Error, Status};
-use synod_types::{Batch, MemberId, Position};
+use synod_transactions::record::{Decoded, Decoder};
+use synod_types::{MemberId, Position, Txn};
 use tokio::time::{sleep, timeout};
 
 use super::Target;
@@ -34,7 +37,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
     let (mut log, status) = source(&remote, args.member).await?;
-    let mut printed = args.from.map_or(status.history.trimmed, |from| Position(from).previous());
+    let printed = args.from.map_or(status.history.trimmed, |from| Position(from).previous());
     let end = match (args.follow, args.member) {
         (true, _) => Position(u64::MAX),
         (false, Some(_)) => status.chosen,
@@ -43,8 +46,9 @@ pub async fn run(args: Args) -> Result<()> {
             timeout(ANSWER_WITHIN, log.confirm()).await.ok().and_then(Result::ok).unwrap_or(status.chosen)
         }
     };
+    let mut tail = Tail { printed, end, may_skip: args.from.is_none(), decoder: Decoder::default() };
     loop {
-        let Err(error) = relay(&log, &mut printed, end).await else { return Ok(()) };
+        let Err(error) = tail.relay(&log).await else { return Ok(()) };
         match error.downcast_ref() {
             None if error
                 .downcast_ref::<io::Error>()
@@ -55,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
             Some(Error::Trimmed { oldest }) => {
                 bail!(
                     "position {} is trimmed: the first that the log still has is {}",
-                    printed.next(),
+                    tail.printed.next(),
                     oldest.next()
                 )
             }
@@ -83,27 +87,61 @@ async fn source(remote: &Remote, member: Option<MemberId>) -> Result<(Client, St
     ))
 }
 
-async fn relay(log: &Client, printed: &mut Position, end: Position) -> Result<()> {
-    if *printed >= end {
-        return Ok(());
-    }
-    let mut subscription = timeout(SILENCE, log.subscribe(*printed)).await??;
-    while *printed < end {
-        let batch = timeout(SILENCE, subscription.next()).await??;
-        print(&batch, end)?;
-        *printed = batch.through().position;
-    }
-    Ok(())
+struct Tail {
+    printed: Position,
+    end: Position,
+    /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
+    may_skip: bool,
+    decoder: Decoder,
 }
 
-fn print(batch: &Batch, end: Position) -> Result<()> {
-    let mut out = BufWriter::new(io::stdout().lock());
-    for txn in batch.txns().take_while(|txn| txn.position <= end) {
-        let json = match synod_mariadb_record::is_record(txn.payload) {
-            true => synod_mariadb_record::to_json(txn)?,
-            false => synod_transactions::record::to_json(txn)?,
-        };
-        writeln!(out, "{json}")?;
+impl Tail {
+    async fn relay(&mut self, log: &Client) -> Result<()> {
+        let end = self.end;
+        if self.printed >= end {
+            return Ok(());
+        }
+        let mut subscription = timeout(SILENCE, log.subscribe(self.printed)).await??;
+        let mut out = BufWriter::new(io::stdout());
+        while self.printed < end {
+            let batch = timeout(SILENCE, subscription.next()).await??;
+            for txn in batch.txns().take_while(|txn| txn.position <= end) {
+                match self.describe(log, txn, subscription.chosen()).await? {
+                    Some(json) => writeln!(out, "{json}")?,
+                    None if self.may_skip => eprintln!("position {} is partly trimmed", txn.position),
+                    None => return Err(Error::Trimmed { oldest: txn.position }.into()),
+                }
+                self.printed = txn.position;
+            }
+            out.flush()?;
+        }
+        Ok(())
     }
-    Ok(out.flush()?)
+
+    /// Gives `None` if the transaction depends on others that the log no longer has.
+    async fn describe(&mut self, log: &Client, txn: Txn<'_>, chosen: Position) -> Result<Option<Json>> {
+        if synod_mariadb_record::is_record(txn.payload) {
+            return Ok(Some(synod_mariadb_record::to_json(txn)?));
+        }
+        let mut decoded = self.decoder.decode(txn)?;
+        if let Decoded::Needs(others) = decoded {
+            self.learn(log, *others.start()..=chosen.min(*others.end())).await?;
+            decoded = self.decoder.decode(txn)?;
+        }
+        Ok(if let Decoded::Json(json) = decoded { Some(json) } else { None })
+    }
+
+    /// Shows the decoder whatever the log still has of `positions`.
+    async fn learn(&mut self, log: &Client, positions: RangeInclusive<Position>) -> Result<()> {
+        let mut subscription = timeout(SILENCE, log.subscribe(positions.start().previous())).await??;
+        while subscription.position() < *positions.end() {
+            match timeout(SILENCE, subscription.next()).await? {
+                Err(Error::Trimmed { oldest }) => {
+                    subscription = timeout(SILENCE, log.subscribe(oldest)).await??
+                }
+                batch => batch?.txns().try_for_each(|txn| self.decoder.learn(txn))?,
+            }
+        }
+        Ok(())
+    }
 }

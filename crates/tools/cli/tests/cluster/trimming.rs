@@ -120,3 +120,26 @@ async fn assert_outcomes(cluster: &Cluster, member: u8, outcomes: &[(String, &st
         assert_eq!(eventually("a final outcome", ask).await, *outcome, "{id} on member {member}");
     }
 }
+
+#[tokio::test]
+async fn tail_names_a_dropped_table_from_the_oldest_position_on_with_no_store_running() {
+    let setup = Cluster::of(3).set("log.segment_size=64KiB").set("log.retention_minimum=1MiB");
+    let cluster = setup.set("store.flush_interval=200ms").start().await;
+    let mut session = cluster.connect_primary().await;
+    session.query("CREATE TABLE notes (id INT PRIMARY KEY, note TEXT)").await.unwrap();
+    let (note, mut id) = ("x".repeat(600), 0);
+    while cluster.synod("tail --member 1 --from 1").await.code == Some(0) {
+        for _ in 0..1000 {
+            id += 1;
+            session.query(format!("INSERT INTO notes VALUES ({id}, '{note}')")).await.unwrap();
+        }
+    }
+    session.query("DROP TABLE notes").await.unwrap();
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+
+    let tail = async || Some(cluster.synod("tail --member 1").await).filter(|tail| tail.code == Some(0));
+    let tail = eventually("a tail that trimming does not overtake", tail).await;
+    assert_eq!(tail.stderr, "");
+    let rows: Vec<_> = tail.stdout.lines().filter(|line| !line.contains("drop tables")).collect();
+    assert!(rows.len() > 1000 && rows.iter().all(|row| row.contains(".notes") && row.contains("\"note\"")));
+}

@@ -18,7 +18,7 @@ pub(crate) struct Layer {
 }
 
 struct Indexed {
-    key: Range<u32>,
+    key: Key,
     /// Empty for a deleted row.
     row: Range<u32>,
     position: Position,
@@ -44,7 +44,7 @@ impl Layer {
 
     pub fn get(&self, key: &Key) -> Option<Version> {
         let index = self.index();
-        let at = index.binary_search_by(|entry| self.slice(&entry.key).cmp(key.as_bytes())).ok()?;
+        let at = index.binary_search_by(|entry| entry.key.cmp(key)).ok()?;
         let put = self.put(&index[at]);
         Some(Version { position: put.position, row: put.row.map(Row::from_bytes) })
     }
@@ -52,7 +52,7 @@ impl Layer {
     /// Its rows in `range`, by rising key.
     pub fn range(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = Put<'_>> + use<'_> {
         let index = self.index();
-        let below = |bound: &Key| index.partition_point(|entry| self.slice(&entry.key) < bound.as_bytes());
+        let below = |bound: &Key| index.partition_point(|entry| entry.key < *bound);
         index.get(below(&range.start)..below(&range.end)).unwrap_or(&[]).iter().map(|entry| self.put(entry))
     }
 
@@ -63,7 +63,7 @@ impl Layer {
                 start..start + part.len() as u32
             };
             let indexed = |put: Put<'_>| Indexed {
-                key: locate(put.key),
+                key: put.key,
                 row: put.row.map_or(0..0, locate),
                 position: put.position,
             };
@@ -73,7 +73,7 @@ impl Layer {
 
     fn put(&self, entry: &Indexed) -> Put<'_> {
         let row = (!entry.row.is_empty()).then(|| self.slice(&entry.row));
-        Put { key: self.slice(&entry.key), position: entry.position, row }
+        Put { key: entry.key.clone(), position: entry.position, row }
     }
 
     fn slice(&self, range: &Range<u32>) -> &[u8] {
@@ -86,17 +86,18 @@ pub(super) fn net_effect<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> Vec
     let mut puts = Vec::new();
     for txn in layers.into_iter().flat_map(|layer| layer.batch.txns()) {
         for change in Changes::of(txn.payload) {
-            puts.push((head(change.key), Put { key: change.key, position: txn.position, row: change.after }));
+            let put = Put { row: change.after(), key: change.key, position: txn.position };
+            puts.push((head(put.key.as_bytes()), put));
         }
     }
     puts.sort_unstable_by(|(a_head, a), (b_head, b)| {
-        a_head.cmp(b_head).then_with(|| a.key.cmp(b.key)).then(b.position.cmp(&a.position))
+        a_head.cmp(b_head).then_with(|| a.key.cmp(&b.key)).then(b.position.cmp(&a.position))
     });
     puts.dedup_by(|(a_head, a), (b_head, b)| a_head == b_head && a.key == b.key);
     puts.into_iter().map(|(_, put)| put).collect()
 }
 
-/// A key's first bytes as a number, which decides most comparisons without reading the batch.
+/// A key's first bytes as a number, which decides most comparisons at once.
 fn head(key: &[u8]) -> u128 {
     let mut bytes = [0; 16];
     let length = key.len().min(bytes.len());

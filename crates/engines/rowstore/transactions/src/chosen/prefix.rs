@@ -113,8 +113,8 @@ impl Prefix {
         let (mut catalog, mut dropped) = (self.catalog.clone(), Vec::new());
         for txn in layer.batch().txns() {
             match ChangeRecord::decode(txn.payload)? {
-                ChangeRecord::Rows { changes, .. } if changes.is_whole() => {}
-                ChangeRecord::Rows { .. } => return Err(malformed()),
+                ChangeRecord::Rows(changes) if changes.is_whole() => {}
+                ChangeRecord::Rows(_) => return Err(malformed()),
                 ChangeRecord::Schema(change) => {
                     let next = catalog.with(&change, txn.position).map_err(|error| {
                         Fault::Diverged(format!(

@@ -130,7 +130,7 @@ impl ScanPlan {
         }
         merge.add(run);
         for layer in sources.layers.iter().chain(&self.unchosen) {
-            let entry = |put: Put<'_>| (Key::from_bytes(put.key), put.row.map(Row::from_bytes));
+            let entry = |put: Put<'_>| (put.key, put.row.map(Row::from_bytes));
             let entries = layer.range(&merge.covered).map(entry);
             match direction {
                 Direction::Forward => merge.gather(entries),

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{TableId, Value};
+use super::{Field, TableId, Value};
 
 /// A number's first byte is this, plus or minus its length.
 const ZERO: u8 = 0x80;
@@ -32,6 +32,19 @@ impl Key {
         key
     }
 
+    /// The key that `columns` of an encoded row make, unless one of them is missing or `NULL`.
+    pub(crate) fn of_row(table: TableId, columns: &[usize], row: &[u8]) -> Option<Self> {
+        let mut key = Self::prefix(table);
+        for &column in columns {
+            match Field::take(&mut Field::split(row).nth(column)?)? {
+                Field::Scalar(Value::Null) => return None,
+                Field::Scalar(value) => key.push(&value),
+                Field::Bytes(bytes) => key.push_bytes(bytes),
+            }
+        }
+        Some(key)
+    }
+
     /// Undoes [`as_bytes`](Self::as_bytes).
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
@@ -48,17 +61,19 @@ impl Key {
             Value::Null => unreachable!("NULL is of no column's type"),
             Value::Int(number) => self.push_number((*number).into()),
             Value::Decimal(number) => self.push_number(number.units),
-            Value::Bytes(bytes) => {
-                // The end mark sorts below every byte, a zero byte included.
-                for &byte in bytes {
-                    self.0.push(byte);
-                    if byte == 0 {
-                        self.0.push(0xff);
-                    }
-                }
-                self.0.extend_from_slice(&[0, 1]);
+            Value::Bytes(bytes) => self.push_bytes(bytes),
+        }
+    }
+
+    fn push_bytes(&mut self, bytes: &[u8]) {
+        // The end mark sorts below every byte, a zero byte included.
+        for &byte in bytes {
+            self.0.push(byte);
+            if byte == 0 {
+                self.0.push(0xff);
             }
         }
+        self.0.extend_from_slice(&[0, 1]);
     }
 
     fn push_number(&mut self, number: i128) {

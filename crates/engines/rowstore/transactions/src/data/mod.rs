@@ -10,7 +10,7 @@ pub(crate) mod varint;
 pub use catalog::{Catalog, SchemaChange};
 pub use key::{Direction, Key, KeyRange};
 pub use row::Row;
-pub(crate) use row::Version;
+pub(crate) use row::{Field, Version};
 pub(crate) use table::TableMap;
 pub use table::{Schema, Table, TableId};
 pub use value::{BadValue, Column, ColumnType, Decimal, Value};

@@ -73,13 +73,23 @@ impl fmt::Debug for Row {
 }
 
 /// A value whose string, if it is one, has not been copied out yet.
-enum Field<'a> {
+pub(crate) enum Field<'a> {
     Scalar(Value),
     Bytes(&'a [u8]),
 }
 
 impl<'a> Field<'a> {
-    fn take(rest: &mut &'a [u8]) -> Option<Self> {
+    /// The values of an encoded row, each still encoded.
+    pub fn split(mut row: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        std::iter::from_fn(move || Self::take_encoded(&mut row))
+    }
+
+    pub fn take_encoded(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+        let start = *rest;
+        Self::take(rest).map(|_| &start[..start.len() - rest.len()])
+    }
+
+    pub(super) fn take(rest: &mut &'a [u8]) -> Option<Self> {
         let head = varint::take(rest)?;
         Some(match head & 3 {
             NULL => Self::Scalar(Value::Null),

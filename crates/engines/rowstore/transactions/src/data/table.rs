@@ -3,12 +3,13 @@
 use std::collections::HashSet;
 use std::ops::{Bound, Deref};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{BadValue, Column, ColumnType, Decimal, Key, KeyRange, Row, Value};
 use crate::{Error, Result};
 
-/// The most columns in a table, as in MySQL. Every change record repeats the column names, so they have to be
+/// The most columns in a table, as in MySQL. Change records repeat the column names, so they have to be
 /// bounded.
 const MAX_COLUMNS: usize = 4096;
 const MAX_NAME_BYTES: usize = 256;
@@ -78,11 +79,11 @@ fn misfit(column: &Column, why: BadValue) -> Error {
 
 /// What a reader of the log needs to know of a table to make sense of its rows, like MySQL's table map event.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct TableMap<'a> {
+pub(crate) struct TableMap {
     pub id: TableId,
-    pub database: &'a str,
-    pub name: &'a str,
-    pub columns: Vec<&'a str>,
+    pub database: String,
+    pub name: String,
+    pub columns: Vec<String>,
     pub key: Vec<usize>,
 }
 
@@ -91,8 +92,8 @@ pub(crate) struct TableMap<'a> {
 pub struct Table {
     id: TableId,
     schema: Schema,
-    /// Its [`TableMap`], which is encoded once because every change record carries it.
-    table_map: Vec<u8>,
+    /// Its [`TableMap`], which is encoded once because change records carry it.
+    table_map: Bytes,
 }
 
 impl Deref for Table {
@@ -114,10 +115,10 @@ impl Table {
     }
 
     pub(super) fn new(id: TableId, schema: Schema) -> Self {
-        let columns = schema.columns.iter().map(|column| column.name.as_str()).collect();
-        let table_map =
-            TableMap { id, database: &schema.database, name: &schema.name, columns, key: schema.key.clone() };
-        let table_map = postcard::to_stdvec(&table_map).expect("plain data encodes");
+        let Schema { database, name, columns, key } = schema.clone();
+        let columns = columns.into_iter().map(|column| column.name).collect();
+        let table_map = TableMap { id, database, name, columns, key };
+        let table_map = postcard::to_stdvec(&table_map).expect("plain data encodes").into();
         Self { id, schema, table_map }
     }
 
@@ -126,7 +127,7 @@ impl Table {
         self.id
     }
 
-    pub(crate) fn table_map(&self) -> &[u8] {
+    pub(crate) fn table_map(&self) -> &Bytes {
         &self.table_map
     }
 

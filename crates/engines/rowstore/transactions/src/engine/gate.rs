@@ -62,7 +62,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let open = || Rocks::open(dir.path(), &Options::default(), FirstFault::default()).unwrap();
         let (engine, row) = (open(), vec![0; ROOM_BYTES / 8]);
-        let puts = vec![Put { key: b"key", position: Default::default(), row: Some(&row) }];
+        let puts = vec![Put { key: Key::from_bytes(b"key"), position: Default::default(), row: Some(&row) }];
         engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();
         engine.flush().unwrap();
         engine.close();
@@ -85,7 +85,8 @@ mod tests {
     async fn a_writer_reads_while_readers_of_snapshots_have_taken_all_their_room() {
         let dir = tempfile::tempdir().unwrap();
         let engine = Rocks::open(dir.path(), &Options::default(), FirstFault::default()).unwrap();
-        let puts = vec![Put { key: b"key", position: Default::default(), row: Some(b"row") }];
+        let puts =
+            vec![Put { key: Key::from_bytes(b"key"), position: Default::default(), row: Some(b"row") }];
         engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();
         let (snapshot, newest) = (engine.freeze().unwrap(), engine.newest());
 
@@ -99,7 +100,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let engine = Rocks::open(dir.path(), &Options::default(), FirstFault::default()).unwrap();
         let (key, row) = (Key::from_bytes(b"key"), vec![0; 2 * MAX_QUICK_ROW_BYTES]);
-        let puts = vec![Put { key: key.as_bytes(), position: Default::default(), row: Some(&row) }];
+        let puts = vec![Put { key: key.clone(), position: Default::default(), row: Some(&row) }];
         engine.write(&Update { tip: Default::default(), puts, catalog: None, dropped: Vec::new() }).unwrap();
         let rows = engine.freeze().unwrap();
 

@@ -126,9 +126,8 @@ pub(crate) struct Update<'a> {
 }
 
 /// A key's new version.
-#[derive(Clone, Copy)]
 pub(crate) struct Put<'a> {
-    pub key: &'a [u8],
+    pub key: Key,
     pub position: Position,
     pub row: Option<&'a [u8]>,
 }

@@ -153,13 +153,13 @@ impl StorageEngine for Rocks {
         }
         for put in &update.puts {
             let Some(row) = put.row else {
-                batch.delete(put.key);
+                batch.delete(put.key.as_bytes());
                 continue;
             };
             stored.clear();
             varint::put(&mut stored, put.position.0.into());
             stored.extend_from_slice(row);
-            batch.put(put.key, &stored);
+            batch.put(put.key.as_bytes(), &stored);
         }
         for range in update.dropped.iter().map(|&table| KeyRange::table(table)) {
             batch.delete_range(range.start.as_bytes(), range.end.as_bytes());

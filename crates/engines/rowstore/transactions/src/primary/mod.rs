@@ -211,7 +211,7 @@ impl SequencerGuard<'_> {
     ) -> Result<(TxnId, Position)> {
         tables.iter().try_for_each(|table| self.sequencer.catalog.require(table))?;
         self.sequencer.throttle.admit(payload.len())?;
-        let sequenced = self.push(payload, reservation)?;
+        let sequenced = self.push(payload, tables, reservation)?;
         self.finish();
         Ok(sequenced)
     }
@@ -230,7 +230,7 @@ impl SequencerGuard<'_> {
         if !matches!(change, SchemaChange::DropDatabase(_) | SchemaChange::DropTables(_)) {
             self.sequencer.throttle.admit(payload.len())?;
         }
-        let (id, position) = self.push(&payload, reservation)?;
+        let (id, position) = self.push(&payload, &[], reservation)?;
         self.sequencer.catalog = catalog.clone();
         *shared.catalog.write() = catalog;
         shared.catalog_position.store(position.0, SeqCst);
@@ -238,7 +238,12 @@ impl SequencerGuard<'_> {
         Ok((id, position))
     }
 
-    fn push(&mut self, payload: &[u8], reservation: Option<&Reservation>) -> Result<(TxnId, Position)> {
+    fn push(
+        &mut self,
+        payload: &[u8],
+        tables: &[&Table],
+        reservation: Option<&Reservation>,
+    ) -> Result<(TxnId, Position)> {
         if payload.len() > synod_types::MAX_TXN_BYTES {
             return Err(Error::TooLarge);
         }
@@ -246,7 +251,7 @@ impl SequencerGuard<'_> {
             Some(reservation) => self.sequencer.ids.redeem(self.primary, reservation)?,
             None => self.sequencer.ids.fresh(),
         };
-        let tip = self.sequencer.push(number, payload);
+        let tip = self.sequencer.push(number, payload, tables);
         Ok((tip.id, tip.position))
     }
 

@@ -10,8 +10,9 @@ use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip};
 
 use super::ids::IdAllocator;
 use super::throttle::Throttle;
-use crate::Catalog;
 use crate::chosen::Layer;
+use crate::record::Stretch;
+use crate::{Catalog, Table};
 
 /// A batch is closed once it holds this much, so that one slow send cannot delay all behind it.
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -23,6 +24,7 @@ pub(super) struct Sequencer {
     pub catalog: Arc<Catalog>,
     /// Whether the last attempt to take a batch found none, so that the taker needs waking.
     pub awaited: bool,
+    stretch: Stretch,
     open: BatchBuilder,
     /// Closed batches that are not known to be chosen, oldest first.
     closed: VecDeque<Arc<Layer>>,
@@ -34,6 +36,7 @@ pub(super) struct Sequencer {
 impl Sequencer {
     pub fn new(epoch: Epoch, after: Tip, catalog: Arc<Catalog>) -> Self {
         Self {
+            stretch: Stretch::new(&catalog),
             catalog,
             ids: IdAllocator::default(),
             throttle: Throttle::default(),
@@ -57,12 +60,13 @@ impl Sequencer {
         self.closed_bytes + self.open.bytes()
     }
 
-    pub fn push(&mut self, number: u64, payload: &[u8]) -> Tip {
+    pub fn push(&mut self, number: u64, record: &[u8], tables: &[&Table]) -> Tip {
         if self.open.bytes() >= FULL_BATCH_BYTES {
             self.close_batch();
         }
+        let payload = self.stretch.add_maps(self.position().next(), record, tables);
         self.open.set_time(Timestamp::now());
-        self.open.push(number, payload)
+        self.open.push(number, &payload)
     }
 
     /// The oldest batch that has not been handed out.

@@ -1,58 +1,32 @@
 //! Change records as JSON, for people and for other systems.
 
 use serde_json::{Value as Json, json};
-use synod_types::Txn;
 
-use super::{Change, ChangeRecord, malformed};
-use crate::data::{TableMap, varint};
-use crate::{Column, Key, Result, Row, SchemaChange, Value};
+use super::Change;
+use crate::data::TableMap;
+use crate::{Column, Row, SchemaChange, Value};
 
-/// Describes one transaction of the log: its `position`, its `id`, its `time`, and either its row `changes`
-/// (each with `op`, `table`, `key`, `before` and `after`) or its `schema` change.
-pub fn to_json(txn: Txn<'_>) -> Result<Json> {
-    let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "time": txn.time.to_string(), "changes": [] });
-    match ChangeRecord::decode(txn.payload)? {
-        ChangeRecord::Schema(change) => json["schema"] = schema_change(&change),
-        ChangeRecord::Rows { table_maps, changes } => {
-            let table_maps =
-                decode_table_maps(table_maps).filter(|_| changes.is_whole()).ok_or_else(malformed)?;
-            let changes: Option<Json> = changes.map(|change| row_change(&table_maps, &change)).collect();
-            json["changes"] = changes.ok_or_else(malformed)?;
-        }
-    }
-    Ok(json)
-}
-
-fn decode_table_maps(mut bytes: &[u8]) -> Option<Vec<TableMap<'_>>> {
-    let mut table_maps = Vec::new();
-    while !bytes.is_empty() {
-        table_maps.push(postcard::from_bytes(varint::take_bytes(&mut bytes)?).ok()?);
-    }
-    Some(table_maps)
-}
-
-fn row_change(table_maps: &[TableMap<'_>], change: &Change<'_>) -> Option<Json> {
-    let table = table_maps.iter().find(|table| change.key.starts_with(Key::prefix(table.id).as_bytes()))?;
-    let image = |bytes| -> Json {
-        let row = Row::from_bytes(bytes);
-        table.columns.iter().zip(row.values()).map(|(name, value)| (*name, value.to_json())).collect()
+pub(super) fn row_change(table: &TableMap, change: &Change<'_>) -> Option<Json> {
+    let image = |row: &Row| -> Json {
+        table.columns.iter().zip(row.values()).map(|(name, value)| (name, value.to_json())).collect()
     };
-    let (op, either) = match (change.before, change.after) {
-        (None, after) => ("insert", Row::from_bytes(after?)),
-        (Some(before), Some(_)) => ("update", Row::from_bytes(before)),
-        (Some(before), None) => ("delete", Row::from_bytes(before)),
+    let (before, after) = (change.before(), change.after().map(Row::from_bytes));
+    let (op, either) = match (&before, &after) {
+        (None, after) => ("insert", after.as_ref()?),
+        (Some(before), Some(_)) => ("update", before),
+        (Some(before), None) => ("delete", before),
     };
-    let key_column = |&index: &usize| Some((*table.columns.get(index)?, either.get(index).to_json()));
+    let key_column = |&index: &usize| Some((table.columns.get(index)?, either.get(index).to_json()));
     Some(json!({
         "op": op,
         "table": format!("{}.{}", table.database, table.name),
         "key": table.key.iter().map(key_column).collect::<Option<Json>>()?,
-        "before": change.before.map(image),
-        "after": change.after.map(image),
+        "before": before.as_ref().map(image),
+        "after": after.as_ref().map(image),
     }))
 }
 
-fn schema_change(change: &SchemaChange) -> Json {
+pub(super) fn schema_change(change: &SchemaChange) -> Json {
     match change {
         SchemaChange::CreateDatabase(name) => json!({ "op": "create database", "database": name }),
         SchemaChange::DropDatabase(name) => json!({ "op": "drop database", "database": name }),

@@ -62,7 +62,7 @@ impl Transaction {
         if tables.is_empty() && reservation.is_none() {
             return Ok(self.without_record());
         }
-        let record = held.record(&tables);
+        let record = held.record();
         let sequenced = with_sequencer(held.primary(), |sequencer| {
             sequencer.sequence_rows(&record, &tables, reservation.as_ref())
         })

@@ -283,12 +283,12 @@ impl Held {
         self.tables.iter().zip(changed).filter_map(|(table, changed)| changed.then_some(&**table)).collect()
     }
 
-    pub fn record(&self, changed_tables: &[&Table]) -> Vec<u8> {
+    pub fn record(&self) -> Vec<u8> {
         let estimate = self.size.locked_bytes + self.size.changed_bytes + 8 * self.size.changed_rows;
-        let mut record = RowsRecord::new(changed_tables.iter().copied(), estimate);
+        let mut record = RowsRecord::new(estimate);
         for locked in &self.rows {
             if let Some(after) = locked.change() {
-                record.push(locked.key.as_bytes(), locked.version.row.as_ref(), after);
+                record.push(&self.tables[locked.table], locked.version.row.as_ref(), after);
             }
         }
         record.finish()

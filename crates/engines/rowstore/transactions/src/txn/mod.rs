@@ -181,8 +181,8 @@ impl Transaction {
         }
     }
 
-    /// Replaces or deletes a locked key's row. Writing what is there already changes nothing in the
-    /// log, but is checked for a conflict like any write.
+    /// Deletes a locked key's row, or replaces it with one of the same key. Writing what is there already
+    /// changes nothing in the log, but is checked for a conflict like any write.
     pub fn write(&mut self, lock: Lock, row: Option<Row>) -> Result<()> {
         self.ensure_unchanged(lock)?;
         self.writer()?.write(lock, row)

@@ -43,7 +43,7 @@ async fn a_batch_with_a_foreign_payload_is_not_applied_even_in_part() {
     bank.put(&[(1, 11)]).await;
     let mut builder = BatchBuilder::new(Epoch(21), replica.applied());
     builder.push(1, bank.log.last().unwrap().txns().next().unwrap().payload);
-    builder.push(2, b"\x01\x00\x00\x09");
+    builder.push(2, b"\x02\x00\x09");
     assert!(matches!(
         replica.apply(builder.take().unwrap()).await,
         Err(Error::Fault(Fault::Incompatible(_)))

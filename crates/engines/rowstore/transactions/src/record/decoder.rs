@@ -1,0 +1,72 @@
+//! Reads change records without a store, from any position of the log.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+
+use serde_json::{Value as Json, json};
+use synod_types::{Position, Txn};
+
+use super::{ChangeRecord, Changes, Envelope, Stretch, json, malformed};
+use crate::data::{TableMap, varint};
+use crate::{Result, TableId};
+
+/// Turns consecutive transactions into JSON, remembering what each says that later ones need.
+#[derive(Default)]
+pub struct Decoder {
+    tables: HashMap<TableId, TableMap>,
+}
+
+/// What came of decoding a transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decoded {
+    /// Its `position`, `id` and `time`, and either its row `changes` (each with `op`, `table`, `key`,
+    /// `before` and `after`) or its `schema` change.
+    Json(Json),
+    /// It depends on transactions that the decoder has not seen, as happens soon after a start. Pass those
+    /// that the log has in this range to [`Decoder::learn`], and decode it again.
+    Needs(RangeInclusive<Position>),
+}
+
+impl Decoder {
+    /// Takes from a transaction what others may need. It may be given any, in any order.
+    pub fn learn(&mut self, txn: Txn<'_>) -> Result<()> {
+        let mut maps = Envelope::open(txn.payload)?.table_maps;
+        while !maps.is_empty() {
+            let map = varint::take_bytes(&mut maps).and_then(|map| postcard::from_bytes(map).ok());
+            let map: TableMap = map.ok_or_else(malformed)?;
+            self.tables.insert(map.id, map);
+        }
+        Ok(())
+    }
+
+    /// Describes the next transaction.
+    pub fn decode(&mut self, txn: Txn<'_>) -> Result<Decoded> {
+        if Stretch::starts_at(txn.position) {
+            self.tables.clear();
+        }
+        self.learn(txn)?;
+        let (id, time) = (txn.id.to_string(), txn.time.to_string());
+        let mut line = json!({ "position": txn.position, "id": id, "time": time, "changes": [] });
+        match ChangeRecord::decode(txn.payload)? {
+            ChangeRecord::Schema(change) => line["schema"] = json::schema_change(&change),
+            ChangeRecord::Rows(changes) => match self.changes(changes)? {
+                Some(changes) => line["changes"] = changes,
+                None => return Ok(Decoded::Needs(Stretch::around(txn.position))),
+            },
+        }
+        Ok(Decoded::Json(line))
+    }
+
+    /// Gives `None` if a table's map is missing.
+    fn changes(&self, changes: Changes<'_>) -> Result<Option<Json>> {
+        if !changes.is_whole() {
+            return Err(malformed().into());
+        }
+        let mut described = Vec::new();
+        for change in changes {
+            let Some(table) = self.tables.get(&change.table) else { return Ok(None) };
+            described.push(json::row_change(table, &change).ok_or_else(malformed)?);
+        }
+        Ok(Some(described.into()))
+    }
+}
