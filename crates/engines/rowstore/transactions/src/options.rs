@@ -18,6 +18,9 @@ pub struct Options {
     pub stagger: u8,
     /// The most files that the engine keeps open.
     pub open_files: usize,
+    /// How often transactions that add to a row must find it locked, in quick succession, before they may
+    /// share it. Zero shares every row that can be shared, which is for tests.
+    pub meetings_until_hot: u16,
 }
 
 impl Default for Options {
@@ -28,6 +31,7 @@ impl Default for Options {
             flush_log_bytes: 128 << 20,
             stagger: 0,
             open_files: 4096,
+            meetings_until_hot: 64,
         }
     }
 }

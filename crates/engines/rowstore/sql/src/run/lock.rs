@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use synod_transactions::{Lock, Row, Scan, Table, Transaction, Value as Stored};
+use synod_transactions::{Increment, Lock, Row, Scan, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::find::{Sorter, matches};
 use crate::error::Result;
 use crate::limits::{Charge, work};
-use crate::plan::{KeySpan, RowSelection, Scope, SeekPlan};
+use crate::plan::{self, Expr, KeySpan, RowSelection, Scope, SeekPlan};
 
 /// The most passes that a search makes before it fails with error 1020. Rows that one pass has locked
 /// cannot change under the next, so even a third is rare.
@@ -24,16 +24,29 @@ pub struct Locked {
     pub missed: Vec<Lock>,
 }
 
-/// Locks the rows whose newest version matches, or the first `wanted` of them.
+/// Locks the rows whose newest version matches, or the first `wanted` of them. An `UPDATE` passes its
+/// `assignments`, since one that only adds to a single row may share the lock.
 pub async fn lock_rows(
     txn: &mut Transaction,
     table: &Arc<Table>,
     rows: &RowSelection<'_>,
     wanted: u64,
+    assignments: &[(usize, Option<Expr<'_>>)],
     scope: Scope<'_>,
 ) -> Result<Locked> {
-    let (seek, _charge) = work::build(|| SeekPlan::new(table, rows, scope)).await?;
-    let mut search = Search { table, rows, scope, seek: &seek, wanted, values: Vec::new(), first_pass: true };
+    let prepare = || {
+        let seek = SeekPlan::new(table, rows, scope)?;
+        let increments = match (&seek.spans[..], &rows.filter, assignments) {
+            ([KeySpan::Point(_)], Some(filter), [_, ..]) => {
+                plan::increments(table, assignments, filter, scope)
+            }
+            _ => None,
+        };
+        Ok((seek, increments.unwrap_or_default()))
+    };
+    let ((seek, increments), _charge) = work::build(prepare).await?;
+    let mut search =
+        Search { table, rows, scope, seek: &seek, increments, wanted, values: Vec::new(), first_pass: true };
     let mut locked = search.run(txn).await?;
     if !seek.ordered {
         let mut sorter = Sorter::new(rows).keeping(wanted);
@@ -55,6 +68,7 @@ struct Search<'s> {
     rows: &'s RowSelection<'s>,
     scope: Scope<'s>,
     seek: &'s SeekPlan,
+    increments: Vec<Increment>,
     wanted: u64,
     values: Vec<Stored>,
     first_pass: bool,
@@ -91,14 +105,14 @@ impl Search<'_> {
             consume_budget().await;
             match span {
                 KeySpan::Point(key) => {
-                    let lock = txn.lock(self.table, key.clone()).await?;
+                    let lock = txn.lock_to_add(self.table, key.clone(), &self.increments).await?;
                     let is_match = self.is_match(txn.row(lock)).await?;
                     if is_match { locked.matching.push(lock) } else { locked.missed.push(lock) }
                 }
                 KeySpan::Range(range) => {
                     let newest = match &newest {
                         Some(newest) => newest,
-                        None => newest.insert(txn.newest(self.table)?),
+                        None => newest.insert(txn.newest(self.table).await?),
                     };
                     let scan = txn.scan_newest(newest, range.clone(), self.seek.direction);
                     torn |= Box::pin(self.lock_scanned(txn, scan, &mut locked)).await?;

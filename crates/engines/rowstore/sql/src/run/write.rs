@@ -51,7 +51,7 @@ pub async fn write(
         }
         Write::Update { assignments, rows } => {
             let mut counts = Counts::default();
-            for lock in targets(txn, table, rows, scope).await? {
+            for lock in targets(txn, table, rows, assignments, scope).await? {
                 consume_budget().await;
                 counts.matched += 1;
                 counts.changed +=
@@ -60,7 +60,7 @@ pub async fn write(
             Ok(counts)
         }
         Write::Delete { rows } => {
-            let locks = targets(txn, table, rows, scope).await?;
+            let locks = targets(txn, table, rows, &[], scope).await?;
             for &lock in &locks {
                 consume_budget().await;
                 txn.write(lock, None)?;
@@ -98,9 +98,10 @@ async fn targets(
     txn: &mut Transaction,
     table: &Arc<Table>,
     rows: &RowSelection<'_>,
+    assignments: &[(usize, Option<Expr<'_>>)],
     scope: Scope<'_>,
 ) -> Result<Vec<Lock>> {
-    let locked = lock_rows(txn, table, rows, rows.limit, scope).await?;
+    let locked = lock_rows(txn, table, rows, rows.limit, assignments, scope).await?;
     // The row that the client means may have stopped matching since its snapshot.
     locked.missed.iter().try_for_each(|&lock| txn.ensure_unchanged(lock))?;
     if txn.snapshot_position().is_some() {

@@ -103,7 +103,7 @@ impl Session {
         open.locked = true;
         open.txn.start_statement();
         let scope = Scope::new(parameters, &registers, Strictness::Lenient);
-        let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, scope).await {
+        let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, &[], scope).await {
             Err(error) if error.ends_transaction() => return Err(error),
             locked => self.confirm_locked_rows(open).await.and(locked)?,
         };

@@ -197,7 +197,7 @@ fn replay(mut states: BTreeMap<u64, Table>, mut history: Vec<Committed>) -> Tabl
 
 /// Returns how often each ending came.
 async fn run(seed: u64) -> BTreeMap<String, usize> {
-    let server = Server::start().await;
+    let server = if seed.is_multiple_of(2) { Server::start().await } else { Server::hot().await };
     let mut checker = server.client().await;
     let first: Table = (0..SIDE * SIDE).map(|n| ((n / SIDE, n % SIDE), n)).collect();
     let rows: Vec<_> = first.iter().map(|((a, b), v)| format!("({a}, {b}, {v})")).collect();

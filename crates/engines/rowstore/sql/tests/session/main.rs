@@ -3,12 +3,14 @@
 mod connecting;
 mod deadlocks;
 mod failures;
+mod hot_rows;
 mod ids;
 mod interrupts;
 mod lost_updates;
 mod plans;
 mod ranges;
 mod rows;
+mod serial_order;
 mod support;
 mod transactions;
 mod unchosen;

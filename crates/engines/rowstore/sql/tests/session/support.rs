@@ -29,8 +29,20 @@ impl Server {
     }
 
     pub async fn with(limits: Limits) -> Self {
+        Self::open(limits, Options::default()).await
+    }
+
+    /// Every row that can be shared is, and the accounts are in memory already.
+    pub async fn hot() -> Self {
+        let server =
+            Self::open(Limits::default(), Options { meetings_until_hot: 0, ..Options::default() }).await;
+        server.client().await.ok("SELECT * FROM accounts FOR UPDATE").await;
+        server
+    }
+
+    async fn open(limits: Limits, options: Options) -> Self {
         let (folder, (gate, open)) = (TempDir::new().unwrap(), watch::channel(true));
-        let store = Store::open(folder.path(), Options::default()).unwrap();
+        let store = Store::open(folder.path(), options).unwrap();
         let runtime = RowRuntime::solo_with_gate(store.clone(), open);
         let metrics = Metrics::new();
         let sessions = Sessions::new(limits, &metrics);

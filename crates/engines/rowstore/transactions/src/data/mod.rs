@@ -1,6 +1,7 @@
 //! Values, rows, keys, tables and the catalog: plain data, with no locks and no I/O.
 
 mod catalog;
+mod increment;
 mod key;
 mod row;
 mod table;
@@ -8,6 +9,7 @@ mod value;
 pub(crate) mod varint;
 
 pub use catalog::{Catalog, SchemaChange};
+pub use increment::Increment;
 pub use key::{Direction, Key, KeyRange};
 pub use row::Row;
 pub(crate) use row::{Field, Version};

@@ -8,6 +8,7 @@
 //!
 //! Sessions hold a [`Primary`]. Whoever talks to the log holds the [`PrimaryTerm`].
 
+mod escrow;
 mod ids;
 mod row_table;
 mod sequencer;

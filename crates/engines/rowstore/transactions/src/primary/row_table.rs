@@ -4,19 +4,23 @@
 //!
 //! A transaction that arrives whole holds its locks for some microseconds, which is less than it costs to
 //! sleep and be woken. So a waiter first spins, on rows where spinning has lately got someone the lock.
+//!
+//! A lock is exclusive, except that transactions which only add to a hot row share it: see
+//! [`escrow`](super::escrow).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hashbrown::DefaultHashBuilder;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 use synod_types::Position;
 
-use super::shard::{ReleasedRow, Shard};
-use super::waits::{Owner, Waiter, Waits, Wakeup};
+use super::shard::{ReleasedRow, RowSlot, Shard};
+use super::waits::{Owner, Sleeper, Waiter, Waits, Wakeup};
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
@@ -44,6 +48,7 @@ pub(crate) struct RowTable {
     overfull: Mutex<BTreeSet<usize>>,
     hasher: DefaultHashBuilder,
     shard_budget: usize,
+    meetings_until_hot: u16,
 }
 
 #[derive(Default)]
@@ -52,6 +57,8 @@ struct Stripe {
     shard: Mutex<Shard>,
     /// Counts releases, so that spinning need not take the shard from the holder.
     releases: AtomicU32,
+    /// Lets the sharers of a row commit one at a time. It is locked before any shard, and the sequencer.
+    latch: Mutex<()>,
 }
 
 /// A lock that is held, or wanted. Dropping it gives up either, so no cancelled wait leaks a lock.
@@ -63,6 +70,8 @@ pub(crate) struct Claim<'a> {
     pub version: Option<Version>,
     /// Whether someone else held it at first.
     pub waited: bool,
+    /// Whether others may hold it too.
+    pub shared: bool,
 }
 
 impl Claim<'_> {
@@ -80,28 +89,35 @@ impl Drop for Claim<'_> {
 }
 
 enum LockAttempt {
-    Granted { version: Option<Version>, spun: bool },
+    Granted { version: Option<Version>, spun: bool, shared: bool },
     Asleep(Wakeup),
 }
 
 impl RowTable {
-    pub fn new(budget_bytes: usize) -> Self {
+    pub fn new(budget_bytes: usize, meetings_until_hot: u16) -> Self {
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             waits: Mutex::default(),
             overfull: Mutex::default(),
             hasher: DefaultHashBuilder::default(),
             shard_budget: budget_bytes / STRIPES,
+            meetings_until_hot,
         }
     }
 
-    /// Locks a row that `waiter` does not hold, waiting for at most `timeout`.
-    pub async fn lock<'a>(&'a self, key: &'a Key, waiter: Waiter, timeout: Duration) -> Result<Claim<'a>> {
-        let mut claim = Claim { table: self, key, owner: waiter.owner, version: None, waited: true };
-        claim.version = match self.attempt(key, waiter, false)? {
-            LockAttempt::Granted { version, spun } => {
+    /// Locks a row that `waiter` does not hold, or upgrades its share of one, waiting for at most `timeout`.
+    pub async fn lock<'a>(
+        &'a self,
+        key: &'a Key,
+        waiter: Waiter<'_>,
+        timeout: Duration,
+    ) -> Result<Claim<'a>> {
+        let mut claim =
+            Claim { table: self, key, owner: waiter.owner, version: None, waited: true, shared: false };
+        (claim.version, claim.shared) = match self.attempt(key, waiter, false)? {
+            LockAttempt::Granted { version, spun, shared } => {
                 claim.waited = spun;
-                version
+                (version, shared)
             }
             LockAttempt::Asleep(woken) => {
                 // The future is boxed, to keep a timer that is rarely needed out of every session's
@@ -113,51 +129,114 @@ impl RowTable {
         Ok(claim)
     }
 
-    async fn sleep(&self, key: &Key, waiter: Waiter, mut woken: Wakeup) -> Result<Option<Version>> {
+    async fn sleep(
+        &self,
+        key: &Key,
+        waiter: Waiter<'_>,
+        mut woken: Wakeup,
+    ) -> Result<(Option<Version>, bool)> {
         loop {
             woken.await.map_err(|_| Error::NotPrimary)??;
             match self.attempt(key, waiter, true)? {
-                LockAttempt::Granted { version, .. } => return Ok(version),
+                LockAttempt::Granted { version, shared, .. } => return Ok((version, shared)),
                 LockAttempt::Asleep(again) => woken = again,
             }
         }
     }
 
-    fn attempt(&self, key: &Key, waiter: Waiter, has_slept: bool) -> Result<LockAttempt> {
-        let owner = waiter.owner;
+    fn attempt(&self, key: &Key, waiter: Waiter<'_>, has_slept: bool) -> Result<LockAttempt> {
         let (hash, stripe) = self.stripe(key);
         let mut spin_until = None;
         loop {
             let mut shard = stripe.shard.lock();
             let Some(slot) = shard.find(hash, key) else {
-                shard.admit(hash, key.clone(), owner);
-                return Ok(LockAttempt::Granted { version: None, spun: false });
+                shard.admit(hash, key.clone(), waiter.owner);
+                return Ok(LockAttempt::Granted { version: None, spun: false, shared: false });
             };
             slot.wanted = true;
-            let Some(holder) = slot.holder.filter(|holder| *holder != owner) else {
-                slot.holder = Some(owner);
-                slot.contended = slot.contended && self.waits.lock().taken(key, owner);
-                if spin_until.is_some() {
+            let spun = spin_until.is_some();
+            if !waiter.increments.is_empty() && !has_slept && !spun {
+                slot.count_adder(self.meetings_until_hot);
+            }
+            if let Some(to_wake) = self.grant(slot, key, waiter, has_slept) {
+                if spun {
                     slot.vain_waits = 0;
                 }
-                return Ok(LockAttempt::Granted {
-                    version: slot.version.clone(),
-                    spun: spin_until.is_some(),
-                });
-            };
+                let (version, shared) = (slot.version.clone(), slot.holder.is_none());
+                drop(shard);
+                to_wake.into_iter().for_each(Sleeper::wake);
+                return Ok(LockAttempt::Granted { version, spun, shared });
+            }
             let now = Instant::now();
-            if spin_until.is_none() && count_wait(&mut slot.vain_waits) {
+            if !spun && count_wait(&mut slot.vain_waits) {
                 spin_until = Some(now + SPIN);
             }
             let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {
                 slot.contended = true;
-                return self.waits.lock().join(key, holder, waiter, has_slept).map(LockAttempt::Asleep);
+                let holders = slot.holders().collect();
+                return self.waits.lock().join(key, holders, waiter, has_slept).map(LockAttempt::Asleep);
             };
             let seen = stripe.releases.load(Relaxed);
             drop(shard);
             while stripe.releases.load(Relaxed) == seen && Instant::now() < deadline {
                 std::hint::spin_loop();
             }
+        }
+    }
+
+    /// Gives `waiter` the lock or a share of it, if it may have either now. Returns the sleepers that may
+    /// share it too.
+    fn grant(
+        &self,
+        slot: &mut RowSlot,
+        key: &Key,
+        waiter: Waiter<'_>,
+        has_slept: bool,
+    ) -> Option<VecDeque<Sleeper>> {
+        let Waiter { owner, increments, .. } = waiter;
+        let alone = slot.holders().all(|holder| holder == owner);
+        // Newcomers stay out while anyone sleeps, or the sharers might never all be gone.
+        let may_share = alone || (slot.holder.is_none() && (has_slept || !slot.contended));
+        let shared = may_share && !increments.is_empty() && slot.share(owner, increments);
+        match (shared, alone) {
+            (true, _) => {}
+            (false, true) => {
+                slot.unshare(owner);
+                slot.holder = Some(owner);
+            }
+            (false, false) => return None,
+        }
+        let mut to_wake = VecDeque::new();
+        if slot.contended {
+            let mut waits = self.waits.lock();
+            if shared && alone {
+                to_wake = waits.adders(key);
+            }
+            slot.contended = waits.taken(key, slot.holders());
+        }
+        Some(to_wake)
+    }
+
+    /// Keeps other sharers of `keys` from committing. Hold it from reading their [`version`](Self::version)s
+    /// until they are released.
+    pub fn latch<'k>(&self, keys: impl Iterator<Item = &'k Key>) -> SmallVec<[MutexGuard<'_, ()>; 4]> {
+        let mut stripes: SmallVec<[_; 4]> = keys.map(|key| index_of(self.stripe(key).0)).collect();
+        stripes.sort_unstable();
+        stripes.dedup();
+        stripes.into_iter().map(|index| self.stripes[index].latch.lock()).collect()
+    }
+
+    /// The newest version of a row that is shared.
+    pub fn version(&self, key: &Key) -> Option<Version> {
+        let (hash, stripe) = self.stripe(key);
+        stripe.shard.lock().find(hash, key)?.version.clone()
+    }
+
+    /// Notes that somebody who added to a row has needed it to itself.
+    pub fn chill(&self, key: &Key) {
+        let (hash, stripe) = self.stripe(key);
+        if let Some(RowSlot { escrow: Some(escrow), .. }) = stripe.shard.lock().find(hash, key) {
+            escrow.chill();
         }
     }
 
@@ -178,19 +257,20 @@ impl RowTable {
             }
             // This also runs when `owner` was woken and then gave up, so that the next sleeper is not
             // forgotten.
-            if slot.holder.is_none() {
+            if slot.is_free() {
                 next = waits.next(key);
                 slot.holder = next.as_ref().and_then(|sleeper| sleeper.next_holder());
                 slot.contended = next.is_some();
+            } else if let Some(last) = slot.sole_holder().filter(|_| held) {
+                // The last sharer may be waiting to upgrade.
+                next = waits.leave(key, last);
             }
         }
         self.sweep(index_of(hash), &mut shard, written);
         drop(shard);
         stripe.releases.fetch_add(1, Relaxed);
         if let Some(sleeper) = next {
-            // If the sleeper has just given up, dropping its claim will call this function and wake the
-            // next.
-            _ = sleeper.wakeup.send(Ok(()));
+            sleeper.wake();
         }
     }
 
@@ -251,7 +331,10 @@ mod tests {
     /// Writes row `id` at `position`, and returns what the table held for it.
     async fn write(table: &RowTable, id: u64, position: u64, written: u64) -> Option<Version> {
         let key = Key::from_bytes(&id.to_be_bytes());
-        let mut claim = table.lock(&key, Waiter { owner: OWNER, work: 0 }, Duration::ZERO).await.unwrap();
+        let mut claim = table
+            .lock(&key, Waiter { owner: OWNER, work: 0, increments: &[] }, Duration::ZERO)
+            .await
+            .unwrap();
         let found = claim.version.take();
         claim.keep();
         let version = Version { position: Position(position), row: Some(Row::from_bytes(&[0; 100])) };
@@ -261,7 +344,7 @@ mod tests {
 
     #[tokio::test]
     async fn unwritten_versions_stay_whatever_the_budget() {
-        let table = RowTable::new(0);
+        let table = RowTable::new(0, 1);
         for id in 1..=10_000 {
             write(&table, id, id, 0).await;
         }
@@ -272,7 +355,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_hot_row_outlives_a_stream_of_cold_ones_within_the_budget() {
-        let table = RowTable::new(4 << 20);
+        let table = RowTable::new(4 << 20, 1);
         write(&table, 0, 1, 1).await;
         for id in 1..200_000 {
             write(&table, id, id, id).await;

@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use hashbrown::HashTable;
 use synod_types::Position;
 
+use super::escrow::Escrow;
 use super::waits::Owner;
-use crate::Key;
 use crate::data::Version;
+use crate::{Increment, Key};
 
 /// A slot's cost beyond its key and row: spare room in the table, and the row's allocation.
 const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 3 / 2 + 32;
@@ -36,7 +37,9 @@ pub(super) struct RowSlot {
     key: Key,
     /// `None` until a holder has read it from the engine.
     pub version: Option<Version>,
+    /// Who holds it exclusively. Nobody does while it has sharers.
     pub holder: Option<Owner>,
+    pub escrow: Option<Box<Escrow>>,
     /// Whether anyone may be asleep on it, so that most locks never touch the waits.
     pub contended: bool,
     /// How many waits have passed since spinning last got someone this lock.
@@ -54,6 +57,44 @@ pub(crate) struct ReleasedRow {
 }
 
 impl RowSlot {
+    /// Who holds it, exclusively or not.
+    pub fn holders(&self) -> impl Iterator<Item = Owner> {
+        self.holder.into_iter().chain(self.escrow.iter().flat_map(|escrow| escrow.sharers()))
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.holders().next().is_none()
+    }
+
+    /// Its holder, if it has exactly one.
+    pub fn sole_holder(&self) -> Option<Owner> {
+        self.holders().next().filter(|&first| self.holders().all(|holder| holder == first))
+    }
+
+    /// Counts a transaction that has come to add to the row.
+    pub fn count_adder(&mut self, meetings_until_hot: u16) {
+        let held = !self.is_free() || self.contended;
+        if held || meetings_until_hot == 0 || self.escrow.is_some() {
+            self.escrow.get_or_insert_with(|| Box::new(Escrow::new(meetings_until_hot))).count_arrival(held);
+            self.escrow.take_if(|escrow| escrow.is_idle());
+        }
+    }
+
+    /// Makes `owner` one of its sharers, if the escrow agrees. Nobody else may hold it exclusively.
+    pub fn share(&mut self, owner: Owner, increments: &[Increment]) -> bool {
+        let (Some(escrow), Some(Version { row: Some(row), .. })) = (&mut self.escrow, &self.version) else {
+            return false;
+        };
+        let shared = escrow.reserve(owner, increments, row);
+        self.holder.take_if(|_| shared);
+        shared
+    }
+
+    /// Ends `owner`'s share. Returns whether it had one.
+    pub fn unshare(&mut self, owner: Owner) -> bool {
+        self.escrow.as_mut().is_some_and(|escrow| escrow.release(owner))
+    }
+
     fn bytes(&self) -> usize {
         SLOT_OVERHEAD_BYTES + self.key.as_bytes().len() + self.version.as_ref().map_or(0, Version::bytes)
     }
@@ -76,6 +117,7 @@ impl Shard {
             key,
             version: None,
             holder,
+            escrow: None,
             contended: false,
             vain_waits: 0,
             wanted: false,
@@ -85,7 +127,10 @@ impl Shard {
         self.slots.insert_unique(hash, slot, |slot| slot.hash);
     }
 
-    /// Frees `key`'s slot if `owner` holds it. Returns the slot, whoever holds it.
+    /// Ends `owner`'s hold on `key`'s slot, if it has one. Returns the slot, whoever holds it.
+    ///
+    /// With nothing `released`, `owner` has only given up a wait. If that was for an upgrade, its share
+    /// stays.
     pub fn vacate(
         &mut self,
         hash: u64,
@@ -94,10 +139,14 @@ impl Shard {
         released: Option<ReleasedRow>,
     ) -> Option<&mut RowSlot> {
         let slot = self.slots.find_mut(hash, |slot| slot.key == *key)?;
-        if slot.holder.take_if(|holder| *holder == owner).is_none() {
+        let exclusive = slot.holder.take_if(|holder| *holder == owner).is_some();
+        if !(exclusive || (released.is_some() && slot.unshare(owner))) {
             return Some(slot);
         }
-        if let Some(ReleasedRow { version, existed }) = released {
+        // A sharer that has committed nothing may leave a version that others have since replaced.
+        if let Some(ReleasedRow { version, existed }) = released
+            && (exclusive || version.position > slot.position())
+        {
             self.bytes += version.bytes();
             self.bytes -= slot.version.replace(version).as_ref().map_or(0, Version::bytes);
             slot.wanted |= existed;
@@ -136,7 +185,7 @@ impl Shard {
             unreachable!("queued hashes have slots");
         };
         let slot = entry.get_mut();
-        let in_use = slot.holder.is_some() || slot.contended;
+        let in_use = !slot.is_free() || slot.contended;
         let keep = std::mem::take(&mut slot.wanted) || in_use || slot.position() > written;
         if keep {
             self.regulars.push_back(hash);

@@ -33,7 +33,7 @@ impl Store {
             store: self.clone(),
             epoch,
             start: tip.position,
-            rows: RowTable::new(self.options().hot_row_bytes()),
+            rows: RowTable::new(self.options().hot_row_bytes(), self.options().meetings_until_hot),
             owners: AtomicU64::new(0),
             open_bytes: AtomicUsize::new(0),
             sequencer: Mutex::new(Sequencer::new(epoch, tip, catalog.clone())),

@@ -5,9 +5,12 @@
 //! hot row would stand idle each time until the scheduler got round to that task. A sleeper that
 //! has been overtaken once goes back to the front and is handed the lock next, so none starves.
 //!
-//! A transaction waits for at most one row and a row has one holder, so a deadlock is found by
-//! following a single chain. Only a new wait can close a cycle: whoever gets a lock is then waiting
-//! for nothing. So the chain is followed before each wait, and never again.
+//! Whoever is first to share a row wakes all the sleepers that want to add to it. Adders that come later
+//! queue behind any other sleeper, so sharers and exclusive holders take turns.
+//!
+//! A transaction waits for at most one row, and so for all who hold that. Only a new wait can close a
+//! cycle: whoever gets a lock is then waiting for nothing. So deadlocks are looked for before each wait,
+//! and never again.
 //!
 //! The victim is whoever in the cycle has done least, so that a long transaction is not sent back to
 //! its start by every short one that it meets. Between equals it is the one that closes the cycle.
@@ -15,10 +18,11 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use crate::{Error, Key, Result};
+use crate::{Error, Increment, Key, Result};
 
 /// Names an open transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,11 +30,16 @@ pub(crate) struct Owner(pub(super) NonZeroU64);
 
 /// A transaction that wants a lock.
 #[derive(Clone, Copy)]
-pub(crate) struct Waiter {
+pub(crate) struct Waiter<'a> {
     pub owner: Owner,
     /// How much would be lost by rolling it back: the rows that it has locked, plus those it has written.
     pub work: usize,
+    /// All that it will do to the row, if it is willing to share that. Otherwise this is empty.
+    pub increments: &'a [Increment],
 }
+
+/// Those who hold one row.
+pub(super) type Holders = SmallVec<[Owner; 2]>;
 
 /// Tells a sleeper to try again, or that it is the victim of a deadlock.
 pub(super) type Wakeup = oneshot::Receiver<Result<()>>;
@@ -49,8 +58,9 @@ struct Wait {
 
 #[derive(Default)]
 struct WaitQueue {
-    /// `None` while the lock is free, and a sleeper that has been woken is on its way.
-    holder: Option<Owner>,
+    /// Empty while the lock is free, and a sleeper that has been woken is on its way. Sharers that have
+    /// ended may still be listed, but they wait for nothing.
+    holders: Holders,
     /// This is never empty, and the number of sessions bounds its length.
     sleepers: VecDeque<Sleeper>,
 }
@@ -58,7 +68,8 @@ struct WaitQueue {
 pub(super) struct Sleeper {
     owner: Owner,
     overtaken: bool,
-    pub wakeup: oneshot::Sender<Result<()>>,
+    adds: bool,
+    wakeup: oneshot::Sender<Result<()>>,
 }
 
 impl Sleeper {
@@ -67,43 +78,62 @@ impl Sleeper {
     pub fn next_holder(&self) -> Option<Owner> {
         self.overtaken.then_some(self.owner)
     }
+
+    pub fn wake(self) {
+        // If it has just given up, dropping its claim will wake the next.
+        _ = self.wakeup.send(Ok(()));
+    }
 }
 
 impl Waits {
-    pub fn join(&mut self, key: &Key, holder: Owner, waiter: Waiter, overtaken: bool) -> Result<Wakeup> {
+    pub fn join(
+        &mut self,
+        key: &Key,
+        holders: Holders,
+        waiter: Waiter<'_>,
+        overtaken: bool,
+    ) -> Result<Wakeup> {
         if self.ended {
             return Err(Error::NotPrimary);
         }
-        let Waiter { owner, work } = waiter;
-        match self.victim(holder, waiter) {
-            Some(victim) if victim == owner => return Err(Error::Deadlock),
-            Some(victim) => self.abort(victim),
-            None => {}
+        let Waiter { owner, work, increments } = waiter;
+        // A wait for several sharers can close several cycles.
+        while let Some(victim) = self.victim(&holders, waiter) {
+            if victim == owner {
+                return Err(Error::Deadlock);
+            }
+            self.abort(victim);
         }
         let (wakeup, woken) = oneshot::channel();
         let queue = self.queues.entry(key.clone()).or_default();
-        queue.holder = Some(holder);
+        queue.holders = holders;
         let place = if overtaken {
             queue.sleepers.partition_point(|sleeper| sleeper.overtaken)
         } else {
             queue.sleepers.len()
         };
-        queue.sleepers.insert(place, Sleeper { owner, overtaken, wakeup });
+        queue.sleepers.insert(place, Sleeper { owner, overtaken, adds: !increments.is_empty(), wakeup });
         self.waiting_for.insert(owner, Wait { key: key.clone(), work });
         Ok(woken)
     }
 
-    /// Who has to give up if `waiter` waits for `holder`. `None` if that closes no cycle.
-    fn victim(&self, mut holder: Owner, waiter: Waiter) -> Option<Owner> {
-        let mut least = waiter;
-        while holder != waiter.owner {
-            let wait = self.waiting_for.get(&holder)?;
-            if wait.work < least.work {
-                least = Waiter { owner: holder, work: wait.work };
+    /// Who has to give up if `waiter` waits for `holders`. `None` if that closes no cycle.
+    fn victim(&self, holders: &[Owner], waiter: Waiter<'_>) -> Option<Owner> {
+        // Each transaction that the waiter would wait for, with whoever has done least on the way there.
+        let others = holders.iter().filter(|&&holder| holder != waiter.owner);
+        let mut ahead: SmallVec<[_; 4]> = others.map(|&holder| (holder, waiter.owner, waiter.work)).collect();
+        let mut seen = HashSet::new();
+        while let Some((holder, mut least, mut least_work)) = ahead.pop() {
+            if holder == waiter.owner {
+                return Some(least);
             }
-            holder = self.queues[&wait.key].holder?;
+            let Some(wait) = self.waiting_for.get(&holder).filter(|_| seen.insert(holder)) else { continue };
+            if wait.work < least_work {
+                (least, least_work) = (holder, wait.work);
+            }
+            ahead.extend(self.queues[&wait.key].holders.iter().map(|&next| (next, least, least_work)));
         }
-        Some(least.owner)
+        None
     }
 
     /// Fails a sleeper's wait, which breaks its cycle. Its locks go when its transaction is dropped.
@@ -114,16 +144,25 @@ impl Waits {
         _ = sleeper.wakeup.send(Err(Error::Deadlock));
     }
 
-    /// Notes who has taken a free lock. Returns whether anyone sleeps on it.
-    pub fn taken(&mut self, key: &Key, holder: Owner) -> bool {
-        self.queues.get_mut(key).map(|queue| queue.holder = Some(holder)).is_some()
+    /// Notes who holds a lock now. Returns whether anyone sleeps on it.
+    pub fn taken(&mut self, key: &Key, holders: impl Iterator<Item = Owner>) -> bool {
+        self.queues.get_mut(key).map(|queue| queue.holders = holders.collect()).is_some()
+    }
+
+    /// Takes the sleepers to wake now that `key` is shared.
+    pub fn adders(&mut self, key: &Key) -> VecDeque<Sleeper> {
+        let Some(queue) = self.queues.get_mut(key) else { return VecDeque::new() };
+        let adders: VecDeque<_>;
+        (adders, queue.sleepers) = queue.sleepers.drain(..).partition(|sleeper| sleeper.adds);
+        adders.iter().for_each(|adder| self.stop_waiting(key, adder.owner));
+        adders
     }
 
     /// Takes the sleeper to wake now that `key` is free.
     pub fn next(&mut self, key: &Key) -> Option<Sleeper> {
         let queue = self.queues.get_mut(key)?;
         let next = queue.sleepers.pop_front()?;
-        queue.holder = next.next_holder();
+        queue.holders = next.next_holder().into_iter().collect();
         self.stop_waiting(key, next.owner);
         Some(next)
     }
@@ -143,7 +182,7 @@ impl Waits {
 
     fn stop_waiting(&mut self, key: &Key, owner: Owner) {
         self.waiting_for.remove(&owner);
-        if self.queues[key].sleepers.is_empty() {
+        if self.queues.get(key).is_some_and(|queue| queue.sleepers.is_empty()) {
             self.queues.remove(key);
         }
     }

@@ -55,6 +55,29 @@ impl Transaction {
         if reservation.as_ref().is_some_and(Reservation::is_fenced) {
             return Err(Error::Fenced);
         }
+        if self.held().is_some_and(|held| held.is_sharing() && !held.changed_tables().is_empty()) {
+            return self.commit_shared(reservation).await;
+        }
+        self.commit_exclusive(reservation).await
+    }
+
+    async fn commit_shared(&mut self, reservation: &mut Option<Reservation>) -> Result<Commit> {
+        if self.writer()?.is_large() {
+            // It would hold the latches for too long, and other threads with them.
+            self.stop_sharing().await?;
+            return Box::pin(self.commit_exclusive(reservation)).await;
+        }
+        let (held, mut deadline) = (self.writer()?, None);
+        let sequenced = loop {
+            if let Some(sequenced) = held.try_sequence_shared(reservation.as_ref()).transpose() {
+                break sequenced;
+            }
+            wait_for_room(held.primary(), &mut deadline).await?;
+        };
+        self.unlock_and_conclude(sequenced, reservation).await
+    }
+
+    async fn commit_exclusive(&mut self, reservation: &mut Option<Reservation>) -> Result<Commit> {
         let Some(held) = self.held().filter(|held| held.has_writes()) else {
             return Ok(self.without_record());
         };
@@ -139,8 +162,12 @@ async fn with_sequencer<T>(
         if let Some(sequencer) = primary.try_lock_sequencer()? {
             return sequence(sequencer);
         }
-        // The future is boxed, to keep a timer that is rarely needed out of every session's future.
-        Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_TIMEOUT)))
-            .await?;
+        wait_for_room(primary, &mut deadline).await?;
     }
+}
+
+/// Waits until the backlog has room. The first wait sets the `deadline` for all.
+async fn wait_for_room(primary: &Primary, deadline: &mut Option<Instant>) -> Result<()> {
+    // The future is boxed, to keep a timer that is rarely needed out of every session's future.
+    Box::pin(primary.wait_for_room(*deadline.get_or_insert_with(|| Instant::now() + ROOM_TIMEOUT))).await
 }

@@ -10,10 +10,11 @@ use hashbrown::HashMap;
 use smallvec::SmallVec;
 use synod_types::Position;
 
+use super::sharing::Hold;
 use crate::data::Version;
 use crate::primary::{Owner, ReleasedRow, Waiter};
 use crate::record::RowsRecord;
-use crate::{Error, Key, KeyRange, Primary, Result, Row, Table};
+use crate::{Error, Increment, Key, KeyRange, Primary, Result, Row, Table};
 
 /// The most rows that one transaction may write.
 pub const MAX_CHANGED_ROWS: usize = 100_000;
@@ -58,7 +59,9 @@ pub struct Lock {
 pub(super) struct Held {
     primary: Primary,
     owner: Owner,
-    rows: Vec<LockedRow>,
+    pub rows: Vec<LockedRow>,
+    /// The rows before this one are all held for more than adding. `None` stands for all rows.
+    pub first_added: Option<usize>,
     /// Empty until there are more than [`UNINDEXED_ROWS`].
     index: HashMap<Key, usize>,
     /// Every table in which it has locked a row.
@@ -71,14 +74,15 @@ pub(super) struct Held {
 }
 
 /// `None` for no write; `Some(None)` for a delete.
-type PendingWrite = Option<Option<Row>>;
+pub(super) type PendingWrite = Option<Option<Row>>;
 
-struct LockedRow {
-    key: Key,
+pub(super) struct LockedRow {
+    pub key: Key,
     table: usize,
     /// What the row was when it was locked.
-    version: Version,
-    write: PendingWrite,
+    pub version: Version,
+    pub write: PendingWrite,
+    pub hold: Hold,
 }
 
 /// A row that was read from the engine without its lock.
@@ -122,6 +126,7 @@ impl Held {
             owner: primary.new_owner(),
             primary,
             rows: Vec::new(),
+            first_added: None,
             index: HashMap::new(),
             tables: SmallVec::new(),
             undo: SmallVec::new(),
@@ -146,16 +151,35 @@ impl Held {
         Ok(())
     }
 
-    pub async fn lock(&mut self, table: &Arc<Table>, key: Key, timeout: Duration) -> Result<Lock> {
+    /// Locks a row. Unless `increments` is empty, it is all that will be done to the row.
+    pub async fn lock(
+        &mut self,
+        table: &Arc<Table>,
+        key: Key,
+        increments: &[Increment],
+        timeout: Duration,
+    ) -> Result<Lock> {
         if let Some(index) = self.find(&key) {
+            if !matches!(self.rows[index].hold, Hold::Exclusive) {
+                Box::pin(self.upgrade(index, timeout)).await?;
+            }
             return Ok(Lock { index, new: false });
         }
         if self.rows.len() >= MAX_LOCKED_ROWS || self.size.locked_bytes > MAX_LOCKED_BYTES {
             return Err(Error::TooLarge);
         }
         self.charge()?;
-        let waiter = Waiter { owner: self.owner, work: self.rows.len() + self.size.changed_rows };
-        let mut claim = self.primary.rows().lock(&key, waiter, timeout).await?;
+        let claim = self.primary.rows().lock(&key, self.waiter(increments), timeout).await;
+        if let Err(Error::Deadlock) = claim {
+            // Had the rows that it shares been exclusive, they might have kept this cycle from forming.
+            self.chill_shared();
+        }
+        let mut claim = claim?;
+        let hold = match increments {
+            [] => Hold::Exclusive,
+            _ if claim.shared => Hold::Shared(increments.into()),
+            _ => Hold::Adding,
+        };
         self.has_waited |= claim.waited;
         let ahead = self
             .read_ahead
@@ -173,10 +197,17 @@ impl Held {
             self.tables.push(table.clone());
             self.tables.len() - 1
         });
-        Ok(self.push(LockedRow { key, table, version, write: None }))
+        Ok(self.push(LockedRow { key, table, version, write: None, hold }))
+    }
+
+    pub fn waiter<'a>(&self, increments: &'a [Increment]) -> Waiter<'a> {
+        Waiter { owner: self.owner, work: self.rows.len() + self.size.changed_rows, increments }
     }
 
     fn push(&mut self, locked: LockedRow) -> Lock {
+        if !matches!(locked.hold, Hold::Exclusive) {
+            self.first_added.get_or_insert(self.rows.len());
+        }
         self.size.locked_bytes += locked.locked_bytes();
         self.rows.push(locked);
         if self.rows.len() > UNINDEXED_ROWS || !self.index.is_empty() {
@@ -188,7 +219,8 @@ impl Held {
 
     pub fn unlock(&mut self, lock: Lock) {
         let is_last = lock.new && lock.index + 1 == self.rows.len();
-        if let Some(locked) = self.rows.pop_if(|locked| is_last && locked.write.is_none()) {
+        let is_unused = |locked: &LockedRow| locked.write.is_none() && matches!(locked.hold, Hold::Exclusive);
+        if let Some(locked) = self.rows.pop_if(|locked| is_last && is_unused(locked)) {
             self.index.remove(&locked.key);
             self.size.locked_bytes -= locked.locked_bytes();
             self.let_go(locked, None);
@@ -198,6 +230,10 @@ impl Held {
     pub fn write(&mut self, lock: Lock, row: Option<Row>) -> Result<()> {
         if self.key(lock).as_bytes().len() > MAX_KEY_BYTES {
             return Err(Error::KeyTooLong);
+        }
+        if let LockedRow { hold: Hold::Shared(increments), version, write, .. } = &self.rows[lock.index] {
+            let sum = version.row.as_ref().map(|found| found.plus(increments));
+            assert!(write.is_none() && row == sum, "a sharer writes only what it has reserved");
         }
         let replaced = self.replace(lock.index, Some(row));
         let Size { changed_rows: rows, changed_bytes: bytes, .. } = self.size;
@@ -218,6 +254,19 @@ impl Held {
         size.changed_bytes += locked.changed_bytes();
         size.changed_rows += usize::from(locked.write.is_some());
         replaced
+    }
+
+    /// Replaces both what a row was and what is written to it.
+    pub fn reset(&mut self, index: usize, version: Version, write: PendingWrite) {
+        self.replace(index, None);
+        self.size.locked_bytes += version.bytes();
+        self.size.locked_bytes -= std::mem::replace(&mut self.rows[index].version, version).bytes();
+        self.replace(index, write);
+    }
+
+    /// Whether it holds more than a transaction gets without drawing on the budget.
+    pub fn is_large(&self) -> bool {
+        self.size.charged_bytes > 0
     }
 
     /// Draws on the budget for what is held now. A transaction that has the budget to itself may exceed
@@ -305,6 +354,15 @@ impl Held {
         if charged > 0 {
             self.primary.open_bytes().fetch_sub(charged, Relaxed);
         }
+    }
+
+    /// Lets go of the rows that it shares, as the first step of a [`release`](Self::release).
+    pub fn release_shared(&mut self, sequenced: Position) {
+        let mut rows = std::mem::take(&mut self.rows);
+        for locked in rows.extract_if(.., |locked| locked.is_shared()) {
+            self.let_go(locked, Some(sequenced));
+        }
+        self.rows = rows;
     }
 
     fn let_go(&self, locked: LockedRow, sequenced: Option<Position>) {

@@ -7,6 +7,7 @@
 
 mod commit;
 mod held;
+mod sharing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,9 @@ use held::Held;
 pub use held::{Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS};
 
 use crate::chosen::Layer;
-use crate::{Catalog, Direction, Error, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table};
+use crate::{
+    Catalog, Direction, Error, Increment, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table,
+};
 
 /// An open transaction. Dropping it rolls it back, and nothing else does: what an error means for
 /// the transaction is the caller's decision.
@@ -125,7 +128,8 @@ impl Transaction {
     }
 
     /// The state after all that is sequenced, in which to look for rows of `table` to lock.
-    pub fn newest(&mut self, table: &Table) -> Result<Newest> {
+    pub async fn newest(&mut self, table: &Table) -> Result<Newest> {
+        self.stop_sharing().await?;
         let (snapshot, unchosen) = self.writer()?.primary().newest()?;
         self.require_table(table)?;
         // Even a row that is not found may rest on an unchosen delete.
@@ -156,8 +160,24 @@ impl Transaction {
 
     /// Locks a key, whether or not it has a row, until the transaction is sequenced or rolled back.
     pub async fn lock(&mut self, table: &Arc<Table>, key: Key) -> Result<Lock> {
+        self.lock_to_add(table, key, &[]).await
+    }
+
+    /// Locks a key whose row it is going to change by exactly `increments`, or not at all. If the row is
+    /// hot, others that only add to it may hold it too, and its numbers may change before this commits. So
+    /// nothing may be concluded from them, except that the guards of `increments` hold.
+    ///
+    /// Locking the key again, reading a snapshot or searching a range first waits for those others to end.
+    pub async fn lock_to_add(
+        &mut self,
+        table: &Arc<Table>,
+        key: Key,
+        increments: &[Increment],
+    ) -> Result<Lock> {
+        // Once there is a snapshot, any other change to the row is a conflict.
+        let increments = if self.snapshot.is_some() { &[] } else { increments };
         let timeout = self.lock_timeout;
-        let lock = self.writer()?.lock(table, key, timeout).await?;
+        let lock = self.writer()?.lock(table, key, increments, timeout).await?;
         // Both checks must follow the read. Meanwhile the table may have been dropped and its rows
         // deleted from the engine, or the primary deposed and its row table emptied.
         let position = self.writer()?.version(lock).position;
@@ -224,12 +244,23 @@ impl Transaction {
         let snapshot = match self.snapshot.take() {
             Some(snapshot) => snapshot,
             None => {
+                self.stop_sharing().await?;
                 // An earlier snapshot would show half of a transaction whose rows this one locked.
                 self.wait_for_dependencies().await?;
                 self.store().snapshot()
             }
         };
         Ok(self.snapshot.insert(snapshot))
+    }
+
+    /// Waits until it holds all its rows exclusively.
+    async fn stop_sharing(&mut self) -> Result<()> {
+        if let TxnMode::Writer(held) = &mut self.mode
+            && held.first_added.is_some()
+        {
+            self.rests_on = self.rests_on.max(Box::pin(held.upgrade_all(self.lock_timeout)).await?);
+        }
+        Ok(())
     }
 
     fn store(&self) -> &Store {

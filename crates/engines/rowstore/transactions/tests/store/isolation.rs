@@ -155,7 +155,7 @@ async fn a_range_write_finds_unchosen_inserts_and_rests_on_unchosen_deletes() {
 
     let mut txn = bank.begin();
     bank.set(&mut txn, 4, 40).await.unwrap();
-    let newest = txn.newest(&bank.0).unwrap();
+    let newest = txn.newest(&bank.0).await.unwrap();
     let scan = txn.scan_newest(&newest, bank.0.all(), Direction::Backward);
     bank.set(&mut txn, 0, 0).await.unwrap();
     assert_eq!(drain(scan).await.unwrap(), [(4, 40), (3, 30), (2, 20)]);

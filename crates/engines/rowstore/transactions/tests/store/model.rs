@@ -111,7 +111,7 @@ impl Client {
                 return Ok(());
             }
             4 => {
-                let newest = txn.newest(&accounts.0)?;
+                let newest = txn.newest(&accounts.0).await?;
                 let scan = txn.scan_newest(&newest, accounts.between(low, low + 5), direction);
                 for (id, _) in drain(scan).await? {
                     self.write(txn, story, id).await?;
