@@ -25,7 +25,7 @@ have to be corrected from outside in too many places. It does not know MariaDB's
 later column of the table unreadable. It prints the year 0 as 1900. It leaves timestamps as seconds, and sets and enumerations as
 numbers. And its binlog feature brings in zstd, a C library, for an event that MariaDB never writes. It was not run.
 
-The decoder is about 450 lines without `unsafe`. Its test decodes a binlog that a real server wrote for every column type at its
+The decoder is about 550 lines without `unsafe`. Its test decodes a binlog that a real server wrote for every column type at its
 limits, and then each of some 12,000 corruptions of that file, none of which may panic.
 
 ## What surprised us

@@ -74,9 +74,6 @@ Late commits held. In one run, with a guestbook that finished each commit 700 ms
 
 These are left for the engine that needs them, since only it can test them.
 
-- A checkpoint is a flat folder, and a recipient gives up on a donor that is silent for 15 s. A backup has subfolders and
-  takes far longer to make, so it needs nested names and a keep-alive. So does resuming within a very large file, of
-  which the donor first hashes all that was sent.
 - `applied` is a whole `Tip`, and InnoDB stores only a position with the rows. The ID and the running checksum must be kept
   elsewhere, or the check that the rows came from this log needs another form.
 - A long DDL statement stops `written` for more than five lease periods, and the watchdog would take that for a stuck disk.

@@ -83,9 +83,10 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// and all earlier epochs are applied.
     fn promote(&self, epoch: Epoch) -> (Self::Term, Self::Writer);
 
-    /// Makes a new folder `dir`, of plain files that never change, which [`open`](Self::open) turns into
-    /// a database at the returned position or later. Writes go on meanwhile. The files must be durable,
-    /// since they are still sent after a power cut, and no name may end in `.part`. Blocks.
+    /// Makes a new folder `dir`, of subfolders and plain files that never change, which [`open`](Self::open)
+    /// turns into a database at the returned position or later. Writes go on meanwhile. The files must be
+    /// durable, since they are still sent after a power cut, and no name may end in `.part`. It may take as
+    /// long as it needs, provided that it keeps writing in `dir` or beside it. Blocks.
     fn checkpoint(&self, dir: &Path) -> io::Result<Position>;
 
     /// Waits for the rows as they are at exactly `position`, or gives `None` if the engine was beyond it

@@ -138,6 +138,12 @@ pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::File::open(to.parent().expect("it lies in a folder"))?.sync_all()
 }
 
+/// Makes a folder durably, in a parent that exists.
+pub(crate) fn create(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    fs::File::open(folder.parent().expect("it lies in a folder"))?.sync_all()
+}
+
 /// Removes a folder with all that it holds, if it exists.
 pub(crate) fn remove(folder: &Path) -> io::Result<()> {
     fs::remove_dir_all(folder).or_else(|error| if is_missing(&error) { Ok(()) } else { Err(error) })

@@ -28,11 +28,19 @@ type Mishap = Arc<Mutex<Box<dyn FnMut(&Batch) -> Result<(), Fault> + Send>>>;
 /// By the store's folder, because that is all that an engine knows of when it is opened.
 static MISHAPS: LazyLock<Mutex<HashMap<PathBuf, Mishap>>> = LazyLock::new(Mutex::default);
 
-/// A guestbook that meets its member's mishap.
+/// Where checkpoints keep their lines, and a folder of theirs that holds nothing.
+const NESTED: &str = "shelf/book";
+const EMPTY: &str = "shelf/empty";
+
+/// From this port on, making a checkpoint takes longer than a recipient waits for a silent donor.
+const SLOW_FROM_PORT: u16 = 7000;
+
+/// A guestbook that meets its member's mishap, and whose checkpoints have subfolders.
 #[derive(Clone)]
 struct Awkward {
     book: Guestbook,
     mishap: Mishap,
+    is_slow: bool,
 }
 
 fn mishap_of(config: &Config) -> Mishap {
@@ -50,7 +58,10 @@ impl Engine for Awkward {
     type Binlog = NoBinlog;
 
     fn open(dir: &Path, config: &Config) -> Result<Self, Fault> {
-        Ok(Self { book: Guestbook::open(dir, config)?, mishap: mishap_of(config) })
+        let (nested, mishap) = (dir.join(NESTED), mishap_of(config));
+        assert_eq!(nested.exists(), dir.join(EMPTY).is_dir(), "a checkpoint has lost its empty folder");
+        let is_slow = config.store.listen.port() >= SLOW_FROM_PORT;
+        Ok(Self { book: Guestbook::open(&nested, config)?, mishap, is_slow })
     }
 
     fn close(&self) -> Result<(), Fault> {
@@ -83,7 +94,12 @@ impl Engine for Awkward {
     }
 
     fn checkpoint(&self, dir: &Path) -> io::Result<Position> {
-        self.book.checkpoint(dir)
+        std::fs::create_dir_all(dir.join(EMPTY))?;
+        for second in (0..17).filter(|_| self.is_slow) {
+            std::fs::write(dir.join(format!("page-{second}")), "copied")?;
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        self.book.checkpoint(&dir.join(NESTED))
     }
 
     fn snapshot_at(&self, position: Position) -> impl Future<Output = io::Result<Option<Lines>>> + use<> {
@@ -209,7 +225,15 @@ async fn an_engine_that_has_made_no_folder_can_diverge() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_cannot_be_applied_is_passed_with_a_checkpoint() {
-    let Cluster { replica, writer, .. } = &Cluster::start(6500).await;
+    pass_with_a_checkpoint(&Cluster::start(6500).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_donor_that_takes_long_to_make_a_checkpoint_is_waited_for() {
+    pass_with_a_checkpoint(&Cluster::start(SLOW_FROM_PORT).await).await;
+}
+
+async fn pass_with_a_checkpoint(Cluster { replica, writer, .. }: &Cluster) {
     replica.before_each_batch(|batch| match batch.txns().any(|txn| txn.payload == b"poison") {
         true => Err(Fault::Diverged("a test".into())),
         false => Ok(()),

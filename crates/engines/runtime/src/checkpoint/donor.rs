@@ -1,6 +1,7 @@
 //! The sending end of a checkpoint transfer. It keeps at most one checkpoint for each other member.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -10,8 +11,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use synod_net::{Connection, Sender};
 use synod_types::{MemberId, Position};
+use xxhash_rust::xxh3::Xxh3;
 
-use super::{CHUNK_BYTES, CheckpointDir, Manifest, Piece, Request, hash_prefix};
+use super::listing::Listing;
+use super::{Answer, CHUNK_BYTES, CheckpointDir, Manifest, Piece, Request, hash_next};
 use crate::error::blocking;
 use crate::state::State;
 use crate::{Engine, Role};
@@ -19,6 +22,13 @@ use crate::{Engine, Role};
 /// A checkpoint that nobody has read for this long is deleted, because it keeps both the log and superseded
 /// engine files on disk. This is long enough for a recipient to reboot.
 const KEEP_UNUSED: Duration = Duration::from_secs(10 * 60);
+
+/// How often a recipient hears that its checkpoint is still being made. It gives up after five times as long.
+const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
+
+/// A transfer that resumes inside a file first hashes what was sent before, and sends a keep-alive each time
+/// it has read this much.
+const KEEP_ALIVE_EVERY_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Donor {
     outgoing: PathBuf,
@@ -69,13 +79,16 @@ impl Donor {
         state: &State<E>,
     ) -> Result<(), synod_net::Error> {
         let Request::Open { resume } = receiver.recv().await? else { return Ok(()) };
-        let opened = self.open_transfer(recipient, resume, state).await;
-        sender.send(&opened).await?;
+        let opened = tokio::select! {
+            opened = self.open_transfer(recipient, resume, state) => opened,
+            never = self.keep_alive_while_making(&sender) => match never {},
+        };
+        sender.send(&opened.clone().map_or_else(Answer::Declined, Answer::Ready)).await?;
         let Ok(manifest) = opened else { return Ok(()) };
         while let Request::Read { index, offset } = receiver.recv().await? {
             let Some((name, _)) = manifest.files.get(index) else { return Ok(()) };
             if let Err(error) = self.send_file(&sender, recipient, manifest.id, name, offset).await {
-                sender.send(&Err::<Piece, _>(format!("cannot send {name}: {error}"))).await?;
+                sender.send(&Answer::<Piece>::Declined(format!("cannot send {name}: {error}"))).await?;
                 break;
             }
         }
@@ -83,6 +96,24 @@ impl Donor {
             self.end_transfer(recipient).await;
         }
         Ok(())
+    }
+
+    /// Tells the recipient to go on waiting for as long as the outgoing files keep changing, so that it still
+    /// turns to another donor if this one is stuck. They may stand still for as long as they had been changing
+    /// before, because the last step, making them durable, shows nothing and grows with their size.
+    async fn keep_alive_while_making(&self, to: &Sender) -> Infallible {
+        let (began, mut changed_after, mut seen) = (Instant::now(), Duration::ZERO, None);
+        loop {
+            tokio::time::sleep(KEEP_ALIVE_EVERY).await;
+            let outgoing = self.outgoing.clone();
+            let listing = blocking(move || Listing::of(&outgoing)).await.ok();
+            if listing != seen {
+                (seen, changed_after) = (listing, began.elapsed());
+            }
+            if began.elapsed() < 2 * changed_after {
+                to.post(&Answer::<Manifest>::Working);
+            }
+        }
     }
 
     async fn open_transfer<E: Engine>(
@@ -116,14 +147,19 @@ impl Donor {
         offset: u64,
     ) -> io::Result<()> {
         let path = self.dir(recipient).files().join(name);
-        let (mut file, mut hash) = blocking(move || {
-            let file = File::open(path)?;
-            hash_prefix(&file, offset).map(|hash| (file, hash))
-        })
-        .await?;
+        let (mut file, mut hash) = (blocking(move || File::open(path)).await?, Xxh3::new());
+        // This check comes after the file was opened, so the file cannot belong to a later checkpoint.
+        let touch = || self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"));
+        let mut unhashed = offset.min(file.metadata()?.len());
+        while unhashed > 0 {
+            touch()?;
+            let step = unhashed.min(KEEP_ALIVE_EVERY_BYTES);
+            (file, hash) = blocking(move || hash_next(&file, step, &mut hash).map(|()| (file, hash))).await?;
+            unhashed -= step;
+            to.send(&Answer::<Piece>::Working).await.map_err(io::Error::other)?;
+        }
         loop {
-            // This check comes after the file was opened, so the file cannot belong to a later checkpoint.
-            self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"))?;
+            touch()?;
             let chunk;
             (file, chunk) = blocking(move || {
                 let mut chunk = Vec::with_capacity(CHUNK_BYTES);
@@ -133,7 +169,7 @@ impl Donor {
             hash.update(&chunk);
             let is_last = chunk.is_empty();
             let piece = if is_last { Piece::End(hash.digest()) } else { Piece::Chunk(chunk.into()) };
-            to.send(&Ok::<_, String>(piece)).await.map_err(io::Error::other)?;
+            to.send(&Answer::Ready(piece)).await.map_err(io::Error::other)?;
             if is_last {
                 return Ok(());
             }
@@ -170,12 +206,8 @@ fn make<E: Engine>(dir: &CheckpointDir, engine: &E) -> io::Result<Manifest> {
     dir.clear()?;
     fs::create_dir_all(&dir.0)?;
     let position = engine.checkpoint(&dir.files())?;
-    let describe = |entry: io::Result<fs::DirEntry>| {
-        let entry = entry?;
-        Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
-    };
-    let files = fs::read_dir(dir.files())?.map(describe).collect::<io::Result<_>>()?;
-    let manifest = Manifest { id: rand::random(), position, files };
+    let Listing { folders, files, .. } = Listing::of(&dir.files())?;
+    let manifest = Manifest { id: rand::random(), position, folders, files };
     dir.save(&manifest)?;
     Ok(manifest)
 }

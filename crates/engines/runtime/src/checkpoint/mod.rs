@@ -1,16 +1,17 @@
 //! Checkpoint transfer: copying one store's rows to another that the log can no longer bring up to date.
 //!
-//! The *donor* has its engine make a checkpoint, which is a folder of files that never change, and the
+//! The *donor* has its engine make a checkpoint, which is a tree of files that never change, and the
 //! *recipient* fetches them. Both keep the checkpoint and its manifest on disk under one ID, so after a crash
 //! of either the transfer resumes at the byte that it had reached. Each file is checksummed from one disk to
 //! the other, and the whole is scrubbed before it is used. Both also report the checkpoint's position as
 //! needed, so that the log after it is not trimmed meanwhile.
 
 mod donor;
+mod listing;
 mod recipient;
 
 use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ pub(crate) use self::recipient::Recipient;
 use crate::folder;
 
 /// The version of a stored manifest. One of another version is ignored, which costs a fresh start.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// One message's worth of a file, and so about all that a transfer holds in memory.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -34,7 +35,9 @@ struct Manifest {
     id: u64,
     /// The checkpoint holds every transaction up to here, and perhaps more.
     position: Position,
-    /// The name and size of each file.
+    /// The path of each subfolder, since some may be empty.
+    folders: Vec<String>,
+    /// The path and size of each file.
     files: Vec<(String, u64)>,
 }
 
@@ -49,7 +52,18 @@ enum Request {
     Done,
 }
 
-/// Part of a file. The donor sends these, and manifests, inside a `Result<_, String>`.
+/// What the donor sends.
+#[derive(Debug, Serialize, Deserialize)]
+enum Answer<T> {
+    /// A [`Manifest`] or a [`Piece`].
+    Ready(T),
+    /// Why it cannot help.
+    Declined(String),
+    /// A keep-alive: the answer takes long, but the work on it is advancing.
+    Working,
+}
+
+/// Part of a file.
 #[derive(Debug, Serialize, Deserialize)]
 enum Piece {
     Chunk(Bytes),
@@ -91,18 +105,34 @@ impl Manifest {
 
     /// Whether every name stays inside the folder that it is joined to.
     fn has_plain_names(&self) -> bool {
-        self.files.iter().all(|(name, _)| Path::new(name).file_name() == Some(name.as_ref()))
+        let mut names = self.files.iter().map(|(name, _)| name).chain(&self.folders);
+        let is_plain = |part| matches!(part, Component::Normal(_));
+        names.all(|name| !name.is_empty() && Path::new(name).components().all(is_plain))
     }
 }
 
-/// Reads and hashes the first `length` bytes of `file`, or all of it if it is shorter.
-fn hash_prefix(file: &std::fs::File, length: u64) -> io::Result<Xxh3> {
-    let mut hash = Xxh3::new();
-    let (mut prefix, mut buffer) = (file.take(length), vec![0; CHUNK_BYTES]);
+/// Reads the next `length` bytes of `file` into `hash`, or all that is left if that is less.
+fn hash_next(file: &std::fs::File, length: u64, hash: &mut Xxh3) -> io::Result<()> {
+    let (mut next, mut buffer) = (file.take(length), vec![0; CHUNK_BYTES]);
     loop {
-        match prefix.read(&mut buffer)? {
-            0 => return Ok(hash),
+        match next.read(&mut buffer)? {
+            0 => return Ok(()),
             read => hash.update(&buffer[..read]),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_donor_cannot_name_a_path_outside_the_checkpoint() {
+        for (name, is_plain) in [("a", true), ("a/b", true), ("", false), ("/a", false), ("a/../../b", false)]
+        {
+            let empty = Manifest { id: 1, position: Position(1), folders: Vec::new(), files: Vec::new() };
+            assert_eq!(Manifest { folders: vec![name.into()], ..empty.clone() }.has_plain_names(), is_plain);
+            assert_eq!(Manifest { files: vec![(name.into(), 0)], ..empty }.has_plain_names(), is_plain);
         }
     }
 }

@@ -13,15 +13,16 @@ use synod_net::{Connection, Credentials, dial};
 use synod_types::{DiskSpace, MemberId, Position};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::Xxh3;
 
-use super::{CheckpointDir, Manifest, Piece, Request, hash_prefix};
+use super::{Answer, CheckpointDir, Manifest, Piece, Request, hash_next};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
 use crate::state::{Rebuild, State};
 use crate::{Engine, Error, Fault, folder};
 
-/// A donor that says nothing for this long is given up on. Its longest step is one flush.
+/// A donor that says nothing for this long is given up on. It sends keep-alives during long steps.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Starting over with another donor throws away what has been fetched. So an unreachable donor is waited for
@@ -218,8 +219,10 @@ impl<E: Engine> Recipient<'_, E> {
         let part = part_of(&path);
         let file = Arc::new(File::options().create(true).read(true).append(true).open(&part)?);
         let (mut offset, reading) = (file.metadata()?.len(), file.clone());
-        let mut hash = blocking(move || hash_prefix(&reading, offset)).await?;
+        // The request goes first, so that both ends hash what was sent before at the same time.
         from.sender.post(&Request::Read { index, offset });
+        let mut hash = Xxh3::new();
+        hash = blocking(move || hash_next(&reading, offset, &mut hash).map(|()| hash)).await?;
         let checksum = loop {
             let chunk = match receive(from).await? {
                 Piece::Chunk(chunk) => chunk,
@@ -249,6 +252,9 @@ impl<E: Engine> Recipient<'_, E> {
         blocking(move || {
             dir.clear()?;
             fs::create_dir_all(dir.files())?;
+            for name in &manifest.folders {
+                folder::create(&dir.files().join(name))?;
+            }
             folder::save(&dir.0.join(DONOR_FILE), &donor)?;
             dir.save(&manifest)
         })
@@ -280,6 +286,11 @@ fn part_of(path: &Path) -> PathBuf {
 }
 
 async fn receive<T: DeserializeOwned>(from: &mut Connection) -> Result<T, Failure> {
-    let answer = timeout(IDLE_TIMEOUT, from.receiver.recv::<Result<T, String>>()).await;
-    answer.unwrap_or(Err(synod_net::Error::TimedOut))?.map_err(Failure::Declined)
+    loop {
+        match timeout(IDLE_TIMEOUT, from.receiver.recv()).await.unwrap_or(Err(synod_net::Error::TimedOut))? {
+            Answer::Ready(answer) => return Ok(answer),
+            Answer::Declined(why) => return Err(Failure::Declined(why)),
+            Answer::Working => {}
+        }
+    }
 }
