@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, ClusterId, MemberId, Membership};
+use synod_types::{Addresses, ClusterId, MemberId, Membership, Position, Tip};
 
 use crate::security::check_exposure;
 use crate::units::{self, GIB, KIB, MIB, format_size};
@@ -28,6 +28,8 @@ pub struct Config {
     pub lease: Duration,
     /// The database of a session that names none.
     pub database: Option<String>,
+    /// The position that the cluster was founded at, if its stores were created with rows.
+    pub founded_at: Option<Position>,
     /// The log node.
     pub log: LogConfig,
     /// The store.
@@ -191,6 +193,7 @@ impl Config {
             member,
             lease: default::lease(),
             database: None,
+            founded_at: None,
             log: LogConfig {
                 dir: "log".into(),
                 pid_file: None,
@@ -232,6 +235,11 @@ impl Config {
     pub fn founding_membership(&self) -> Option<Membership> {
         let founders = self.founders.iter().map(|peer| (peer.id, peer.addresses()));
         Some(Membership::founding(founders)).filter(|membership| membership.get(self.member).is_some())
+    }
+
+    /// The tip that the cluster is created with, which its founders' stores must start from.
+    pub fn founding_tip(&self) -> Tip {
+        Tip::inherited(self.cluster, self.founded_at.unwrap_or_default())
     }
 
     /// This file's entry for a member.

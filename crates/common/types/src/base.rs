@@ -55,6 +55,21 @@ impl Base {
         Self { slot: Self::FOUNDING_SLOT, membership, ..Self::default() }
     }
 
+    /// The log of a cluster whose stores are created with rows, which count as the transactions up to `tip`.
+    ///
+    /// It is the log that an ordinary cluster would have after choosing those transactions in one batch, in
+    /// [`Epoch::INHERITED`], and trimming them. So nothing else in the log treats it specially. As with any
+    /// trimmed entry, a majority of the founders' stores must hold the rows durably.
+    pub fn founding_at(membership: Membership, tip: Tip) -> Self {
+        if tip == Tip::default() {
+            return Self::founding(membership);
+        }
+        assert!(tip.id.epoch == Epoch::INHERITED && tip.position > Position(0), "{tip:?} is not inherited");
+        let opened = Self::FOUNDING_SLOT.next();
+        let start = EpochStart { epoch: Epoch::INHERITED, slot: opened, after: Position(0), primary: None };
+        Self { slot: opened.next(), tip, membership, epochs: vec![start] }
+    }
+
     /// Extends the base over the next chosen entry.
     pub fn advance(&mut self, entry: &Entry) {
         assert_eq!(entry.slot, self.slot.next(), "a base advances one slot at a time");

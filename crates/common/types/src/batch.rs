@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Checksum, Epoch, Position, Timestamp, TxnId};
+use crate::{Checksum, ClusterId, Epoch, Position, Timestamp, TxnId};
 
 /// The largest transaction: room for 64 MiB of rows, each with a before and an after image.
 pub const MAX_TXN_BYTES: usize = 144 << 20;
@@ -44,6 +44,17 @@ pub struct Tip {
 }
 
 impl Tip {
+    /// The tip of a cluster that is founded with rows, which count as its first `position` transactions. The
+    /// checksum ties them to that cluster, so that rows which another was founded with are not taken for them.
+    pub fn inherited(cluster: ClusterId, position: Position) -> Self {
+        let id = TxnId { epoch: Epoch::INHERITED, number: position.0 };
+        if position == Position(0) {
+            Self::default()
+        } else {
+            Self { position, id, checksum: Checksum(cluster.0), ..Self::default() }
+        }
+    }
+
     /// The tip after one more transaction.
     pub fn then(self, id: TxnId, time: Timestamp, payload: &[u8]) -> Self {
         let mut name = [0; 24];

@@ -90,6 +90,10 @@ impl Epoch {
     /// The highest era that is taken from the time of day begins here, in the year 2152.
     pub const LAST_FROM_CLOCK: Self = Self(4_000_000_000 * Self::ERA);
 
+    /// The epoch of the transactions that a cluster is [founded with](crate::Base::founding_at). No member
+    /// can propose it, and every epoch that one does propose afterwards is higher.
+    pub const INHERITED: Self = Self(10);
+
     /// The start of 2026, in seconds since 1970.
     const FIRST_ERA_BEGAN: u64 = 1_767_225_600;
 

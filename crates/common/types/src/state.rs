@@ -49,12 +49,12 @@ pub struct Durable {
 }
 
 impl Durable {
-    /// The state of a disk that holds `base` and has promised nothing.
+    /// The state of a disk that holds `base` and has promised nothing beyond it.
     pub fn new(member: MemberId, incarnation: Incarnation, base: Base) -> Self {
         Self {
             node: NodeId { member, incarnation },
             boots: 0,
-            promised: Epoch(0),
+            promised: base.epoch(),
             base,
             witnesses: Vec::new(),
         }

@@ -18,12 +18,19 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use synod_config::Config;
 use synod_segments::{Folder as _, FolderLock, RealFolder};
 use synod_types::{ClusterId, DiskSpace};
 
 use crate::Error;
 
 const VERSION: u32 = 2;
+const ENGINE: &str = "engine";
+
+/// Where a member's rows lie. Those that a cluster is founded with are put there before its first start.
+pub fn engine_folder(config: &Config) -> PathBuf {
+    config.store.dir.join(ENGINE)
+}
 
 /// The folder, which no other process can take while this lives.
 pub(crate) struct Folder {
@@ -66,7 +73,7 @@ impl Folder {
     }
 
     pub fn engine(&self) -> PathBuf {
-        self.path.join("engine")
+        self.path.join(ENGINE)
     }
 
     pub fn binlog(&self) -> PathBuf {

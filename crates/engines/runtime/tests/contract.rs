@@ -32,7 +32,7 @@ static MISHAPS: LazyLock<Mutex<HashMap<PathBuf, Mishap>>> = LazyLock::new(Mutex:
 const NESTED: &str = "shelf/book";
 const EMPTY: &str = "shelf/empty";
 
-/// From this port on, making a checkpoint takes longer than a recipient waits for a silent donor.
+/// On the 500 ports from this one on, making a checkpoint takes longer than a recipient waits for a silent donor.
 const SLOW_FROM_PORT: u16 = 7000;
 
 /// A guestbook that meets its member's mishap, and whose checkpoints have subfolders.
@@ -60,7 +60,7 @@ impl Engine for Awkward {
     fn open(dir: &Path, config: &Config) -> Result<Self, Fault> {
         let (nested, mishap) = (dir.join(NESTED), mishap_of(config));
         assert_eq!(nested.exists(), dir.join(EMPTY).is_dir(), "a checkpoint has lost its empty folder");
-        let is_slow = config.store.listen.port() >= SLOW_FROM_PORT;
+        let is_slow = (SLOW_FROM_PORT..SLOW_FROM_PORT + 500).contains(&config.store.listen.port());
         Ok(Self { book: Guestbook::open(&nested, config)?, mishap, is_slow })
     }
 
@@ -142,6 +142,10 @@ struct Cluster {
 impl Cluster {
     /// Each test names its own range of ports, so that they can run side by side.
     async fn start(first_port: u16) -> Self {
+        Self::founded_with(&[], first_port).await
+    }
+
+    async fn founded_with(lines: &[&str], first_port: u16) -> Self {
         let (folder, ids) = (TempDir::new().unwrap(), [1, 2, 3].map(MemberId::new));
         let is_free = |ports: &Ports| {
             ids.iter()
@@ -157,6 +161,14 @@ impl Cluster {
             (config.log.metrics, config.store.metrics) = (None, None);
             // So long that a busy machine does not move the primary.
             config.lease = Duration::from_secs(4);
+            if !lines.is_empty() {
+                config.founded_at = Some(Position(lines.len() as u64));
+                let book = synod_runtime::engine_folder(&config).join(NESTED);
+                std::fs::create_dir_all(&book).unwrap();
+                std::fs::create_dir(synod_runtime::engine_folder(&config).join(EMPTY)).unwrap();
+                let stored = postcard::to_stdvec(&(lines, config.founding_tip())).unwrap();
+                std::fs::write(book.join("lines"), stored).unwrap();
+            }
             synod_node::create(&config).unwrap();
             let store = Runtime::start(&config, Metrics::new()).await.unwrap();
             tokio::spawn(synod_node::run(config.clone(), std::future::pending()));
@@ -241,4 +253,13 @@ async fn pass_with_a_checkpoint(Cluster { replica, writer, .. }: &Cluster) {
     writer.sign("poison").await.unwrap();
     replica.wait_for_lines(&["poison"]).await;
     assert_eq!(replica.diverged_copies(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_a_cluster_is_founded_with_are_served_and_rebuilt_from_a_peer() {
+    let Cluster { replica, writer, .. } = &Cluster::founded_with(&["one", "two"], 7500).await;
+    replica.wait_for_lines(&["one", "two"]).await;
+    replica.before_each_batch(once(Fault::Corrupt("a test".into())));
+    writer.sign("three").await.unwrap();
+    replica.wait_for_lines(&["one", "two", "three"]).await;
 }

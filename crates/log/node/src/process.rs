@@ -32,7 +32,11 @@ pub fn create(config: &Config) -> Result<()> {
             config.member
         )
     })?;
-    Ok(Storage::create(folder(config)?, &options(config), Base::founding(membership))?)
+    Ok(Storage::create(
+        folder(config)?,
+        &options(config),
+        Base::founding_at(membership, config.founding_tip()),
+    )?)
 }
 
 /// Takes the vote from a stopped log node's folder, and leaves it all its entries.

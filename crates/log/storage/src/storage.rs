@@ -10,7 +10,7 @@ use synod_types::{Base, ClusterId, Durable, Entry, Epoch, Incarnation, MemberId,
 use crate::point::{self, end_of, span_of};
 use crate::receipt::{Receipt, Receipts, StateVersion};
 use crate::state::{FoundState, StateFiles};
-use crate::{Error, HistoryFiles};
+use crate::{Error, HistoryFiles, Outcomes};
 
 /// The name of an empty marker file. A folder that has it takes a new incarnation when it is opened.
 pub(crate) const REVOKED: &str = "revoked";
@@ -61,6 +61,9 @@ impl Storage {
             return Err(Error::NotEmpty { folder: folder.to_string() });
         }
         options.open_log(folder.clone())?.skip(Point::default(), end_of(&base))?;
+        if base.slot > Base::FOUNDING_SLOT {
+            Outcomes::create(folder.clone(), options.cluster, &base)?;
+        }
         let mut state = FoundState::read(&*folder)?.take_over(&*folder, options.cluster)?;
         let end = (base.slot, base.epoch());
         let state = state.save(&Durable::new(options.member, Incarnation::FOUNDING, base), None)?;

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use synod_paxos::{Core, Event, Halt, Output, Ticket};
 use synod_types::{
-    Base, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip, TxnId,
+    Base, BatchBuilder, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip,
+    TxnId,
 };
 
 /// The result of a check. An error says which property was violated.
@@ -54,6 +55,24 @@ impl Oracle {
     pub fn new(founders: Membership) -> Self {
         let (entries, ids, led, reads, forced, stale) = Default::default();
         Self { base: Base::founding(founders.clone()), founders, entries, ids, led, reads, forced, stale }
+    }
+
+    /// Makes the oracle for a cluster whose stores are created with the rows of so many transactions. Its true
+    /// log has entries for them, which no node has ever held.
+    pub fn inheriting(founders: Membership, transactions: u64) -> Self {
+        let (mut oracle, epoch) = (Self::new(founders), Epoch::INHERITED);
+        let mut rows = BatchBuilder::new(epoch, Tip::default());
+        for number in 1..=transactions {
+            oracle.ids.insert(rows.push(number, b"inherited").id);
+        }
+        let Some(rows) = rows.take() else { return oracle };
+        let opening = (Position(0), Record::Epoch { previous: Epoch(0), primary: None });
+        for (position, record) in [opening, (Position(transactions), Record::Batch(rows))] {
+            let entry = Entry { slot: oracle.base.slot.next(), epoch, position, record };
+            oracle.base.advance(&entry);
+            oracle.entries.push(entry);
+        }
+        oracle
     }
 
     /// The true log, summed up.

@@ -1,7 +1,7 @@
 //! The simulator and the model checker, at a size that every change can afford.
 
 use synod_sim::model::{self, Bounds};
-use synod_sim::simulation::{self, Counts};
+use synod_sim::simulation::{self, Counts, INHERITING_SEEDS};
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -17,6 +17,14 @@ fn five_thousand_seeds_are_safe_and_make_progress() {
     let forced = [counts.forces, counts.forces_refused, counts.logs_set_aside];
     let reached = [&reached[..], &[counts.rollbacks, counts.surveys]].concat();
     let reached = [&reached[..], &[disks_lost, trims, bytes_filled, rebuilds, lookups], &forced].concat();
+    assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
+}
+
+#[test]
+fn a_thousand_clusters_that_are_founded_with_rows_are_safe_and_make_progress() {
+    let counts = simulation::run_many(INHERITING_SEEDS..INHERITING_SEEDS + 1000, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    let reached = [counts.disks_lost, counts.trims, counts.rebuilds, counts.votes_given, counts.forces];
     assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
 }
 

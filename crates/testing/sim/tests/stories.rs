@@ -6,7 +6,7 @@ use std::time::Duration;
 use synod_sim::Verdict;
 use synod_sim::simulation::DiskFault::{Copied, Empty, Overwritten, RolledBack};
 use synod_sim::simulation::{Fault, LEASE, Plan, World};
-use synod_types::MemberId;
+use synod_types::{MemberId, Outcome, TxnId};
 
 const FOR_GOOD: Duration = Duration::from_secs(1000);
 const AT_ONCE: Duration = Duration::ZERO;
@@ -293,4 +293,19 @@ fn the_cluster_grows_and_shrinks_though_its_primary_dies_midway() -> Verdict {
         }
     }
     commits_within(&mut world, LEASE)
+}
+
+#[test]
+fn a_cluster_that_is_founded_with_rows_settles_ids_though_a_founder_never_starts() -> Verdict {
+    let mut world = World::new(Plan::calm(3).inheriting(500));
+    world.run_for(AT_ONCE)?;
+    world.inject(MemberId::new(3), Fault::PowerCut(FOR_GOOD))?;
+    commits_within(&mut world, 5 * LEASE)?;
+    let primary = world.primary().expect("it commits");
+    let never_used = TxnId { number: u64::MAX, ..world.oracle.base().tip.id };
+    world.inject(primary, Fault::Kill(LEASE / 10))?;
+    fails_over_within(&mut world, 5 * LEASE)?;
+    world.run_for(3 * LEASE)?;
+    assert_eq!(world.look_up(primary, never_used)?, Outcome::Aborted);
+    Ok(())
 }

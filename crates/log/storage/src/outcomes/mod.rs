@@ -22,8 +22,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Point, Span};
-use synod_types::{ClusterId, Entry, Position, TxnId};
+use synod_types::{Base, ClusterId, Entry, Position, TxnId};
 
+use crate::point::end_of;
 use crate::{FOUNDING, HistoryFiles, span_of};
 use anchor::Anchor;
 use clock::UptimeClock;
@@ -124,6 +125,20 @@ struct PendingIndex {
 }
 
 impl Outcomes {
+    /// Writes the first outcomes of a log that is [founded with rows](Base::founding_at). No member ever knew
+    /// the IDs of those transactions, so they start out as forgotten. Otherwise every member would have to be
+    /// asked for them before any later ID could be called aborted.
+    pub(crate) fn create(folder: Arc<dyn Folder>, cluster: ClusterId, base: &Base) -> io::Result<()> {
+        let (slot, epoch) = (base.slot, base.epoch());
+        let completeness =
+            Completeness { through: end_of(base), forgotten: Some(TxnId { epoch, number: u64::MAX }) };
+        Files { folder, cluster }.write_index(&Index {
+            anchor: Anchor { slot, epoch },
+            completeness,
+            ..Index::default()
+        })
+    }
+
     pub(crate) fn open(
         folder: Arc<dyn Folder>,
         cluster: ClusterId,

@@ -37,7 +37,7 @@ use rand::seq::SliceRandom;
 use synod_types::MemberId;
 
 pub use self::faults::{DiskFault, Fault};
-pub use self::plan::{LEASE, Plan};
+pub use self::plan::{INHERITING_SEEDS, LEASE, Plan};
 pub use self::world::{Counts, World};
 use crate::Verdict;
 

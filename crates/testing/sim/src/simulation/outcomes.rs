@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use synod_types::{MemberId, Outcome, Slot, TxnId};
+use synod_types::{Epoch, MemberId, Outcome, Slot, TxnId};
 
 use super::plan::LEASE;
 use super::world::World;
@@ -27,6 +27,7 @@ impl World {
                 !self.oracle.is_committed(id) && self.oracle.base().last_chance(id.epoch).is_some()
             }
             Outcome::Pending => true,
+            Outcome::Forgotten if id.epoch == Epoch::INHERITED => true,
             // No run lasts as long as outcomes are kept, but they can be lost with a majority.
             Outcome::Forgotten => {
                 self.plan.loses_majority_of_disks || self.oracle.base().epoch().is_forced_since(id.epoch)

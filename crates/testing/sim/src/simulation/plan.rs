@@ -15,6 +15,9 @@ use synod_paxos::Config;
 /// The lease period of every simulated cluster.
 pub const LEASE: Duration = Duration::from_secs(1);
 
+/// From this seed on, the cluster is founded with rows that its log has never held.
+pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
+
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A kind of fault; the details are drawn when it strikes. A seed draws the kinds in this order, so adding
@@ -44,6 +47,8 @@ pub struct Plan {
     pub(super) founders: u8,
     /// Machines that can be added to the cluster later.
     pub(super) spares: u8,
+    /// How many transactions the founders' stores are created with.
+    pub(super) inherited: u64,
     /// The settings of every core.
     pub config: Config,
     /// What every log node keeps.
@@ -82,6 +87,7 @@ impl Plan {
             seed: 0,
             founders,
             spares: 0,
+            inherited: 0,
             config: Config::new(LEASE),
             history: Settings {
                 retention_minimum: 1 << 20,
@@ -114,6 +120,11 @@ impl Plan {
         Self { spares, ..self }
     }
 
+    /// Founds the cluster with the rows of so many transactions.
+    pub fn inheriting(self, inherited: u64) -> Self {
+        Self { inherited, ..self }
+    }
+
     /// The plan of a seed.
     pub fn draw(seed: u64) -> Self {
         use FaultKind::{ChangeMembers, LoseDisk};
@@ -134,6 +145,7 @@ impl Plan {
             seed,
             founders: pick(random, &[3, 5]),
             spares: if kinds.contains(&ChangeMembers) { 2 } else { 0 },
+            inherited: if seed >= INHERITING_SEEDS { 1 + seed % 7 * 50 } else { 0 },
             config,
             segment_bytes: pick(random, &[2 << 10, 16 << 10]),
             chaos: LEASE * random.random_range(3..10),

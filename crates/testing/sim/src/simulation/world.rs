@@ -118,17 +118,17 @@ impl World {
         let founders =
             Membership::founding((1..=plan.founders).map(|n| (MemberId::new(n), Default::default())));
         let numbers = 1..=plan.founders + plan.spares;
-        let machines: Vec<_> = numbers.map(|n| Machine::new(MemberId::new(n), &plan, &mut random)).collect();
-        for machine in &machines[..plan.founders.into()] {
-            Storage::create(
-                Arc::new(machine.disk.clone()),
-                &machine.options,
-                Base::founding(founders.clone()),
-            )
-            .expect("a new disk works");
+        let mut machines: Vec<_> =
+            numbers.map(|n| Machine::new(MemberId::new(n), &plan, &mut random)).collect();
+        let oracle = Oracle::inheriting(founders.clone(), plan.inherited);
+        let base = Base::founding_at(founders, oracle.base().tip);
+        for machine in &mut machines[..plan.founders.into()] {
+            Storage::create(Arc::new(machine.disk.clone()), &machine.options, base.clone())
+                .expect("a new disk works");
+            machine.store.flushed = base.tip.position;
+            machine.restart_store();
         }
         let (now, counts, trace, network, queue, scheduled) = Default::default();
-        let oracle = Oracle::new(founders);
         let mut world =
             Self { now, oracle, counts, trace, plan, random, network, machines, queue, scheduled };
         world.members().into_iter().for_each(|member| world.schedule(now, Step::Start(member)));

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use synod_config::{Config, ConfigFile, RouterConfig};
 use synod_rowstore::RowRuntime;
 use synod_telemetry::{Metrics, logging};
@@ -39,6 +39,12 @@ pub struct LogArgs {
 pub fn log(args: LogArgs) -> Result<()> {
     let config = Config::load(args.server.config)?;
     if args.create {
+        let rows = synod_runtime::engine_folder(&config);
+        ensure!(
+            config.founded_at.is_none() || rows.is_dir(),
+            "the cluster is founded with rows, and every founder needs them: {} is missing",
+            rows.display()
+        );
         return synod_node::create(&config);
     }
     let _claim = begin(config.log.pid_file.as_deref())?;
