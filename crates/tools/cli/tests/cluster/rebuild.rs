@@ -222,7 +222,12 @@ async fn only_another_member_can_fetch_a_checkpoint() {
         let mut connection = dial(&credentials, &address, None, &Call::Checkpoint, None).await.ok()?;
         // The first kind of request, "open", with no transfer to resume. A manifest starts with numbers.
         connection.sender.post(&(0u8, None::<u64>));
-        connection.receiver.recv::<Result<(u64, u64, Vec<(String, u64)>), String>>().await.ok()?.ok()
+        connection
+            .receiver
+            .recv::<Result<(u64, u64, Vec<String>, Vec<(String, u64)>), String>>()
+            .await
+            .ok()?
+            .ok()
     };
     let member = Identity::Member(MemberId::new(2));
     let forged = Authority::generate(id).unwrap().credentials(member).unwrap();
