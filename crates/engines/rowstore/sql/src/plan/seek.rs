@@ -20,6 +20,9 @@ use crate::value::Number;
 /// left to the filter.
 const MAX_SPANS: usize = 100_000;
 
+/// A string this short may be copied without being metered.
+const SHORT_BYTES: usize = 256;
+
 /// Below this, a double that equals an integer equals no other.
 const EXACT_DOUBLES: f64 = (1u64 << 53) as f64;
 
@@ -40,6 +43,13 @@ pub struct SeekPlan {
 
 impl SeekPlan {
     pub fn new(table: &Table, rows: &RowSelection<'_>, scope: Scope<'_>) -> Result<Self> {
+        if let Some(key) = rows.filter.as_ref().and_then(|filter| exact_key(table, filter, scope)) {
+            return Ok(Self {
+                spans: vec![KeySpan::Point(key)],
+                direction: Direction::Forward,
+                ordered: true,
+            });
+        }
         let narrowed = table.key.iter().map(|&index| match &rows.filter {
             Some(filter) => Narrower { index, column: &table.columns[index], scope }.narrow(filter),
             None => Ok(vec![EVERYTHING]),
@@ -57,6 +67,35 @@ impl SeekPlan {
             Direction::Forward
         };
         Ok(Self { spans, direction, ordered: descending.is_some() })
+    }
+}
+
+/// The key that `filter` names, if it is just `column = value` for each key column in turn, with short values
+/// of the columns' own types. Most filters are, and this gives their one span without any intervals.
+fn exact_key(table: &Table, filter: &Expr<'_>, scope: Scope<'_>) -> Option<Key> {
+    let part = |term: &Expr<'_>, index: usize| {
+        let Expr::Compare(Comparison::Equal, pair) = term else { return None };
+        let value = match &**pair {
+            [Expr::Column(column), Expr::Constant(value)] if *column == index => value,
+            [Expr::Column(column), Expr::Parameter(number)] if *column == index => {
+                &scope.parameters.values[*number]
+            }
+            _ => return None,
+        };
+        let part = match value {
+            Value::Int(int) => Stored::Int(*int),
+            Value::Bytes(bytes) if bytes.len() <= SHORT_BYTES => Stored::Bytes(Bytes::copy_from_slice(bytes)),
+            _ => return None,
+        };
+        table.columns[index].check(&part).is_ok().then_some(part)
+    };
+    match (filter, &table.key[..]) {
+        (Expr::List(Listed::And, terms), key) if terms.len() == key.len() => {
+            let parts = terms.iter().zip(key).map(|(term, &index)| part(term, index));
+            table.key(&parts.collect::<Option<Vec<_>>>()?).ok()
+        }
+        (term, &[index]) => table.key(&[part(term, index)?]).ok(),
+        _ => None,
     }
 }
 

@@ -1,7 +1,5 @@
 //! Statements that change rows or the schema.
 
-use std::io::Write as _;
-
 use synod_transactions::{Error as StoreError, SchemaChange};
 use synod_types::Position;
 
@@ -192,15 +190,20 @@ impl Session {
 
 /// MySQL's summary line, which some drivers parse. It is built in `line`, to spare an allocation.
 fn info<'l>(action: &Action<'_>, Counts { matched, changed }: Counts, line: &'l mut [u8; 80]) -> &'l str {
-    let mut cursor = std::io::Cursor::new(&mut line[..]);
-    match action {
-        Action::Update { .. } => write!(cursor, "Rows matched: {matched}  Changed: {changed}  Warnings: 0"),
-        Action::Insert { .. } if changed > 1 => {
-            write!(cursor, "Records: {changed}  Duplicates: 0  Warnings: 0")
+    let (mut first, mut second) = (itoa::Buffer::new(), itoa::Buffer::new());
+    let pieces: &[&str] = match action {
+        Action::Update { .. } => {
+            &["Rows matched: ", first.format(matched), "  Changed: ", second.format(changed), "  Warnings: 0"]
         }
-        _ => Ok(()),
+        Action::Insert { .. } if changed > 1 => {
+            &["Records: ", first.format(changed), "  Duplicates: 0  Warnings: 0"]
+        }
+        _ => &[],
+    };
+    let mut length = 0;
+    for piece in pieces {
+        line[length..][..piece.len()].copy_from_slice(piece.as_bytes());
+        length += piece.len();
     }
-    .expect("two numbers and their labels fit");
-    let length = cursor.position() as usize;
     str::from_utf8(&line[..length]).expect("the line is ASCII")
 }

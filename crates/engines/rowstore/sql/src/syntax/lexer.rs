@@ -57,6 +57,7 @@ pub struct Lexer<'a> {
     in_code_comment: bool,
 }
 
+#[inline]
 pub fn is_word(byte: u8) -> bool {
     static IS_WORD: [bool; 256] = {
         let (mut table, mut byte) = ([false; 256], 0);
@@ -212,6 +213,7 @@ impl<'a> Lexer<'a> {
 }
 
 /// The value of a token of digits, if it fits.
+#[inline]
 pub fn unsigned(digits: &[u8]) -> Option<u64> {
     digits.iter().try_fold(0, |sum: u64, digit| sum.checked_mul(10)?.checked_add(u64::from(digit - b'0')))
 }

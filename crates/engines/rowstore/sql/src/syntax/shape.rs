@@ -53,11 +53,12 @@ pub fn lift_literals<'a>(
         let mut start = at;
         at += 1;
         match byte {
+            b' ' | b',' => {}
             b'0'..=b'9' | b'\'' | b'"' | b'`' => {
-                let token = Lexer::starting_at(request, start).next();
-                at = token.end;
+                let kind;
+                (kind, at) = token_at(request, start);
                 let text = &request[start..at];
-                let mut value = match token.kind {
+                let mut value = match kind {
                     TokenKind::Word | TokenKind::Quoted => continue,
                     TokenKind::Invalid | TokenKind::Hex => return None,
                     _ if !is_lifting => continue,
@@ -77,13 +78,10 @@ pub fn lift_literals<'a>(
                 copied = at;
             }
             _ if is_word(byte) => {
-                at += request[at..].iter().take_while(|&&byte| is_word(byte)).count();
-                let is = |word: &[u8]| request[start..at].eq_ignore_ascii_case(word);
-                if is(b"INSERT") || is(b"UPDATE") || is(b"WHERE") {
-                    is_lifting = true;
-                } else if is(b"ORDER") || is(b"LIMIT") {
-                    is_lifting = false;
+                while request.get(at).is_some_and(|&byte| is_word(byte)) {
+                    at += 1;
                 }
+                is_lifting = lifts_after(&request[start..at]).unwrap_or(is_lifting);
             }
             b';' => is_lifting = false,
             b'#' | b'-' | b'/' | b'.' => {
@@ -98,6 +96,33 @@ pub fn lift_literals<'a>(
     }
     shape.extend_from_slice(&request[copied..]);
     Some(())
+}
+
+/// The kind and the end of the token at `start`. Most literals are plain integers, which need no lexer.
+#[inline]
+fn token_at(request: &[u8], start: usize) -> (TokenKind, usize) {
+    let end = start + request[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+    if end > start && request.get(end).is_none_or(|&byte| !is_word(byte) && byte != b'.') {
+        return (TokenKind::Integer, end);
+    }
+    let token = Lexer::starting_at(request, start).next();
+    (token.kind, token.end)
+}
+
+/// Whether the literals after `word` are lifted, if that word decides it. A wrong guess only keeps a request
+/// out of the cache, which checks where each `?` has ended up.
+#[inline]
+fn lifts_after(word: &[u8]) -> Option<bool> {
+    let lower = |byte: u8| byte | 0x20;
+    match *word {
+        [a, b, c, d, e] => match &[a, b, c, d, e].map(lower) {
+            b"where" => Some(true),
+            b"order" | b"limit" => Some(false),
+            _ => None,
+        },
+        [a, b, c, d, e, f] => matches!(&[a, b, c, d, e, f].map(lower), b"insert" | b"update").then_some(true),
+        _ => None,
+    }
 }
 
 #[cfg(test)]
