@@ -1,5 +1,8 @@
 //! A connection's socket and buffers, with the limits on how long a client may keep them waiting.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use synod_mysql_protocol::{Inbox, Outbox, Packet, ServerError, Stream};
@@ -128,9 +131,17 @@ impl Link {
     }
 
     pub async fn flush(&mut self) -> Result<(), End> {
-        self.unsent.force(self.outbox.bytes().len());
-        timeout(WRITE_TIMEOUT, self.stream.send(&mut self.outbox)).await.map_err(|_| End::Gone)??;
-        self.unsent.force(0);
+        let bytes = self.outbox.bytes().len();
+        let mut sending = pin!(self.stream.send(&mut self.outbox));
+        // Nearly every answer leaves at once, and needs neither a charge nor a timer.
+        match poll_fn(|context| Poll::Ready(sending.as_mut().poll(context))).await {
+            Poll::Ready(sent) => sent?,
+            Poll::Pending => {
+                self.unsent.force(bytes);
+                Box::pin(timeout(WRITE_TIMEOUT, sending)).await.map_err(|_| End::Gone)??;
+                self.unsent.force(0);
+            }
+        }
         Ok(())
     }
 
