@@ -12,6 +12,11 @@ use super::tables::Table;
 
 const STATEMENTS: usize = 400;
 
+/// Random statements seldom share a shape. So some are sent again with other values, often enough for the
+/// plan cache to take them in even while it is flooded with new shapes.
+const REPEAT_EVERY: usize = 16;
+const REPEATS: i64 = 12;
+
 /// What the two servers have to agree on.
 #[derive(Debug, PartialEq)]
 enum Answer {
@@ -120,13 +125,19 @@ impl Pair {
         let key: Vec<_> = table.key.iter().map(|column| column.name.as_str()).collect();
         let everything = Sql::from(format!("SELECT * FROM t ORDER BY {}", key.join(", ")));
         self.both(&"DESCRIBE t".into(), false).await?;
-        for _ in 0..STATEMENTS {
+        for number in 0..STATEMENTS {
             let sql = Writer { rng, table }.statement();
             if sql.text.starts_with("CREATE TABLE bad") {
                 // MariaDB commits before it finds some of these mistakes, and after it finds others.
                 self.both(&"COMMIT".into(), false).await?;
             }
-            self.both(&sql, rng.random_ratio(1, 3)).await?;
+            let prepared = rng.random_ratio(1, 3);
+            self.both(&sql, prepared).await?;
+            if number % REPEAT_EVERY == 0 && !sql.parameters.is_empty() {
+                for step in 1..=REPEATS {
+                    self.both(&sql.with_larger_integers(step), prepared).await?;
+                }
+            }
             if !sql.text.starts_with("SELECT") {
                 self.both(&everything, false)
                     .await

@@ -29,6 +29,17 @@ impl Sql {
         whole
     }
 
+    /// The same shape, with each positive integer larger by `step`.
+    pub fn with_larger_integers(&self, step: i64) -> Self {
+        let mut values = self.parameters.iter().map(|value| match *value {
+            Value::Int(int) if int > 0 => Value::Int(int.saturating_add(step)),
+            _ => value.clone(),
+        });
+        let pieces =
+            self.template.split('?').flat_map(|words| [words.into(), values.next().map(Self::from).into()]);
+        Self::join(pieces, "")
+    }
+
     pub fn tuple(items: impl IntoIterator<Item = Self>) -> Self {
         sql!("(", Self::join(items, ", "), ")")
     }
