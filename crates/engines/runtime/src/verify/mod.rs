@@ -154,8 +154,7 @@ impl Participants {
     async fn compare(&mut self, same_rows: &mut u64) -> Result<Option<Difference>, VerifyError> {
         let mut contents: Vec<TableList> = self.ask(&Request::TableList).await?;
         if !all_equal(&contents) {
-            let versions = self.members().into_iter().zip(contents.iter().map(TableList::to_string));
-            return Ok(Some(Difference { subject: "the schema".into(), versions: versions.collect() }));
+            return Ok(Some(self.describe_schema(&contents)));
         }
         for table in contents.swap_remove(0).tables {
             let mut range = RowRange { table, after: None, rows: RANGE_ROWS };
@@ -163,7 +162,7 @@ impl Participants {
                 let mut digests: Vec<RangeDigest> = self.ask(&Request::Digest(range.clone())).await?;
                 if all_equal(&digests) {
                     let RangeDigest { rows, last: Some(last), .. } = digests.swap_remove(0) else { break };
-                    *same_rows += rows;
+                    *same_rows += if range.table == TableList::catalog() { 0 } else { rows };
                     range.after = Some(last);
                 } else if range.rows > 1 {
                     range.rows /= 2;
@@ -175,20 +174,56 @@ impl Participants {
         Ok(None)
     }
 
+    /// Names the first table that some store lacks, or else shows each store's whole list.
+    fn describe_schema(&self, lists: &[TableList]) -> Difference {
+        let has = |list: &TableList, table| list.tables.binary_search(table).is_ok();
+        let tables = lists.iter().flat_map(|list| &list.tables);
+        let odd = tables.filter(|table| !lists.iter().all(|list| has(list, table))).min();
+        let version = |list| match odd {
+            Some(table) => if has(list, table) { "it exists" } else { "no such table" }.into(),
+            None => list.to_string(),
+        };
+        Difference {
+            subject: odd.map_or("the schema".into(), |(database, name)| format!("table {database}.{name}")),
+            versions: self.members().into_iter().zip(lists.iter().map(version)).collect(),
+        }
+    }
+
     /// Names the first row of `range`. A store whose first row has a later key lacks it.
     async fn describe(&mut self, range: RowRange) -> Result<Difference, VerifyError> {
-        let (database, table) = range.table.clone();
-        let samples: Vec<Option<Sample>> = self.ask(&Request::FirstRow(range)).await?;
-        let first = samples.iter().flatten().min_by_key(|sample| &sample.key);
+        let samples: Vec<Option<Sample>> = self.ask(&Request::FirstRow(range.clone())).await?;
+        let first = self.earliest(&range, &samples).await?;
         let key = first.map(|sample| &sample.key);
         let version = |sample: &Option<Sample>| match sample {
             Some(sample) if Some(&sample.key) == key => sample.row.clone(),
             _ => "no such row".into(),
         };
+        let ((database, table), name) = (&range.table, first.map_or("unknown", |sample| &sample.name));
+        let is_catalog = range.table == TableList::catalog();
         Ok(Difference {
-            subject: format!("{database}.{table}, row {}", first.map_or("unknown", |sample| &sample.name)),
+            subject: if is_catalog { name.into() } else { format!("{database}.{table}, row {name}") },
             versions: self.members().into_iter().zip(samples.iter().map(version)).collect(),
         })
+    }
+
+    /// The earliest of the stores' first rows. Only the stores can order keys: a row is the earliest if every
+    /// store that starts with another still starts with that one when it is asked for what comes after it.
+    async fn earliest<'a>(
+        &mut self,
+        range: &RowRange,
+        samples: &'a [Option<Sample>],
+    ) -> Result<Option<&'a Sample>, VerifyError> {
+        let key = |sample: &Option<Sample>| sample.as_ref().map(|sample| sample.key.clone());
+        for candidate in samples.iter().flatten() {
+            let after = Some(candidate.key.clone());
+            let rest = Request::FirstRow(RowRange { after: after.clone(), ..range.clone() });
+            let next: Vec<Option<Sample>> = self.ask(&rest).await?;
+            if samples.iter().zip(&next).all(|(own, next)| key(own) == after || key(own) == key(next)) {
+                return Ok(Some(candidate));
+            }
+        }
+        // The keys are spelled differently, and sort as equal.
+        Ok(samples.iter().flatten().next())
     }
 }
 

@@ -1,4 +1,4 @@
-//! What an engine supplies for a comparison. Keys are opaque bytes, in the order of the rows.
+//! What an engine supplies for a comparison. Keys are opaque bytes, which only the engine can put in order.
 
 use std::{fmt, io};
 
@@ -9,7 +9,7 @@ pub trait Snapshot: Clone + Send + Sync + 'static {
     /// The tables that exist.
     fn tables(&self) -> TableList;
 
-    /// Hashes the rows of `range`. Blocks.
+    /// Hashes the rows of `range`, or its first few if every store would stop at the same count. Blocks.
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest>;
 
     /// The first row of `range`, if it has any. Blocks.
@@ -56,6 +56,14 @@ pub struct Sample {
     pub name: String,
     /// Its values as text, cut to a length that is fit to print.
     pub row: String,
+}
+
+impl TableList {
+    /// The name under which an engine may list its definitions and accounts, as the rows of one more table.
+    /// That sorts first, and a difference in it is named by the row's [name](Sample::name) alone.
+    pub fn catalog() -> (String, String) {
+        Default::default()
+    }
 }
 
 impl fmt::Display for TableList {
