@@ -38,6 +38,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [change-records](change-records.md): records that can be read without a store
 - [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
 - [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
+- [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress
 - [decoding-write-sets](decoding-write-sets.md): MariaDB's row events as JSON, and what column names cost

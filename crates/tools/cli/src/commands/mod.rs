@@ -1,6 +1,7 @@
 //! The command line. Exit status 0 is success, 1 a failure, 2 wrong usage.
 
 mod cert;
+mod check;
 mod down;
 mod fleet;
 mod force;
@@ -51,6 +52,10 @@ enum Command {
     Down(down::Args),
     /// Write configuration and certificates for members on separate machines
     Init(init::Args),
+    /// Name the tables of an ordinary MariaDB server that cannot be replicated, before it is adopted
+    ///
+    /// Exits with 1 if there are any. It changes nothing, and reads no rows.
+    Check(check::Args),
     /// Run a member's log node, in the foreground
     Log(serve::LogArgs),
     /// Run a member's store, in the foreground
@@ -120,6 +125,7 @@ fn run(command: Command) -> Result<()> {
         Command::Up(args) => block_on(up::run(args)),
         Command::Down(args) => block_on(down::run(args)),
         Command::Init(args) => init::run(args),
+        Command::Check(args) => check::run(args),
         Command::Log(args) => serve::log(args),
         Command::Store(args) => serve::store(args),
         Command::Router(args) => serve::router(args),

@@ -8,6 +8,7 @@ pub mod support;
 mod access;
 mod addresses;
 mod advice;
+mod audit;
 mod catch_up;
 mod clients;
 mod commands;

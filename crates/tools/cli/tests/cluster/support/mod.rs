@@ -16,6 +16,7 @@
 
 mod cluster;
 mod inspect;
+mod ordinary;
 mod payments;
 
 use std::process::Stdio;
@@ -32,6 +33,7 @@ use tokio::runtime::{Builder, Runtime};
 
 pub use self::cluster::{Cluster, Setup};
 pub use self::inspect::http_get;
+pub use self::ordinary::OrdinaryServer;
 pub use self::payments::{Ledger, Payments};
 
 /// The binary under test.

@@ -1,0 +1,98 @@
+//! Finds what keeps an ordinary server's database from being replicated, and says how to mend each.
+
+use std::{fmt, io};
+
+use crate::session::{NOT_THE_SERVERS, Session, quote, texts};
+
+/// Each query gives the database and the name of the tables that have one problem.
+const TABLE_PROBLEMS: [(&str, &str); 5] = [
+    (
+        "FROM information_schema.tables WHERE table_type <> 'VIEW' AND engine <> 'InnoDB'",
+        "it is not an InnoDB table; convert it with ALTER TABLE ... ENGINE = InnoDB",
+    ),
+    (
+        "FROM information_schema.tables WHERE table_type <> 'VIEW' AND engine IS NULL",
+        "the server cannot open it; repair it or drop it",
+    ),
+    (
+        "FROM information_schema.tables WHERE create_options LIKE '%DATA DIRECTORY%'",
+        "it lies outside the data directory; copy it into a table without DATA DIRECTORY",
+    ),
+    (
+        "FROM information_schema.columns WHERE generation_expression = 'ROW START' AND data_type = 'bigint'",
+        "it is versioned by transaction IDs, which differ between members; version it by time",
+    ),
+    (
+        "FROM information_schema.columns WHERE column_type LIKE '%mariadb-5.3%'",
+        "it stores times in a format that `synod tail` cannot read; rewrite it with ALTER TABLE ... FORCE",
+    ),
+];
+
+/// What a data directory is tied to, with the value that members have.
+const FIXED_SETTINGS: [(&str, &str); 2] = [("innodb_page_size", "16384"), ("lower_case_table_names", "0")];
+
+/// What a check found.
+#[derive(Debug)]
+pub struct Eligibility {
+    /// How many tables the session could see.
+    pub tables: usize,
+    /// What must be mended first, in order of subject.
+    pub findings: Vec<Finding>,
+}
+
+/// One thing that cannot be replicated.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Finding {
+    /// `database.table`, or the name of a setting.
+    pub subject: String,
+    /// Why not, and what to do.
+    pub problem: String,
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.subject, self.problem)
+    }
+}
+
+/// Checks every table that the session may see. It reads definitions only, and takes no lock for long.
+pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
+    let mut findings = Vec::new();
+    let mut note =
+        |subject: String, problem: &str| findings.push(Finding { subject, problem: problem.into() });
+    let all = tables(sql, "FROM information_schema.tables WHERE table_type <> 'VIEW'")?;
+    let sequences = tables(sql, "FROM information_schema.tables WHERE table_type = 'SEQUENCE'")?;
+    // This also marks a unique key of columns that are NOT NULL, which the server takes for the primary key.
+    let keyed = tables(sql, "FROM information_schema.columns WHERE column_key = 'PRI'")?;
+    for table in &all {
+        if sequences.binary_search(table).is_ok() {
+            let [database, name] = table.each_ref().map(|name| quote(name));
+            let cached = format!("SELECT 1 FROM {database}.{name} WHERE cache_size > 0 AND increment <> 0");
+            if !sql.query(&cached)?.is_empty() {
+                note(table.join("."), "it is a cached sequence; change it with ALTER SEQUENCE ... NOCACHE");
+            }
+        } else if keyed.binary_search(table).is_err() {
+            note(table.join("."), "it has no primary key; add one, which may be an INVISIBLE column");
+        }
+    }
+    for (source, problem) in TABLE_PROBLEMS {
+        tables(sql, source)?.iter().for_each(|table| note(table.join("."), problem));
+    }
+    for (setting, wanted) in FIXED_SETTINGS {
+        if texts(sql, &format!("SELECT @@{setting}"))? != [[wanted]] {
+            note(setting.into(), &format!("it is not {wanted}; move the data with mariadb-dump instead"));
+        }
+    }
+    findings.sort();
+    Ok(Eligibility { tables: all.len(), findings })
+}
+
+/// The users' tables that `source` names, sorted. Names that differ only in case are different tables, which
+/// SQL's `DISTINCT` would merge.
+fn tables(sql: &mut dyn Session, source: &str) -> io::Result<Vec<[String; 2]>> {
+    let mut tables =
+        texts(sql, &format!("SELECT table_schema, table_name {source} AND table_schema {NOT_THE_SERVERS}"))?;
+    tables.sort();
+    tables.dedup();
+    Ok(tables)
+}

@@ -1,0 +1,166 @@
+//! Finds damage in a running server's data directory.
+//!
+//! InnoDB notices a missing file or a bad page only when a statement needs it, and then fails that statement
+//! and carries on. A member could serve such errors for ever, and count as a copy of the data meanwhile.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::session::{Session, literal, quote, texts};
+
+const PAGE_BYTES: usize = 16 << 10;
+const PAGES_PER_READ: usize = 64;
+
+/// Where the first page of a file says how its pages are laid out.
+const FLAGS_AT: usize = 54;
+/// The flags of uncompressed 16 KiB pages that end in a CRC-32C of the rest, the default since MariaDB 10.5.
+const USUAL_FLAGS: [u8; 4] = [0, 0, 0, 0x15];
+/// Whatever its format, a page has its file's ID here. The first page repeats it four bytes later.
+const FILE_ID_AT: usize = 34;
+
+/// The pages of `ibdata1` that hold copies of other files' pages, which may be in any format.
+const DOUBLEWRITE_PAGES: std::ops::Range<u64> = 64..192;
+
+/// A page that is read while the server writes it looks torn. So it counts as damaged only once it has been
+/// read this many more times, this far apart, with the same bytes each time.
+const REREADS: u32 = 3;
+const REREAD_AFTER: Duration = Duration::from_millis(100);
+
+/// `ALTER TABLE ... DISCARD TABLESPACE` has removed the table's file on purpose.
+const TABLESPACE_DISCARDED: u32 = 1814;
+
+/// Names a file that InnoDB's own list of tables calls for, and that is not in `datadir`. The answer means
+/// nothing if a schema change ran meanwhile.
+pub fn find_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
+    // Names are in the form of paths. InnoDB's own tables, and those of an unfinished ALTER, are left out.
+    let tables = "SELECT name, space FROM information_schema.innodb_sys_tables
+                  WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'";
+    for [name, space] in texts(sql, tables)? {
+        let exists = |file: &str| datadir.join(file).try_exists();
+        let table = name.split_once('#').map_or(&*name, |(table, _partition)| table);
+        let (definition, rows) = (format!("{table}.frm"), format!("{name}.ibd"));
+        if !exists(&definition)? {
+            return Ok(Some(definition));
+        }
+        if space != "0" && !exists(&rows)? && !exists(&format!("{name}.isl"))? && !is_discarded(sql, table)? {
+            return Ok(Some(rows));
+        }
+    }
+    Ok(None)
+}
+
+fn is_discarded(sql: &mut dyn Session, path: &str) -> io::Result<bool> {
+    let mut names = Vec::new();
+    for part in path.split('/') {
+        let decode = format!(
+            "SELECT CONVERT(CONVERT({} USING filename) USING utf8mb3)",
+            literal("binary", part.as_bytes())
+        );
+        names.extend(texts(sql, &decode)?.iter().map(|[name]| quote(name)));
+    }
+    let read = sql.query(&format!("SELECT 1 FROM {} LIMIT 1", names.join(".")));
+    Ok(read.is_err_and(|error| error.code == TABLESPACE_DISCARDED))
+}
+
+/// Reads InnoDB's files in `datadir`, and names the first page whose checksum is wrong. Files with compressed
+/// pages, or in a format from before MariaDB 10.5, are passed over. `pace` is told of the bytes read, and
+/// returns whether to go on.
+pub fn find_damaged_page(datadir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<Option<String>> {
+    let mut pages = vec![0; PAGES_PER_READ * PAGE_BYTES];
+    for path in tablespaces(datadir)? {
+        let Some(file) = unless_dropped(File::open(&path))? else { continue };
+        let (is_system, mut number) = (path.ends_with("ibdata1"), 0);
+        loop {
+            let read = file.read_at(&mut pages, number * PAGE_BYTES as u64)?;
+            if read < PAGE_BYTES || (number == 0 && is_of_another_format(&pages)) {
+                break;
+            }
+            for page in pages[..read].chunks_exact(PAGE_BYTES) {
+                let is_copy = is_system && DOUBLEWRITE_PAGES.contains(&number);
+                if !is_copy && !is_sound(page) && stays_as_it_is(&file, number, page)? {
+                    return Ok(Some(format!("page {number} of {}", path.display())));
+                }
+                number += 1;
+            }
+            if !pace(read as u64) {
+                return Ok(None);
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn tablespaces(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in unless_dropped(fs::read_dir(folder))?.into_iter().flatten() {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        // A table that an ALTER is still building may have pages that were never written whole.
+        let is_table = name.ends_with(".ibd") && !name.starts_with("#sql");
+        if path.is_dir() {
+            found.extend(tablespaces(&path)?);
+        } else if is_table || name == "ibdata1" || name.starts_with("undo0") {
+            found.push(path);
+        }
+    }
+    Ok(found)
+}
+
+fn unless_dropped<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
+    opened
+        .map(Some)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
+}
+
+/// Whether a file's first page gives a format that we cannot check. A page of zeros has not been written yet,
+/// and gives none. Garbage does not pass for another format, since its two IDs would differ.
+fn is_of_another_format(page: &[u8]) -> bool {
+    let word = |at: usize| &page[at..at + 4];
+    word(FLAGS_AT) != USUAL_FLAGS && word(FILE_ID_AT) == word(FILE_ID_AT + 4)
+}
+
+fn is_sound(page: &[u8]) -> bool {
+    let (body, checksum) = page.split_last_chunk().expect("a page is not empty");
+    crc32c::crc32c(body) == u32::from_be_bytes(*checksum) || page.iter().all(|&byte| byte == 0)
+}
+
+fn stays_as_it_is(file: &File, number: u64, page: &[u8]) -> io::Result<bool> {
+    let mut again = vec![0; PAGE_BYTES];
+    for _ in 0..REREADS {
+        std::thread::sleep(REREAD_AFTER);
+        if file.read_at(&mut again, number * PAGE_BYTES as u64)? < PAGE_BYTES || again != page {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn page(flags: [u8; 4]) -> Vec<u8> {
+        let mut page = vec![7; PAGE_BYTES - 4];
+        page[FLAGS_AT..FLAGS_AT + 4].copy_from_slice(&flags);
+        [&page[..], &crc32c::crc32c(&page).to_be_bytes()].concat()
+    }
+
+    #[test]
+    fn a_wrong_checksum_is_found_unless_the_format_is_unknown() {
+        let datadir = tempfile::tempdir().unwrap();
+        fs::create_dir(datadir.path().join("bank")).unwrap();
+        let scrub = |flags, flipped: Option<usize>| {
+            let mut file = [page(flags), vec![0; 70 * PAGE_BYTES], page(flags)].concat();
+            flipped.into_iter().for_each(|at| file[at] ^= 1);
+            fs::write(datadir.path().join("bank/accounts.ibd"), file).unwrap();
+            find_damaged_page(datadir.path(), &mut |_| true).unwrap()
+        };
+        assert_eq!(scrub(USUAL_FLAGS, None), None);
+        assert!(scrub(USUAL_FLAGS, Some(71 * PAGE_BYTES + 99)).unwrap().starts_with("page 71 of"));
+        assert!(scrub(USUAL_FLAGS, Some(99)).unwrap().starts_with("page 0 of"));
+        assert_eq!(scrub([0, 0, 0, 0x29], Some(71 * PAGE_BYTES + 99)), None);
+    }
+}

@@ -1,0 +1,21 @@
+//! Looks a MariaDB server over, and changes nothing.
+//!
+//! - [`serve_snapshot`] gives `synod verify` the rows, definitions and accounts at one position.
+//! - [`find_missing_file`] and [`find_damaged_page`] are the scrub.
+//! - [`check_tables`] names what cannot be replicated, before a database is adopted.
+//!
+//! All SQL goes through a [`Session`], so the same code runs inside the server and in the `synod` command.
+
+#![forbid(unsafe_code)]
+
+mod client;
+mod eligibility;
+mod files;
+mod rows;
+mod session;
+
+pub use client::Client;
+pub use eligibility::{Eligibility, Finding, check_tables};
+pub use files::{find_damaged_page, find_missing_file};
+pub use rows::{Rows, begin_snapshot, serve_snapshot};
+pub use session::{QueryError, Row, Session};

@@ -1,0 +1,139 @@
+//! Everything that members must agree on besides rows: definitions, stored programs, accounts and grants.
+//!
+//! Each is one entry, with a name and a text. Whatever rightly differs between members is left out of the
+//! text, and secrets are hashed, because a difference is printed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+
+use synod_runtime::{RangeDigest, RowRange, Sample};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::session::{NOT_THE_SERVERS, Session, quote, text, texts};
+
+/// For each kind of entry: what it is called, an expression for its name, and the rest of the query.
+const SOURCES: [(&str, &str, &str); 14] = [
+    (
+        "database",
+        "schema_name",
+        "default_collation_name, schema_comment FROM information_schema.schemata WHERE schema_name {theirs}",
+    ),
+    (
+        "trigger",
+        "CONCAT(trigger_schema, '.', trigger_name)",
+        "action_timing, event_manipulation, event_object_table, action_order, action_statement, definer, sql_mode
+         FROM information_schema.triggers WHERE trigger_schema {theirs}",
+    ),
+    (
+        "routine",
+        "CONCAT(db, '.', name, ' (', type, ')')",
+        "param_list, returns, body, is_deterministic, sql_data_access, security_type, definer, sql_mode, comment
+         FROM mysql.proc WHERE db <> 'sys'",
+    ),
+    (
+        "event",
+        "CONCAT(db, '.', name)",
+        "interval_value, interval_field, execute_at, ends, body, definer, sql_mode FROM mysql.event",
+    ),
+    (
+        "account",
+        "CONCAT(user, '@', host)",
+        "JSON_REMOVE(priv, '$.password_last_changed', '$.version_id', '$.authentication_string', '$.auth_or'),
+         LEFT(SHA2(CONCAT_WS(',', JSON_VALUE(priv, '$.authentication_string'), JSON_QUERY(priv, '$.auth_or')), 256), 8)
+         FROM mysql.global_priv",
+    ),
+    ("grant to", "CONCAT(user, '@', host, ' on ', db, '.*')", "mysql.db.* FROM mysql.db"),
+    (
+        "grant to",
+        "CONCAT(user, '@', host, ' on ', db, '.', table_name)",
+        "table_priv, column_priv FROM mysql.tables_priv",
+    ),
+    (
+        "grant to",
+        "CONCAT(user, '@', host, ' on ', db, '.', table_name, '.', column_name)",
+        "column_priv FROM mysql.columns_priv",
+    ),
+    (
+        "grant to",
+        "CONCAT(user, '@', host, ' on ', routine_type, ' ', db, '.', routine_name)",
+        "proc_priv FROM mysql.procs_priv",
+    ),
+    ("grant to", "CONCAT(user, '@', host, ' of role ', role)", "admin_option FROM mysql.roles_mapping"),
+    // Installing a server lets root stand in for anybody, under the machine's own name.
+    (
+        "grant to",
+        "CONCAT(user, '@', host, ' of proxy ', proxied_user, '@', proxied_host)",
+        "with_grant FROM mysql.proxies_priv WHERE user <> 'root'",
+    ),
+    ("function", "name", "ret, dl, type FROM mysql.func"),
+    ("plugin", "name", "dl FROM mysql.plugin"),
+    ("server", "server_name", "host, port, db, username, LEFT(SHA2(password, 256), 8) FROM mysql.servers"),
+];
+
+/// Errors that say that a table's rows or a view's tables are missing. They are shown as its definition.
+const UNUSABLE: [u32; 3] = [1146, 1356, 1932];
+
+pub(super) struct Catalog(BTreeMap<Vec<u8>, String>);
+
+impl Catalog {
+    /// `tables` has the database, the name and the type of every table and view.
+    pub fn read(sql: &mut dyn Session, tables: &[[String; 3]]) -> io::Result<Self> {
+        let mut entries = BTreeMap::new();
+        for (kind, name, rest) in SOURCES {
+            for row in sql.query(&format!("SELECT {name}, {}", rest.replace("{theirs}", NOT_THE_SERVERS)))? {
+                let values: Vec<_> = row.iter().map(|value| text(value.as_deref())).collect();
+                entries.insert(format!("{kind} {}", values[0]).into(), values[1..].join(" | "));
+            }
+        }
+        for [database, name, _] in tables {
+            let show = format!("SHOW CREATE TABLE {}.{}", quote(database), quote(name));
+            let definition = match texts(sql, &show) {
+                Ok(shown) => shown.iter().map(|[_, definition]| without_counter(definition)).collect(),
+                Err(error) if is_unusable(&error) => error.to_string(),
+                Err(error) => return Err(error),
+            };
+            entries.insert(format!("the definition of {database}.{name}").into(), definition);
+        }
+        Ok(Self(entries))
+    }
+
+    pub fn digest(&self, range: &RowRange) -> RangeDigest {
+        let (mut digest, mut hash) = (RangeDigest::default(), Xxh3::new());
+        for (name, value) in self.entries(range) {
+            for part in [name, value.as_bytes()] {
+                hash.update(&part.len().to_le_bytes());
+                hash.update(part);
+            }
+            (digest.rows, digest.last) = (digest.rows + 1, Some(name.clone()));
+        }
+        RangeDigest { hash: hash.digest(), ..digest }
+    }
+
+    pub fn first_row(&self, range: &RowRange) -> Option<Sample> {
+        let (name, value) = self.entries(range).next()?;
+        Some(Sample { key: name.clone(), name: text(Some(name)), row: value.replace('\n', " ") })
+    }
+
+    fn entries(&self, range: &RowRange) -> impl Iterator<Item = (&Vec<u8>, &String)> {
+        let after = range.after.clone().map_or(Bound::Unbounded, Bound::Excluded);
+        self.0.range((after, Bound::Unbounded)).take(range.rows)
+    }
+}
+
+fn is_unusable(error: &io::Error) -> bool {
+    let error = error.get_ref().and_then(|error| error.downcast_ref::<crate::QueryError>());
+    error.is_some_and(|error| UNUSABLE.contains(&error.code))
+}
+
+/// Removes the next `AUTO_INCREMENT` value, which a rolled back insert advances on the primary alone.
+fn without_counter(definition: &str) -> String {
+    let Some(options) = definition.rfind("\n) ENGINE=") else { return definition.into() };
+    let (columns, options) = definition.split_at(options);
+    match options.split_once(" AUTO_INCREMENT=") {
+        Some((before, after)) => {
+            [columns, before, after.trim_start_matches(|c: char| c.is_ascii_digit())].concat()
+        }
+        None => definition.into(),
+    }
+}

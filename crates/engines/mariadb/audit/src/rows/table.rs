@@ -1,0 +1,202 @@
+//! Reads one table in the order of its primary key.
+//!
+//! The server hashes each row, so that only keys and hashes leave it, however large the rows. A key is the
+//! list of its columns' values. It comes back from the network as the start of the next range, so it is never
+//! put into a statement as it is.
+
+use std::io;
+
+use synod_runtime::{RangeDigest, RowRange, Sample};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::session::{Row, Session, is_table, literal, quote, text, texts};
+
+/// The most rows in one range of a table whose rows may be megabytes each.
+const MAX_LARGE_ROWS: usize = 256;
+
+/// How much of each value is shown to the operator.
+const SHOWN_CHARACTERS: usize = 100;
+
+pub(super) struct Table {
+    /// Its quoted name.
+    name: String,
+    columns: Vec<Column>,
+    /// The primary key's columns, each with whether the index has it in descending order.
+    key: Vec<(Column, bool)>,
+}
+
+#[derive(Clone)]
+struct Column {
+    name: String,
+    data_type: String,
+    character_set: String,
+}
+
+impl Table {
+    pub fn read(sql: &mut dyn Session, database: &str, table: &str) -> io::Result<Self> {
+        let this = is_table(database, table);
+        // Virtual columns are not stored, and may be computed from the time of day.
+        let columns = format!(
+            "SELECT column_name, data_type, character_set_name, column_key FROM information_schema.columns
+             WHERE {this} AND extra NOT LIKE '%VIRTUAL%' ORDER BY ordinal_position"
+        );
+        let (mut all, mut keyed) = (Vec::new(), Vec::new());
+        for [name, data_type, character_set, key] in texts(sql, &columns)? {
+            keyed.extend((key == "PRI").then(|| name.clone()));
+            all.push(Column { name, data_type, character_set });
+        }
+        // The index that serves as the primary key comes first, whatever its name.
+        let indexes =
+            format!("SELECT column_name, collation FROM information_schema.statistics WHERE {this}");
+        let parts =
+            texts(sql, &indexes)?.into_iter().take(keyed.len()).filter(|[name, _]| keyed.contains(name));
+        let key = parts
+            .filter_map(|[name, order]| Some((all.iter().find(|it| it.name == name)?.clone(), order == "D")));
+        Ok(Self { name: format!("{}.{}", quote(database), quote(table)), key: key.collect(), columns: all })
+    }
+
+    pub fn digest(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<RangeDigest> {
+        let limit = if self.columns.iter().any(Column::is_large) { MAX_LARGE_ROWS } else { usize::MAX };
+        let rows = self.select(sql, range, range.rows.min(limit), &self.row_hash())?;
+        let mut hash = Xxh3::new();
+        rows.iter().for_each(|row| hash.update(&encode(row)));
+        let last = rows.last().map(|row| encode(&row[..self.key.len()]));
+        Ok(RangeDigest { rows: rows.len() as u64, hash: hash.digest(), last })
+    }
+
+    pub fn first_row(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<Option<Sample>> {
+        let shown = join(self.columns.iter().map(Column::shown), ", ");
+        let Some(row) = self.select(sql, range, 1, &shown)?.pop() else { return Ok(None) };
+        let (key, values) = row.split_at(self.key.len());
+        if key.is_empty() {
+            let name = "unknown, since the table has no primary key".into();
+            return Ok(Some(Sample { key: encode(key), name, row: text(values[0].as_deref()) }));
+        }
+        let name = describe(self.key.iter().map(|(column, _)| column), key);
+        Ok(Some(Sample { key: encode(key), name, row: describe(self.columns.iter(), values) }))
+    }
+
+    fn row_hash(&self) -> String {
+        let values = self.columns.iter().map(|column| format!("IFNULL(MD5({}), '-')", column.exact()));
+        format!("MD5(CONCAT({}))", join(values, ", "))
+    }
+
+    /// The key and then `values` of the first rows of `range`. A table without a primary key has no order, so
+    /// it counts as one row that sums up all of its own.
+    fn select(
+        &self,
+        sql: &mut dyn Session,
+        range: &RowRange,
+        rows: usize,
+        values: &str,
+    ) -> io::Result<Vec<Row>> {
+        let name = &self.name;
+        let statement = match (&range.after, self.key.is_empty()) {
+            (Some(_), true) => return Ok(Vec::new()),
+            (None, true) => {
+                let sum =
+                    format!("IFNULL(SUM(CAST(CONV(LEFT({}, 16), 16, 10) AS UNSIGNED)), 0)", self.row_hash());
+                format!("SELECT CONCAT(COUNT(*), ' rows, with digest ', {sum}) FROM {name}")
+            }
+            (after, false) => {
+                let condition = after.as_deref().map_or(Some("TRUE".into()), |key| self.is_after(key));
+                let condition =
+                    condition.ok_or_else(|| io::Error::other("that is not a key of this table"))?;
+                let key = join(self.key.iter().map(|(column, _)| column.key_value()), ", ");
+                let order = self.key.iter().map(|(column, is_descending)| {
+                    format!("{name}.{} {}", quote(&column.name), if *is_descending { "DESC" } else { "ASC" })
+                });
+                let order = join(order, ", ");
+                format!("SELECT {key}, {values} FROM {name} WHERE {condition} ORDER BY {order} LIMIT {rows}")
+            }
+        };
+        Ok(sql.query(&statement)?)
+    }
+
+    /// The condition for the rows after `key`. It is spelled out column by column, because the server does not
+    /// use an index to compare two tuples.
+    fn is_after(&self, key: &[u8]) -> Option<String> {
+        let key = postcard::from_bytes::<Row>(key).ok().filter(|key| key.len() == self.key.len())?;
+        self.key.iter().zip(key).try_rfold("FALSE".into(), |later_parts, ((column, is_descending), value)| {
+            let (name, value) = (quote(&column.name), column.literal(&value?)?);
+            let beyond = if *is_descending { '<' } else { '>' };
+            Some(format!("({name} {beyond} {value} OR {name} = {value} AND {later_parts})"))
+        })
+    }
+}
+
+impl Column {
+    /// Whether it sorts as a number does.
+    fn is_number(&self) -> bool {
+        let kinds = ["tinyint", "smallint", "mediumint", "int", "bigint", "decimal", "float", "double"];
+        kinds.contains(&&*self.data_type) || self.is_number_in_disguise()
+    }
+
+    fn is_number_in_disguise(&self) -> bool {
+        matches!(&*self.data_type, "bit" | "enum" | "set" | "year")
+    }
+
+    fn is_bytes(&self) -> bool {
+        self.data_type.ends_with("binary") || self.data_type.ends_with("blob")
+    }
+
+    fn is_large(&self) -> bool {
+        self.data_type.starts_with("medium") && !self.is_number() || self.data_type.starts_with("long")
+    }
+
+    /// An expression whose text keeps every bit of the value.
+    fn exact(&self) -> String {
+        match (quote(&self.name), &*self.data_type) {
+            (name, "float") => format!("CAST({name} AS DOUBLE)"),
+            (name, _) if self.is_number_in_disguise() => format!("CAST({name} AS UNSIGNED)"),
+            (name, _) => name,
+        }
+    }
+
+    /// An expression whose text [`literal`](Self::literal) turns back into the value.
+    fn key_value(&self) -> String {
+        match self.is_number() || self.character_set.is_empty() {
+            true => format!("CONCAT({})", self.exact()),
+            false => format!("CAST({} AS BINARY)", quote(&self.name)),
+        }
+    }
+
+    fn literal(&self, value: &[u8]) -> Option<String> {
+        if self.is_number() {
+            let is_plain = value.iter().all(|byte| byte.is_ascii_digit() || b"+-.e".contains(byte));
+            return Some(text(Some(value))).filter(|number| is_plain && number.parse::<f64>().is_ok());
+        }
+        // What is neither text nor bytes, such as a date or a UUID, is written as text.
+        let otherwise = if self.is_bytes() { "binary" } else { "utf8mb4" };
+        Some(literal(if self.character_set.is_empty() { otherwise } else { &self.character_set }, value))
+    }
+
+    /// The start of the value, and the start of its hash if the rest is cut off.
+    fn shown(&self) -> String {
+        let value = match self.character_set.is_empty() {
+            true => format!("CONCAT({})", self.exact()),
+            false => format!("CONVERT({} USING utf8mb4)", self.exact()),
+        };
+        let cut =
+            format!("CONCAT(LEFT({value}, {SHOWN_CHARACTERS}), '... (MD5 ', LEFT(MD5({value}), 8), ')')");
+        format!("IF(CHAR_LENGTH({value}) > {SHOWN_CHARACTERS}, {cut}, {value})")
+    }
+}
+
+fn describe<'a>(columns: impl Iterator<Item = &'a Column>, values: &[Option<Vec<u8>>]) -> String {
+    let pairs = columns.zip(values).map(|(column, value)| match value.as_deref().map(str::from_utf8) {
+        None => format!("{} = NULL", column.name),
+        Some(Ok(number)) if column.is_number() => format!("{} = {number}", column.name),
+        Some(Ok(text)) => format!("{} = {text:?}", column.name),
+        Some(Err(_)) => format!("{} = {}", column.name, value.as_deref().unwrap_or_default().escape_ascii()),
+    });
+    join(pairs, ", ")
+}
+
+fn encode(values: &[Option<Vec<u8>>]) -> Vec<u8> {
+    postcard::to_stdvec(values).expect("encoding into memory cannot fail")
+}
+
+fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {
+    parts.collect::<Vec<_>>().join(separator)
+}

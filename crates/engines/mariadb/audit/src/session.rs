@@ -1,0 +1,58 @@
+//! The one thing that this crate needs of a server, and help with writing statements.
+
+use std::io;
+
+/// A condition on a database's name that leaves out those which come with the server.
+pub(crate) const NOT_THE_SERVERS: &str =
+    "NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
+
+/// The values of one row, as the text protocol gives them. `None` is NULL.
+pub type Row = Vec<Option<Vec<u8>>>;
+
+/// A statement failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct QueryError {
+    /// The server's number for the error, or 0 if the server did not answer.
+    pub code: u32,
+    /// What went wrong.
+    pub message: String,
+}
+
+impl From<QueryError> for io::Error {
+    fn from(error: QueryError) -> Self {
+        Self::other(error)
+    }
+}
+
+/// A session with a server.
+pub trait Session {
+    /// Runs one statement, and returns its rows. Blocks.
+    fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError>;
+}
+
+/// Runs a statement that gives `N` columns, and returns them as text. NULL is empty.
+pub(crate) fn texts<const N: usize>(sql: &mut dyn Session, statement: &str) -> io::Result<Vec<[String; N]>> {
+    let as_texts = |row: Row| std::array::from_fn(|index| text(row.get(index).and_then(Option::as_deref)));
+    Ok(sql.query(statement)?.into_iter().map(as_texts).collect())
+}
+
+pub(crate) fn text(value: Option<&[u8]>) -> String {
+    String::from_utf8_lossy(value.unwrap_or_default()).into()
+}
+
+/// Quotes an identifier.
+pub(crate) fn quote(name: &str) -> String {
+    format!("`{}`", name.replace('`', "``"))
+}
+
+/// A string literal that needs no escaping, whatever its bytes.
+pub(crate) fn literal(character_set: &str, bytes: &[u8]) -> String {
+    format!("_{character_set} X'{}'", bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>())
+}
+
+/// A condition that picks one table from a view in `information_schema`, without opening any other.
+pub(crate) fn is_table(database: &str, table: &str) -> String {
+    let [database, table] = [database, table].map(|name| literal("utf8mb3", name.as_bytes()));
+    format!("table_schema = {database} AND table_name = {table}")
+}

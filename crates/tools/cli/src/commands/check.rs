@@ -1,0 +1,39 @@
+//! `synod check`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use synod_mariadb_audit::{Client, check_tables};
+use synod_mysql_protocol::client::{Options, Tls};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The MariaDB server that holds the database now
+    #[arg(long, value_name = "HOST:PORT")]
+    server: String,
+    /// A user who may read every table: the server does not show the others
+    #[arg(long, value_name = "U")]
+    user: String,
+    /// That user's password
+    #[arg(long, value_name = "P", env = "MYSQL_PWD", hide_env_values = true, default_value = "")]
+    password: String,
+    /// Insist on TLS, and trust the authority in this PEM file
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut options = Options::new(&args.server, &args.user, &args.password);
+    if let Some(ca) = &args.ca {
+        let tls = std::fs::read(ca).and_then(|pem| Tls::trusting(&pem));
+        options = options.tls(tls.with_context(|| format!("cannot use {}", ca.display()))?);
+    }
+    let mut client = Client::open(&options).with_context(|| format!("cannot log in to {}", args.server))?;
+    let found = check_tables(&mut client)?;
+    for finding in &found.findings {
+        say!("{finding}");
+    }
+    ensure!(found.findings.is_empty(), "the database cannot be adopted until these are mended");
+    say!("All {} tables that {} can see can be replicated.", found.tables, args.user);
+    Ok(())
+}

@@ -1,0 +1,57 @@
+//! A MariaDB server that has nothing to do with Synod.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use synod_mysql_protocol::client::{Connection, Options};
+use tokio::process::{Child, Command};
+
+use super::{Home, eventually, run};
+
+const SMALL: [&str; 3] =
+    ["--innodb-log-file-size=8M", "--innodb-buffer-pool-size=16M", "--innodb-flush-log-at-trx-commit=0"];
+
+/// A freshly installed server, whose `root` has no password. It is killed when dropped.
+pub struct OrdinaryServer {
+    _process: Child,
+    home: Home,
+}
+
+impl OrdinaryServer {
+    /// Installs and starts one, and runs `script` on it.
+    pub async fn start(script: &str) -> Self {
+        let home = Home::new(1);
+        let datadir = format!("--datadir={}", home.path().join("data").display());
+        let install =
+            ["--no-defaults", &datadir, "--auth-root-authentication-method=normal", "--skip-test-db"];
+        run("mariadb-install-db", &[&install[..], &SMALL].concat()).await.ok();
+        // Only root has its folder on the path.
+        let program =
+            Some("/usr/sbin/mariadbd").filter(|path| Path::new(path).exists()).unwrap_or("mariadbd");
+        let process = Command::new(program)
+            .args(["--no-defaults", &datadir, "--user=root", "--bind-address=127.0.0.1", "--socket=socket"])
+            .arg(format!("--port={}", home.port()))
+            .args(SMALL)
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn();
+        let server = Self { _process: process.expect("mariadbd is installed: try `make test`"), home };
+        server.connect().await.query(script).await.unwrap();
+        server
+    }
+
+    /// How `root` logs in.
+    pub fn options(&self) -> Options {
+        Options::new(format!("127.0.0.1:{}", self.home.port()), "root", "")
+    }
+
+    /// Opens a session.
+    pub async fn connect(&self) -> Connection {
+        eventually("MariaDB", async || Connection::open(&self.options()).await.ok()).await
+    }
+
+    /// Its data directory.
+    pub fn datadir(&self) -> PathBuf {
+        self.home.path().join("data")
+    }
+}
