@@ -126,9 +126,11 @@ class Postgres(Peer):
     def logged(self):
         return map(int, self.ask(1, "SELECT pg_current_wal_lsn() - '0/0', pg_snapshot_xmax(pg_current_snapshot())"))
 
-    def is_settled(self):
-        replayed = "SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= pg_current_wal_flush_lsn()"
-        return self.ask(1, replayed) == ["2"]
+    def settle(self):
+        """The goal is fixed first, because reading the payments back writes WAL too."""
+        (end,) = self.ask(1, "SELECT pg_current_wal_flush_lsn()")
+        replayed = f"SELECT pg_last_wal_replay_lsn() >= '{end}'"
+        wait_until("the standbys to catch up", lambda: self.ask(2, replayed) == self.ask(3, replayed) == ["t"])
 
 
 class MariaDB(Peer):
