@@ -99,6 +99,7 @@ def steady_tables(groups):
     summary = (
         "{title}, offered {offered:,} payments a second for {seconds} s, made {rate:,}: p50 {p50:.1f} ms, p99 {p99:.1f}"
         " ms, **p99.9 {p999:.1f} ms**, and the slowest took {slowest:.0f} ms."
+        " A payment took {cpu} µs of the primary's CPU, and {bytes} bytes of log."
     )
     series = {"log_mb": "log on disk", "store_mb": "store on disk", "memory_mb": "memory"}
     for title, runs in groups.items():
@@ -108,7 +109,7 @@ def steady_tables(groups):
                 continue
             rows = [[name, *str(run[key]).split("/")] for key, name in series.items()]
             moments = [f"{run['seconds'] * index // (len(rows[0]) - 1)} s" for index in range(1, len(rows[0]))]
-            yield summary.format(title=title, **run)
+            yield summary.format(title=title, **{"bytes": "an unknown number of"} | run)
             yield table(["The primary's MB after", *moments], rows)
 
 

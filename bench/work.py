@@ -13,11 +13,12 @@ from shell import PATIENCE_SECONDS, Failure, cpu_seconds, disk_megabytes, reside
 from systems import Synod
 
 P99_LIMIT_MS = 10
+STOP_EARLY = f"--stop-above-p99={P99_LIMIT_MS}ms"
 CONNECTIONS = 1000
 # A peer may use any of these, and so may every system when latency does not matter.
 CONNECTION_COUNTS = [2, 4, 8, 16, 32, 64, 128, 256, 512, CONNECTIONS]
-SWEEP_SECONDS, CLOSED_LOOP_SECONDS = 2, 8
-PROBE_SECONDS, WARMUP_SECONDS = 3, 3
+SWEEP_SECONDS, CLOSED_LOOP_SECONDS = 2, 5
+PROBE_SECONDS, WARMUP_SECONDS = 2, 3
 ROUND_SECONDS = 5
 STEADY_SECONDS, STEADY_SAMPLES = 600, 10
 
@@ -132,7 +133,7 @@ def has_held(report, seconds):
 def probe(system, work, connections, rate):
     """One stall spoils a short probe where a full run could absorb it. So a probe that kept up gets a second try."""
     for _ in range(2):
-        report = pay_briefly(system, work, connections, rate, PROBE_SECONDS, f"--stop-above-p99={P99_LIMIT_MS}ms")
+        report = pay_briefly(system, work, connections, rate, PROBE_SECONDS, STOP_EARLY)
         if has_held(report, PROBE_SECONDS) or report["p50_ms"] > P99_LIMIT_MS / 2:
             break
     return has_held(report, PROBE_SECONDS)
@@ -140,25 +141,35 @@ def probe(system, work, connections, rate):
 
 def confirm(system, work, connections, rate, seconds):
     """Returns the figures of a full run on an empty cluster, if it holds."""
-    logged, cpu = [], []
-    # The last second is left out of the CPU time, since connections close in it and PostgreSQL's processes with them.
-    first, last = WARMUP_SECONDS, WARMUP_SECONDS + seconds - 1
-
-    def sample(second):
-        if second < first:
-            logged.append(tuple(system.logged()))
-        elif second in (first, last):
-            cpu.append(cpu_seconds(system.primary_pids()))
-
-    limit = f"--stop-above-p99={P99_LIMIT_MS}ms"
-    report = pay(system, work, connections, rate, seconds, limit, warmup=WARMUP_SECONDS, each_second=sample)
+    meter = Meter(system, seconds)
+    report = pay(system, work, connections, rate, seconds, STOP_EARLY, warmup=WARMUP_SECONDS, each_second=meter.sample)
     if not has_held(report, seconds):
         return None
     system.check_replicas(report["tables"])
-    payments = sum(second["rate"] for second in report["series"][first:last])
-    figures = latencies(report) | {"cpu": round((cpu[1] - cpu[0]) / payments * 1e6), "lag": report["lag_s"]}
-    log_bytes, transactions = (after - before for before, after in zip(*logged))
-    return figures | ({"bytes": round(log_bytes / transactions)} if log_bytes > 0 else {})
+    return meter.figures(report)
+
+
+class Meter:
+    """Measures what a payment costs during a run on an empty cluster."""
+
+    def __init__(self, system, seconds):
+        self.system, self.logged, self.cpu = system, [], []
+        # The last second is left out of the CPU time, since PostgreSQL's processes end in it with their connections.
+        self.first, self.last = WARMUP_SECONDS, WARMUP_SECONDS + seconds - 1
+
+    def sample(self, second):
+        # The log is measured during the warm-up, when nothing has been trimmed yet and asking disturbs no figure.
+        if second in (self.first - 2, self.first - 1):
+            self.logged.append(tuple(self.system.logged()))
+        elif second in (self.first, self.last):
+            self.cpu.append(cpu_seconds(self.system.primary_pids()))
+
+    def figures(self, report):
+        payments = sum(second["rate"] for second in report["series"][self.first : self.last])
+        cpu_us = round((self.cpu[1] - self.cpu[0]) / max(payments, 1) * 1e6)
+        log_bytes, transactions = (after - before for before, after in zip(*self.logged))
+        size = {"bytes": round(log_bytes / transactions)} if log_bytes > 0 and transactions else {}
+        return latencies(report) | {"cpu": cpu_us} | size | {"lag": report["lag_s"]}
 
 
 def latencies(report):
@@ -180,11 +191,15 @@ def measure_round(kind, options):
 def measure_steady(kind, options):
     """The main row's payments at one rate for a long time, with samples of the primary's disk use and memory."""
     seconds = options.seconds or STEADY_SECONDS
-    moments = {WARMUP_SECONDS + seconds * (index + 1) // STEADY_SAMPLES for index in range(STEADY_SAMPLES)}
+    moments = {WARMUP_SECONDS + seconds * (index + 1) // STEADY_SAMPLES for index in range(STEADY_SAMPLES)} - {
+        WARMUP_SECONDS
+    }
     samples = {"log_mb": [], "store_mb": [], "memory_mb": []}
     with kind.started(options) as system:
+        meter = Meter(system, seconds)
 
         def sample(second):
+            meter.sample(second)
             if second in moments:
                 for process in ("log", "store"):
                     samples[f"{process}_mb"].append(disk_megabytes(system.folder / f"m{system.primary}" / process))
@@ -193,6 +208,6 @@ def measure_steady(kind, options):
         work = PAYMENTS["main"]
         report = pay(system, work, CONNECTIONS, options.rate, seconds, warmup=WARMUP_SECONDS, each_second=sample)
         system.expect_no_failover()
-    figures = {"seconds": seconds, "offered": options.rate, "rate": round(report["rate"])} | latencies(report)
-    figures |= {"slowest": report["max_ms"], "lag": report["lag_s"]}
+    figures = {"seconds": seconds, "offered": options.rate, "rate": round(report["rate"]), "slowest": report["max_ms"]}
+    figures |= meter.figures(report)
     return figures | {name: "/".join(map(str, values)) for name, values in samples.items()}
