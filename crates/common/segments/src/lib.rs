@@ -41,7 +41,9 @@ mod scan;
 mod span;
 mod wrapper;
 
-pub use disk::{File, FileIdentity, Folder, FolderLock, MEMORY_BYTES, Memory, RealFolder, SimDisk, Space};
+pub use disk::{
+    File, FileIdentity, Folder, FolderLock, MEMORY_BYTES, Memory, RealFolder, SimDisk, Space, reclaim,
+};
 pub use log::{Found, Log, Options, Patch, Reader, Record, SegmentInfo, Segments};
 pub use span::{Point, Seek, Span};
 pub use wrapper::Wrapper;

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use synod_config::Config;
-use synod_segments::{Folder as _, FolderLock, RealFolder};
+use synod_segments::{Folder as _, FolderLock, RealFolder, reclaim};
 use synod_types::{ClusterId, DiskSpace};
 
 use crate::Error;
@@ -153,7 +153,7 @@ pub(crate) fn create(folder: &Path) -> io::Result<()> {
 
 /// Removes a folder with all that it holds, if it exists.
 pub(crate) fn remove(folder: &Path) -> io::Result<()> {
-    fs::remove_dir_all(folder).or_else(|error| if is_missing(&error) { Ok(()) } else { Err(error) })
+    reclaim::remove_dir_all(folder).or_else(|error| if is_missing(&error) { Ok(()) } else { Err(error) })
 }
 
 pub(crate) fn is_missing(error: &io::Error) -> bool {

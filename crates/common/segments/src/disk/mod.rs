@@ -5,6 +5,7 @@
 
 mod memory;
 mod real;
+pub mod reclaim;
 mod sim;
 
 use std::any::Any;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use super::memory::SharedMemory;
-use super::{File, FileIdentity, Folder, FolderLock, Memory, Space};
+use super::{File, FileIdentity, Folder, FolderLock, Memory, Space, reclaim};
 
 /// A folder on a real disk.
 #[derive(Debug)]
@@ -30,6 +30,7 @@ impl RealFolder {
             fs::File::open(parent).and_then(|parent| parent.sync_all()).map_err(failed("sync", parent))?;
         }
         let handle = fs::File::open(&path).map_err(failed("open", &path))?;
+        reclaim::start();
         Ok(Self { path, handle })
     }
 
@@ -63,7 +64,7 @@ impl Folder for RealFolder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        unless_missing(fs::remove_file(&path)).map(drop).map_err(failed("remove", &path))
+        unless_missing(reclaim::remove_file(&path)).map(drop).map_err(failed("remove", &path))
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
@@ -90,14 +91,7 @@ impl Folder for RealFolder {
     }
 
     fn space(&self) -> io::Result<Space> {
-        let mut stats = MaybeUninit::<libc::statvfs>::uninit();
-        // SAFETY: the descriptor is open, and `stats` has room for the answer.
-        if unsafe { libc::fstatvfs(self.handle.as_raw_fd(), stats.as_mut_ptr()) } != 0 {
-            return Err(failed("measure", &self.path)(io::Error::last_os_error()));
-        }
-        // SAFETY: the call succeeded, so it filled `stats`.
-        let stats = unsafe { stats.assume_init() };
-        Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+        space_of(&self.handle).map_err(failed("measure", &self.path))
     }
 
     fn memory(&self, name: &str) -> io::Result<Box<dyn Memory>> {
@@ -154,6 +148,18 @@ impl File for RealFile {
         // SAFETY: the descriptor is open, and advice touches no memory of ours.
         unsafe { libc::posix_fadvise(descriptor, offset as i64, length as i64, libc::POSIX_FADV_DONTNEED) };
     }
+}
+
+/// The size and the free space of the disk that `file` lies on.
+pub(super) fn space_of(file: &fs::File) -> io::Result<Space> {
+    let mut stats = MaybeUninit::<libc::statvfs>::uninit();
+    // SAFETY: the descriptor is open, and `stats` has room for the answer.
+    if unsafe { libc::fstatvfs(file.as_raw_fd(), stats.as_mut_ptr()) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: the call succeeded, so it filled `stats`.
+    let stats = unsafe { stats.assume_init() };
+    Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
 }
 
 fn failed(action: &'static str, path: &Path) -> impl Fn(io::Error) -> io::Error {

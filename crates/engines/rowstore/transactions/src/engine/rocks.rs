@@ -357,7 +357,7 @@ pub fn scrub_checkpoint(dir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> Result
 fn remove_scrub_folders(dir: &Path) {
     // If they cannot be removed, the next scrub fails and says why.
     for folder in [SCRUB_FOLDER.to_owned(), format!("{SCRUB_FOLDER}.tmp")] {
-        _ = std::fs::remove_dir_all(dir.join(folder));
+        _ = synod_segments::reclaim::remove_dir_all(&dir.join(folder));
     }
 }
 
