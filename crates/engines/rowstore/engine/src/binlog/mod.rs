@@ -30,7 +30,11 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 /// fsync.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-/// Syncing this often keeps each fsync too small to hold up the log node's, on a disk that they share.
+/// Syncing after this many bytes keeps each fsync too small to hold up the log node's, on a disk that they
+/// share.
+const SYNC_BYTES: usize = 1 << 20;
+
+/// The longest that anything stays unsynced.
 const SYNC_EVERY: Duration = Duration::from_millis(100);
 
 /// The writer rests this long between writes. A thread that is not waiting on its queue needs no
@@ -63,7 +67,13 @@ impl Binlog for FileBinlog {
         let files = Files::open(Arc::new(RealFolder::open(dir)?), options, damage)?;
         let (commands, inbox) = mpsc::channel();
         let queued_bytes = Arc::<AtomicUsize>::default();
-        let writer = Writer { files, inbox, queued_bytes: queued_bytes.clone(), unsynced_since: None };
+        let writer = Writer {
+            files,
+            inbox,
+            queued_bytes: queued_bytes.clone(),
+            unsynced_since: None,
+            unsynced_bytes: 0,
+        };
         std::thread::Builder::new()
             .name("binlog".into())
             .spawn(move || writer.run().unwrap_or_else(failed))?;
@@ -122,6 +132,7 @@ struct Writer {
     inbox: mpsc::Receiver<Command>,
     queued_bytes: Arc<AtomicUsize>,
     unsynced_since: Option<Instant>,
+    unsynced_bytes: usize,
 }
 
 impl Writer {
@@ -138,12 +149,17 @@ impl Writer {
                 self.execute(command)?;
             }
             self.files.flush()?;
-            match self.unsynced_since.take_if(|since| since.elapsed() >= SYNC_EVERY) {
-                Some(_) => self.files.sync()?,
-                None if self.unsynced_since.is_some() => std::thread::sleep(WRITE_EVERY),
+            match self.unsynced_since {
+                Some(since) if since.elapsed() >= SYNC_EVERY => self.sync()?,
+                Some(_) => std::thread::sleep(WRITE_EVERY),
                 None => {}
             }
         }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        (self.unsynced_since, self.unsynced_bytes) = (None, 0);
+        self.files.sync()
     }
 
     fn execute(&mut self, command: Command) -> io::Result<()> {
@@ -151,7 +167,9 @@ impl Writer {
             Command::Append { batch, chosen } => {
                 self.unsynced_since.get_or_insert_with(Instant::now);
                 self.queued_bytes.fetch_sub(batch.body().len(), Relaxed);
-                self.files.append(&batch, chosen)
+                self.unsynced_bytes += batch.body().len();
+                self.files.append(&batch, chosen)?;
+                if self.unsynced_bytes >= SYNC_BYTES { self.sync() } else { Ok(()) }
             }
             Command::Run(job) => job(&mut self.files),
         }
