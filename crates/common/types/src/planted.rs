@@ -29,6 +29,10 @@ pub enum Bug {
     ForceIgnoresHoles,
     /// Change the voters without asking which of them hold the data.
     VoteIsACopy,
+    /// Reuse a trimmed segment with its old records still in it.
+    SpareNotZeroed,
+    /// Reuse a trimmed segment whose zeros are only in the page cache.
+    SpareNotSynced,
 }
 
 #[cfg(feature = "planted")]

@@ -173,6 +173,11 @@ impl<H: Host> History<H> {
         self.0.state.borrow().status
     }
 
+    /// The size of the trimmed files that are kept for reuse.
+    pub fn spare_bytes(&self) -> u64 {
+        self.0.files.spare_bytes()
+    }
+
     /// The stretches of positions in the files, up to `chosen`.
     pub fn positions(&self, chosen: Position) -> Vec<(Position, Position)> {
         self.0.files.positions(chosen)
@@ -217,7 +222,7 @@ impl<H: Host> Shared<H> {
         let retention = self.consensus.borrow().retention;
         let disk = self.files.space().ok();
         let disk = disk.map(|disk| DiskSpace::new(disk.total, disk.free, self.settings.disk_reserve));
-        Policy::new(&self.settings, retention, self.files.files(), disk)
+        Policy::new(&self.settings, retention, self.files.files(), self.files.spare_bytes(), disk)
     }
 
     /// Whether stores have flushed `position`, so that the cluster can do without its entry here.

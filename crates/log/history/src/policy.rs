@@ -24,6 +24,7 @@ impl Policy {
         settings: &Settings,
         retention: Retention,
         files: Vec<SegmentInfo>,
+        spare_bytes: u64,
         disk: Option<DiskSpace>,
     ) -> Self {
         let mut ends: Vec<_> = files.iter().map(|file| (file.span.through, file.bytes)).collect();
@@ -35,7 +36,8 @@ impl Policy {
         }
         // Optional entries may take at most half of the space that the log could use, so that they leave room
         // for writes even if something else fills the disk.
-        let room = disk.map_or(u64::MAX, |disk| (bytes + disk.free).saturating_sub(disk.reserve) / 2);
+        let room =
+            disk.map_or(u64::MAX, |disk| (bytes + spare_bytes + disk.free).saturating_sub(disk.reserve) / 2);
         Self {
             retention,
             disk,
@@ -64,16 +66,28 @@ impl Policy {
         self.bytes() > self.budget
     }
 
+    /// How many bytes of trimmed files may be kept for reuse. They get what the entries will leave of the
+    /// budget once they are trimmed.
+    pub fn spare_budget(&self) -> u64 {
+        let kept = self.spent().map_or(self.bytes(), |spent| self.bytes_after(spent));
+        self.budget.saturating_sub(kept)
+    }
+
     pub fn has_room_to_fill(&self) -> bool {
         self.disk.is_none_or(DiskSpace::allows_catching_up)
     }
 
     /// Whether to hold a file, or fill a hole, that ends at `end`.
     pub fn keeps(&self, end: Point) -> bool {
-        let later = self.ends.partition_point(|&(other, _)| other <= end);
-        let newer_bytes = self.ends.get(later).map_or(0, |&(_, bytes)| bytes);
+        let newer_bytes = self.bytes_after(end);
         let is_useful = end.key > self.retention.needed.0 || newer_bytes < self.minimum;
         end.key > self.retention.flushed.0 || (is_useful && newer_bytes < self.budget)
+    }
+
+    /// The size of the files that end after `end`.
+    fn bytes_after(&self, end: Point) -> u64 {
+        let later = self.ends.partition_point(|&(other, _)| other <= end);
+        self.ends.get(later).map_or(0, |&(_, bytes)| bytes)
     }
 
     /// The point up to which files can be trimmed, if any can. The newest file always stays.
@@ -109,6 +123,7 @@ mod tests {
             &settings,
             retention,
             (0..10).map(file).collect(),
+            0,
             Some(DiskSpace { free, reserve: 0, pending: 0 }),
         )
     }
@@ -136,6 +151,13 @@ mod tests {
         assert_eq!(spent(100, 59, 9999), Some(5));
         assert_eq!(spent(100, 0, 9999), Some(4));
         assert_eq!(spent(100, 0, 0), Some(5));
+    }
+
+    #[test]
+    fn spares_get_only_what_the_entries_leave_of_the_budget_and_of_the_disk() {
+        let spares = |needed, free| policy(100, needed, free).spare_budget();
+        assert_eq!([spares(100, 9999), spares(59, 9999), spares(0, 9999)], [400, 100, 0]);
+        assert_eq!([spares(69, 9999), spares(69, 0)], [200, 100]);
     }
 
     #[test]

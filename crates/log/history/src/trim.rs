@@ -1,28 +1,60 @@
 //! Removes the files that the policy no longer keeps. The outcomes of their transactions are saved first, so
-//! that lookups still work afterwards.
+//! that lookups still work afterwards. Some of the files are kept as spares, and zeroed so that the log
+//! can reuse them.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use synod_segments::Point;
 use synod_types::Slot;
 
 use crate::{Host, Shared, outcomes};
 
+/// Spares are given up once nothing has been trimmed for this long. A log so quiet gains little by them.
+const KEEP_SPARES_FOR: Duration = Duration::from_secs(60);
+
+/// Zeroing goes on for at most this long before trimming has its turn.
+const ZERO_FOR: Duration = crate::TICK;
+
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     let mut consensus = shared.consensus.subscribe();
+    let mut trimmed_at = shared.host.now();
     loop {
-        let policy = shared.policy();
+        let (policy, moved) = (shared.policy(), shared.clone());
+        let is_quiet = shared.host.now().saturating_sub(trimmed_at) >= KEEP_SPARES_FOR;
+        let spare_budget = if is_quiet { 0 } else { policy.spare_budget() };
         if let Some(spent) = policy.spent() {
-            let (moved, is_over_budget) = (shared.clone(), policy.is_over_budget());
-            shared.host.blocking(move || trim(&moved, spent, is_over_budget)).await?;
+            let work = move || {
+                moved.files.set_spare_budget(spare_budget)?;
+                trim(&moved, spent, policy.is_over_budget())
+            };
+            shared.host.blocking(work).await?;
+            trimmed_at = shared.host.now();
+        } else if shared.files.spare_bytes() > spare_budget {
+            shared.host.blocking(move || moved.files.set_spare_budget(spare_budget)).await?;
         }
         report_damage(shared);
         shared.publish();
-        shared.rest(&mut consensus).await;
+        if shared.files.has_spares_to_zero() {
+            zero_spares(shared).await?;
+        } else {
+            shared.rest(&mut consensus).await;
+        }
     }
+}
+
+/// Zeroes spares in short steps, using the disk for at most a third of the time.
+async fn zero_spares(shared: &Shared<impl Host>) -> io::Result<()> {
+    let until = shared.host.now() + ZERO_FOR;
+    while shared.files.has_spares_to_zero() && shared.host.now() < until {
+        let (began, files) = (shared.host.now(), shared.files.clone());
+        shared.host.blocking(move || files.zero_spares()).await?;
+        shared.host.sleep(2 * shared.host.now().saturating_sub(began)).await;
+    }
+    Ok(())
 }
 
 fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::Result<()> {

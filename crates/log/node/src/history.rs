@@ -60,6 +60,10 @@ impl History {
         metrics.computed("synod_log_missing_transactions", "History still to be fetched", move || {
             watched.status().missing as f64
         });
+        let watched = inner.clone();
+        metrics.computed("synod_log_spare_bytes", "Trimmed files that are kept for reuse", move || {
+            watched.spare_bytes() as f64
+        });
         Ok(Self { inner, lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)) })
     }
 

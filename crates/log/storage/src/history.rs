@@ -182,6 +182,26 @@ impl HistoryFiles {
     pub fn trim(&self, through: Slot) -> io::Result<()> {
         self.0.segments.trim(through.0.min(self.0.saved.load(Ordering::Acquire)))
     }
+
+    /// The size of the trimmed files that are kept for reuse.
+    pub fn spare_bytes(&self) -> u64 {
+        self.0.segments.spare_bytes()
+    }
+
+    /// See [`Segments::set_spare_budget`].
+    pub fn set_spare_budget(&self, bytes: u64) -> io::Result<()> {
+        self.0.segments.set_spare_budget(bytes)
+    }
+
+    /// Whether [`zero_spares`](Self::zero_spares) has work to do.
+    pub fn has_spares_to_zero(&self) -> bool {
+        self.0.segments.has_spares_to_zero()
+    }
+
+    /// See [`Segments::zero_spares`].
+    pub fn zero_spares(&self) -> io::Result<()> {
+        self.0.segments.zero_spares()
+    }
 }
 
 /// What a read of history found.

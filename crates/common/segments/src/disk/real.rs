@@ -143,6 +143,10 @@ impl File for RealFile {
         Ok(FileIdentity { inode: metadata.ino(), born: born.map_or(0, |since| since.as_nanos() as u64) })
     }
 
+    fn has_other_names(&self) -> io::Result<bool> {
+        Ok(self.file.metadata().map_err(failed("identify", &self.path))?.nlink() > 1)
+    }
+
     fn uncache(&self, offset: u64, length: u64) {
         let descriptor = self.file.as_raw_fd();
         // SAFETY: the descriptor is open, and advice touches no memory of ours.

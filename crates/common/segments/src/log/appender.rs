@@ -44,6 +44,13 @@ impl Appender {
         Ok(Self::resume(file, salt, SparseIndex::default(), salt.start(), segment_bytes))
     }
 
+    /// Starts on a file that durably holds a preamble and then zeros.
+    pub fn reuse(file: Arc<dyn File>, salt: Salt, segment_bytes: u64) -> io::Result<Self> {
+        let size = file.size()?;
+        let empty = Self::resume(file, salt, SparseIndex::default(), salt.start(), segment_bytes);
+        Ok(Self { size, allocated: size, ..empty })
+    }
+
     pub fn resume(
         file: Arc<dyn File>,
         salt: Salt,
@@ -120,7 +127,7 @@ impl Appender {
             self.grow()?;
         }
         // A sync that has to allocate blocks takes two to four times as long as one that does not.
-        if end > self.allocated && end - synced <= MAX_SMALL_SYNC_BYTES {
+        if end > self.allocated && end - synced <= MAX_SMALL_SYNC_BYTES && !self.is_full() {
             self.allocated =
                 (end + MAX_ZEROS_BYTES.min(end / 4)).next_multiple_of(BLOCK_BYTES).min(self.size);
             self.file.write_at(&vec![0; (self.allocated - end) as usize], end)?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::spares::Spares;
 use super::{Options, Patch, Reader};
 use crate::format::{Salt, SegmentKind, SparseIndex};
 use crate::{File, Folder, Point, Seek, Span};
@@ -43,6 +44,7 @@ pub struct SegmentCatalog {
     pub segments: Vec<Segment>,
     /// How far records have been written.
     pub end: Point,
+    pub spares: Spares,
     /// The reports of damage that [`Segments::take_damage`] has not collected yet.
     found: Vec<(String, Span)>,
     last_id: u64,
@@ -131,7 +133,7 @@ impl Segments {
         self.catalog().end
     }
 
-    /// The size of all files together.
+    /// The size of all files together, except for spares.
     pub fn bytes(&self) -> u64 {
         self.catalog().segments.iter().map(|segment| segment.bytes).sum()
     }
@@ -162,13 +164,14 @@ impl Segments {
         std::mem::take(&mut self.catalog().found)
     }
 
-    /// Removes the files whose records all have an index of at most `through`, but never the tail.
+    /// Removes the files whose records all have an index of at most `through`, but never the tail. Some
+    /// may be [kept for reuse](Self::set_spare_budget).
     pub fn trim(&self, through: u64) -> io::Result<()> {
         let is_spent = |segment: &mut Segment| {
             segment.kind != SegmentKind::Tail && segment.span.through.index <= through
         };
         let mut spent: Vec<_> = self.catalog().segments.extract_if(.., is_spent).collect();
         spent.sort_by_key(|segment| segment.span);
-        spent.iter().try_for_each(|segment| self.folder.remove(&segment.name()))
+        spent.iter().try_for_each(|segment| self.retire(segment))
     }
 }

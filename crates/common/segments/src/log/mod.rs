@@ -5,6 +5,7 @@ mod catalog;
 mod patch;
 mod reader;
 mod recover;
+mod spares;
 mod tidy;
 mod watermark;
 
@@ -148,7 +149,8 @@ impl Log {
         if let Some(tail) = self.segments.catalog().get(self.tail_id) {
             tail.damage.retain(|span| span.after < location.point);
         }
-        self.make_ready()
+        self.tail.clear_ahead()?;
+        self.mark_ready()
     }
 
     fn roll(&mut self) -> io::Result<()> {
@@ -179,16 +181,24 @@ impl Log {
     fn start_tail(&mut self) -> io::Result<()> {
         let (after, folder) = (self.watermark.tail, &self.segments.folder);
         let span = Span { after, through: after };
-        let file = folder.create(&SegmentKind::Tail.name(span))?;
-        self.tail = Appender::start(file, self.segments.salt(after), self.segments.options.segment_bytes)?;
+        let (name, salt) = (SegmentKind::Tail.name(span), self.segments.salt(after));
+        let segment_bytes = self.segments.options.segment_bytes;
+        self.tail = match self.segments.take_spare(&name)? {
+            Some(spare) => Appender::reuse(spare, salt, segment_bytes)?,
+            None => {
+                let mut tail = Appender::start(folder.create(&name)?, salt, segment_bytes)?;
+                tail.clear_ahead()?;
+                tail
+            }
+        };
         folder.sync()?;
         self.tail_id = self.segments.catalog().add(SegmentKind::Tail, span, 0).id;
         self.publish();
-        self.make_ready()
+        self.mark_ready()
     }
 
-    fn make_ready(&mut self) -> io::Result<()> {
-        self.tail.clear_ahead()?;
+    /// Records that the tail holds only zeros after its records, which must be durably so.
+    fn mark_ready(&mut self) -> io::Result<()> {
         self.commit(Watermark { ready: true, ..self.watermark })
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::appender::Appender;
 use super::catalog::{Segment, SegmentCatalog};
 use super::watermark::{self, Watermark};
-use super::{Log, Options, Segments, tidy};
+use super::{Log, Options, Segments, spares, tidy};
 use crate::format::{self, Location, Salt, SegmentKind, SparseIndex};
 use crate::scan::{Scanner, Step};
 use crate::{File, Folder, Point, Span};
@@ -18,16 +18,19 @@ use crate::{File, Folder, Point, Span};
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn open(folder: Arc<dyn Folder>, options: Options) -> io::Result<Log> {
-    let mut catalog = SegmentCatalog::default();
+    let (mut catalog, mut old_spares) = (SegmentCatalog::default(), Vec::new());
     for (name, bytes) in folder.list()? {
         if let Some((kind, span)) = SegmentKind::parse(&name) {
             catalog.add(kind, span, bytes);
+        } else if name.starts_with(spares::PREFIX) {
+            old_spares.push(name);
         }
     }
     let segments = Segments::new(folder, options, catalog);
     let (watermark_file, watermark) = recover_watermark(&segments)?;
     let (tail_id, file) = open_tail(&segments, &watermark)?;
     tidy::enforce(&segments, watermark.sealed, Some(tail_id))?;
+    old_spares.iter().try_for_each(|name| segments.folder.remove(name))?;
     segments.folder.sync()?;
 
     let salt = segments.salt(watermark.tail);

@@ -51,3 +51,22 @@ fn what_has_been_trimmed_is_not_fetched_back() {
     assert_eq!((a.holds(), a.history.status().missing), (vec![(after, 30)], 0));
     assert_eq!(cluster.take_dials(), []);
 }
+
+#[test]
+fn spares_are_zeroed_and_then_given_up_by_a_log_that_is_quiet_or_short_of_room() {
+    for is_short_of_room in [false, true] {
+        let mut cluster = Cluster::new(Log::of(1));
+        let a = cluster.start(A, &[(0, 30)]);
+        trimmed_to(&mut cluster, &a);
+        let spares = || a.disk.files().iter().filter(|(name, _)| name.starts_with("spare-")).count();
+        assert!(spares() > 0 && !a.history.0.files.has_spares_to_zero());
+        if is_short_of_room {
+            a.disk.set_capacity(Some(a.disk.files().iter().map(|(_, bytes)| bytes).sum()));
+            cluster.run_for(5 * SECOND);
+            assert!(a.history.spare_bytes() <= synod_segments::Folder::space(&a.disk).unwrap().free);
+        } else {
+            cluster.run_for(65 * SECOND);
+            assert_eq!(spares(), 0);
+        }
+    }
+}

@@ -33,6 +33,7 @@ pub struct Counts {
     pub old_disks_exposed: u64,
     pub disks_lost: u64,
     pub trims: u64,
+    pub files_reused: u64,
     pub bytes_filled: u64,
     pub rebuilds: u64,
     pub lookups: u64,
@@ -57,6 +58,7 @@ impl Counts {
         self.old_disks_exposed += other.old_disks_exposed;
         self.disks_lost += other.disks_lost;
         self.trims += other.trims;
+        self.files_reused += other.files_reused;
         self.bytes_filled += other.bytes_filled;
         self.rebuilds += other.rebuilds;
         self.lookups += other.lookups;
@@ -401,12 +403,14 @@ impl World {
             return Ok(());
         };
         let Some(&(last, _)) = process.queued.last() else { return Ok(()) };
+        let spare_bytes = process.upkeep.history.spare_bytes();
         for (_, write) in std::mem::take(&mut process.queued) {
             if let Err(error) = process.storage.write(&write) {
                 return self.handle_disk_error(member, &error);
             }
             machine.contents.write(&write);
         }
+        self.counts.files_reused += u64::from(process.upkeep.history.spare_bytes() < spare_bytes);
         process.is_syncing = true;
         process.storage.mark_chosen(process.core.base().slot);
         let fsync = if self.now < machine.disk_slow_until { LEASE / 3 } else { self.plan.fsync };

@@ -113,6 +113,7 @@ impl SimFile {
 
 impl File for SimFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.disk.interrupt_if_due();
         let state = &mut *self.disk.0.lock();
         let rest = self.inode(state)?.cached.get(offset as usize..).unwrap_or_default();
         let length = rest.len().min(buffer.len());

@@ -4,6 +4,7 @@ mod files;
 mod inode;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Weak};
 
@@ -16,7 +17,19 @@ use inode::Inode;
 
 /// A simulated disk with one [`Folder`](super::Folder). Clones are handles to the same disk.
 #[derive(Clone, Debug)]
-pub struct SimDisk(Arc<Mutex<State>>);
+pub struct SimDisk(Arc<Mutex<State>>, Arc<Mutex<Option<Interruption>>>);
+
+/// What another thread does once so many more reads have been made.
+struct Interruption {
+    reads: u64,
+    action: Box<dyn FnOnce() + Send>,
+}
+
+impl fmt::Debug for Interruption {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "an interruption after {} reads", self.reads)
+    }
+}
 
 /// One atomic change to the folder. Each name is linked to an inode, or removed.
 type Relink = Vec<(String, Option<u64>)>;
@@ -62,7 +75,7 @@ impl SimDisk {
     }
 
     fn holding(state: State) -> Self {
-        Self(Arc::new(Mutex::new(state)))
+        Self(Arc::new(Mutex::new(state)), Arc::default())
     }
 
     /// Cuts the power. Any part of what was not synced may be lost: single sectors of a write, in any order,
@@ -106,6 +119,17 @@ impl SimDisk {
     pub fn fail_after(&self, operations: u64) {
         let mut state = self.0.lock();
         state.fail_from = Some(state.operations + operations);
+    }
+
+    /// Lets that many more reads pass, and runs `action` just before the next, as another thread might.
+    pub fn before_read(&self, reads: u64, action: impl FnOnce() + Send + 'static) {
+        *self.1.lock() = Some(Interruption { reads, action: Box::new(action) });
+    }
+
+    fn interrupt_if_due(&self) {
+        let is_due = |it: &mut Interruption| it.reads.checked_sub(1).map(|left| it.reads = left).is_none();
+        let due = self.1.lock().take_if(is_due);
+        due.into_iter().for_each(|interruption| (interruption.action)());
     }
 
     /// How many changes and syncs have been asked for.
