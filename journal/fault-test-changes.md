@@ -42,10 +42,4 @@ file lists those changes.
 | `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | Slightly weaker as edited: damage to a folder that could not be listed had been an error, and became a fault that was silently left out. It is an error again. Settings, leases, the order of files to damage, waiting for a freeze or a kill, and the search of the output for panics are the same |
 | the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were over, but one run refunded 1,588. Old records of a seed cannot be replayed |
 | `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
-| simulator, `scripts/planted` | The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0 to 2999 give the same counts | pending |
-| simulator: when the next disk may be lost | Seeds 260633 and 279403 lost a majority of the disks at once and then demanded progress, because a rolled-back disk that was about to be exposed counted as repaired ([checking-the-core](checking-the-core.md)). The old conditions stay, with one more: the disks that are still lost, with the next, must be a minority. A loss that is held back happens later, except for the rollback in `rollback.rs`, which is dropped as it is under the old conditions | pending |
-| `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | pending |
-| `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | pending |
-| the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | pending |
-| `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | pending |
-| simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | pending |
+| simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
