@@ -123,15 +123,16 @@ async fn assert_outcomes(cluster: &Cluster, member: u8, outcomes: &[(String, &st
 
 #[tokio::test]
 async fn tail_names_a_dropped_table_from_the_oldest_position_on_with_no_store_running() {
-    let setup = Cluster::of(3).set("log.segment_size=64KiB").set("log.retention_minimum=1MiB");
-    let cluster = setup.set("store.flush_interval=200ms").start().await;
+    let cluster = with_a_short_log("64GiB").await;
     let mut session = cluster.connect_primary().await;
-    session.query("CREATE TABLE notes (id INT PRIMARY KEY, note TEXT)").await.unwrap();
-    let (note, mut id) = ("x".repeat(600), 0);
+    // Long names make a table map that even rows of some kilobytes mostly go without.
+    let spare: String = (0..4).map(|column| format!(", c{column:060} INT")).collect();
+    session.query(format!("CREATE TABLE notes (id INT PRIMARY KEY, note TEXT{spare})")).await.unwrap();
+    let (note, mut id) = ("x".repeat(8000), 0);
     while cluster.synod("tail --member 1 --from 1").await.code == Some(0) {
-        for _ in 0..1000 {
+        for _ in 0..500 {
             id += 1;
-            session.query(format!("INSERT INTO notes VALUES ({id}, '{note}')")).await.unwrap();
+            session.query(format!("INSERT INTO notes (id, note) VALUES ({id}, '{note}')")).await.unwrap();
         }
     }
     session.query("DROP TABLE notes").await.unwrap();
@@ -141,5 +142,5 @@ async fn tail_names_a_dropped_table_from_the_oldest_position_on_with_no_store_ru
     let tail = eventually("a tail that trimming does not overtake", tail).await;
     assert_eq!(tail.stderr, "");
     let rows: Vec<_> = tail.stdout.lines().filter(|line| !line.contains("drop tables")).collect();
-    assert!(rows.len() > 1000 && rows.iter().all(|row| row.contains(".notes") && row.contains("\"note\"")));
+    assert!(rows.len() > 100 && rows.iter().all(|row| row.contains(".notes") && row.contains("\"note\"")));
 }
