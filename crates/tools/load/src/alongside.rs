@@ -6,7 +6,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::drive::Run;
 use crate::servers::RetryingClient;
-use crate::workload::OPENING_BALANCE;
+use crate::workload::{OPENING_BALANCE, Random};
 use crate::{Args, LoadReport};
 
 const EVERY: Duration = Duration::from_secs(1);
@@ -23,7 +23,13 @@ impl Alongside {
         let mut this = Self::default();
         let (tables, rows) = (&run.workload.tables, run.workload.large_transaction_rows);
         let change_all = async |client: &mut RetryingClient<'_>| {
-            let changed = client.query(&format!("UPDATE {} SET balance = balance + 1", tables.bulk)).await?;
+            let mut sql = format!("UPDATE {} SET balance = balance + 1", tables.bulk).into_bytes();
+            if let length @ 1.. = run.workload.large_row_bytes {
+                sql.extend_from_slice(b", filler = '");
+                Random::new(rand::random(), 0).letters(length, &mut sql);
+                sql.push(b'\'');
+            }
+            let changed = client.query(str::from_utf8(&sql)?).await?;
             anyhow::ensure!(
                 changed.affected_rows == rows,
                 "it changed {} rows of {rows}",

@@ -85,6 +85,10 @@ pub struct Args {
     #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(1..=100_000))]
     pub large_transactions: Option<u64>,
 
+    /// Make those rows this long in all, and change every byte; at most 67108864
+    #[arg(long, value_name = "BYTES", requires = "large_transactions", value_parser = value_parser!(u64).range(1..=64 << 20))]
+    pub large_transaction_bytes: Option<u64>,
+
     /// Alongside, once a second, add up all accounts in one statement and check the total
     #[arg(long)]
     pub scans: bool,

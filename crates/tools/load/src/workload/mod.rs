@@ -5,7 +5,8 @@ mod tables;
 
 use std::io::{self, Write};
 
-use self::random::{Picker, Random};
+use self::random::Picker;
+pub use self::random::Random;
 pub use self::tables::{OPENING_BALANCE, Tables};
 use crate::{Args, PaymentKind, Skew, Style};
 
@@ -26,6 +27,8 @@ pub struct Workload {
     pub kind: PaymentKind,
     pub memo_bytes: usize,
     pub large_transaction_rows: u64,
+    /// The length of the text in each of those rows.
+    pub large_row_bytes: usize,
     pub tables: Tables,
     account_bytes: usize,
     keeps_accounts: bool,
@@ -64,6 +67,8 @@ impl Workload {
             kind: args.payment,
             memo_bytes: args.memo_bytes as usize,
             large_transaction_rows: args.large_transactions.unwrap_or(0),
+            large_row_bytes: (args.large_transaction_bytes.unwrap_or(0)
+                / args.large_transactions.unwrap_or(1)) as usize,
             tables: Tables::new(args.keep_accounts.clone()),
             account_bytes: args.account_bytes.into(),
             keeps_accounts: args.keep_accounts.is_some(),

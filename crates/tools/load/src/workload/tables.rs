@@ -55,10 +55,14 @@ impl Workload {
             0 => balances.into(),
             bytes => format!("{balances}, profile VARCHAR({bytes}) NOT NULL"),
         };
+        let large = match self.large_row_bytes {
+            0 => balances.into(),
+            _ => format!("{balances}, filler LONGTEXT"),
+        };
         [(accounts.as_str(), account), (payments, payment)]
             .into_iter()
             .chain((self.kind == PaymentKind::DoubleEntry).then(|| (entries.as_str(), entry.into())))
-            .chain((self.large_transaction_rows > 0).then(|| (bulk.as_str(), balances.into())))
+            .chain((self.large_transaction_rows > 0).then_some((bulk.as_str(), large)))
     }
 
     /// Returns the opening balances of the accounts that are to be checked, from the first on.
@@ -70,7 +74,7 @@ impl Workload {
             }
             anyhow::Ok(())
         })?;
-        fill(servers, &self.tables.bulk, 1..self.large_transaction_rows + 1, 0)?;
+        fill(servers, &format!("{} (id, balance)", self.tables.bulk), 1..self.large_transaction_rows + 1, 0)?;
         let accounts = &self.tables.accounts;
         let numbers = |sql: String| {
             let rows = block_on(RetryingClient::new(servers).query(&sql))?.rows;
