@@ -1,9 +1,11 @@
-//! Measures the store alone: payments on a primary whose "log" chooses at once, and then the same
+//! Measures the store alone: double-entry payments on a primary whose "log" chooses at once, and then the same
 //! log applied to a replica. No SQL, sockets or fsync of a log are in these figures.
 //!
 //! `cargo run --release -p synod-transactions --example payments -- [uniform|zipf|hot] [THREADS] [SECONDS]`
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -20,6 +22,8 @@ struct Bank {
     primary: Primary,
     accounts: Arc<Table>,
     payments: Arc<Table>,
+    entries: Arc<Table>,
+    next_id: Arc<AtomicI64>,
 }
 
 impl Bank {
@@ -27,24 +31,21 @@ impl Bank {
         let column = |name: &str, kind| Column { name: name.into(), kind, nullable: false, default: None };
         let numbers =
             |names: &[&str]| names.iter().map(|name| column(name, ColumnType::BigInt)).collect::<Vec<_>>();
-        let table = |name: &str, columns| {
-            SchemaChange::CreateTable(Schema {
-                database: "bank".into(),
-                name: name.into(),
-                columns,
-                key: vec![0],
-            })
+        let table = |name: &str, columns, key| {
+            SchemaChange::CreateTable(Schema { database: "bank".into(), name: name.into(), columns, key })
         };
         let memo = vec![column("memo", ColumnType::VarChar(100))];
         for change in [
             SchemaChange::CreateDatabase("bank".into()),
-            table("accounts", numbers(&["id", "balance"])),
-            table("payments", [numbers(&["id", "payer", "payee", "amount"]), memo].concat()),
+            table("accounts", numbers(&["id", "balance"]), vec![0]),
+            table("payments", [numbers(&["id", "payer", "payee", "amount"]), memo].concat(), vec![0]),
+            table("entries", numbers(&["payment", "line", "account", "amount"]), vec![0, 1]),
         ] {
             primary.begin().commit_schema(change, &mut None).await?.chosen().await?;
         }
         let table = |name| primary.store().catalog().table("bank", name).expect("just created").clone();
-        let bank = Self { accounts: table("accounts"), payments: table("payments"), primary };
+        let [accounts, payments, entries] = ["accounts", "payments", "entries"].map(table);
+        let bank = Self { accounts, payments, entries, next_id: Arc::default(), primary };
         for first in (0..ACCOUNTS).step_by(1000) {
             let mut txn = bank.primary.begin();
             for id in first..first + 1000 {
@@ -55,9 +56,9 @@ impl Bank {
         Ok(bank)
     }
 
-    async fn pay(&self, id: i64, payer: i64, payee: i64, memo: Value) -> Result<()> {
+    async fn pay(&self, id: i64, [payer, payee, agent]: [i64; 3], memo: Value) -> Result<()> {
         let mut txn = self.primary.begin();
-        let mut legs = [(payer, -7), (payee, 7)];
+        let mut legs = [(payer, -8), (payee, 7), (agent, 1)];
         legs.sort_unstable();
         for (account, amount) in legs {
             let lock = txn.lock(&self.accounts, self.accounts.key(&[Value::Int(account)])?).await?;
@@ -66,25 +67,28 @@ impl Bank {
         }
         let payment = [Value::Int(id), Value::Int(payer), Value::Int(payee), Value::Int(7), memo];
         insert(&mut txn, &self.payments, &payment).await?;
+        for (line, (account, amount)) in (0..).zip(legs) {
+            insert(&mut txn, &self.entries, &[id, line, account, amount].map(Value::Int)).await?;
+        }
         txn.commit(&mut None).await?.chosen().await
     }
 
     /// Pays until `end`, and returns how long each payment took.
     async fn client(self, number: i64, skew: String, end: Instant) -> Result<Vec<Duration>> {
         let (mut random, mut latencies) = (SmallRng::seed_from_u64(number as u64), Vec::new());
-        for id in (number..).step_by(CLIENTS as usize) {
+        loop {
             let mut pick = || match skew.as_str() {
                 // Log-uniform ranks are Zipf with an exponent of 1; the stride scatters them.
                 "zipf" => (ACCOUNTS as f64).powf(random.random()) as i64 * 7_368_787 % ACCOUNTS,
                 _ => random.random_range(0..ACCOUNTS),
             };
-            let (payer, payee) = (pick(), if skew == "hot" { 0 } else { pick() });
+            let parties = [pick(), if skew == "hot" { 0 } else { pick() }, pick()];
             let memo = Value::Bytes((0..100).map(|_| b'a' + random.random::<u8>() % 26).collect());
             let start = Instant::now();
             if start >= end {
                 break;
             }
-            self.pay(id, payer, payee, memo).await?;
+            self.pay(self.next_id.fetch_add(1, Relaxed), parties, memo).await?;
             latencies.push(start.elapsed());
         }
         Ok(latencies)
@@ -110,16 +114,23 @@ async fn choose_everything(standalone: Arc<Standalone>) -> Result<Vec<Batch>> {
     Ok(log)
 }
 
-/// All this process's threads, from the scheduler's count in hundredths of a second.
-fn cpu_seconds() -> f64 {
-    let stat = std::fs::read_to_string("/proc/self/stat").expect("Linux has /proc");
-    stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().expect("a count") / 100.0).sum()
+/// The time on a CPU so far, in microseconds, of this process's threads by name.
+fn cpu() -> BTreeMap<String, f64> {
+    let mut times = BTreeMap::new();
+    for thread in std::fs::read_dir("/proc/self/task").expect("Linux has /proc").flatten() {
+        let read = |file| std::fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+        let nanos = read("schedstat").split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0.0);
+        *times.entry(read("comm").trim().to_owned()).or_default() += nanos / 1e3;
+    }
+    times
 }
 
-fn report(what: &str, count: usize, (start, cpu): (Instant, f64)) {
-    let (rate, micros) =
-        (count as f64 / start.elapsed().as_secs_f64(), (cpu_seconds() - cpu) * 1e6 / count as f64);
-    println!("{what}: {rate:.0} payments/s, {micros:.1} µs of CPU each");
+fn report(what: &str, count: usize, (start, before): (Instant, BTreeMap<String, f64>)) {
+    print!("{what}: {:.0} payments/s; µs of CPU each:", count as f64 / start.elapsed().as_secs_f64());
+    for (threads, time) in cpu() {
+        print!(" {threads} {:.1},", (time - before.get(&threads).unwrap_or(&0.0)) / count as f64);
+    }
+    println!();
 }
 
 async fn measure(skew: String, seconds: u64) -> Result<()> {
@@ -128,8 +139,9 @@ async fn measure(skew: String, seconds: u64) -> Result<()> {
     let bank = Bank::create(standalone.primary()).await?;
     let loaded = standalone.store().flush()?;
 
-    let start = (Instant::now(), cpu_seconds());
-    let client = |number| bank.clone().client(number, skew.clone(), start.0 + Duration::from_secs(seconds));
+    let start = (Instant::now(), cpu());
+    let end = start.0 + Duration::from_secs(seconds);
+    let client = |number| bank.clone().client(number, skew.clone(), end);
     let clients: tokio::task::JoinSet<_> = (0..CLIENTS).map(client).collect();
     let mut latencies = clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?.concat();
     report("primary", latencies.len(), start);
@@ -145,7 +157,7 @@ async fn measure(skew: String, seconds: u64) -> Result<()> {
     let (log, replica) = (log.await.expect("the log's task ends")?, Standalone::manual());
     let (load, payments) = log.split_at(log.partition_point(|batch| batch.through().position <= loaded));
     apply(replica.store(), load).await?;
-    let start = (Instant::now(), cpu_seconds());
+    let start = (Instant::now(), cpu());
     apply(replica.store(), payments).await?;
     report("replica", latencies.len(), start);
     println!(
