@@ -54,6 +54,10 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.create_if_missing(true);
     db.set_atomic_flush(true);
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
+    // A long row starts a block of its own, or else reading a short row before it would read that too. The
+    // bindings have no setter for this, and return a copy that keeps none of their own handles alive.
+    let mut db =
+        db.get_options_from_string("block_based_table_factory={block_size_deviation=99}").expect("it parses");
 
     db.set_write_buffer_size(staggered_buffer_bytes(options));
     db.set_max_write_buffer_number(WRITE_BUFFERS as i32);
