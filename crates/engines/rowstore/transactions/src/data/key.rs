@@ -45,6 +45,13 @@ impl Key {
         Some(key)
     }
 
+    /// The table that it belongs to, unless it is one of the engine's own keys.
+    pub(crate) fn table(&self) -> Option<TableId> {
+        let (first, rest) = self.0.split_first()?;
+        let id = rest.get(..first.checked_sub(ZERO)?.into())?;
+        Some(TableId(id.iter().fold(0, |id, &byte| id << 8 | u64::from(byte))))
+    }
+
     /// Undoes [`as_bytes`](Self::as_bytes).
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
@@ -84,7 +91,7 @@ impl Key {
     }
 
     /// The least byte string above all that start with this.
-    pub(super) fn beyond(mut self) -> Self {
+    pub(crate) fn beyond(mut self) -> Self {
         let last = self.0.iter().rposition(|&byte| byte != 0xff).expect("a table's prefix is below 0xff");
         self.0.truncate(last + 1);
         self.0[last] += 1;

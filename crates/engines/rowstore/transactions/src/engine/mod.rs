@@ -4,6 +4,7 @@
 //! A storage engine keeps no log of its own. Each [`Update`] is atomic and records the last transaction
 //! in it, so after a crash the engine holds some whole prefix of the log and knows which.
 
+mod ceilings;
 mod gate;
 mod latency;
 mod pending;
@@ -117,7 +118,7 @@ pub(crate) trait StorageEngine: Send + Sync {
 /// The net effect of some consecutive transactions.
 pub(crate) struct Update<'a> {
     pub tip: Tip,
-    /// In key order, one for each key.
+    /// Quickest in key order. Of two for one key, the later counts.
     pub puts: Vec<Put<'a>>,
     /// The new catalog, if it changed.
     pub catalog: Option<&'a Catalog>,

@@ -1,8 +1,9 @@
 //! The engine on RocksDB, with its write-ahead log off.
 //!
-//! A row is stored under its key as `varint(position) row`. The tip, the catalog and the size of the
-//! largest row are stored under keys that start with a zero byte, as no row's does. RocksDB checks
-//! each block that it reads, so damage becomes [`Fault::Corrupt`] and never a row.
+//! A row is stored under its key as `varint(position) row`. The tip, the catalog, the size of the
+//! largest row and the parts of unfinished transactions are stored under keys that start with a zero byte, as
+//! no row's does. RocksDB checks each block that it reads, so damage becomes [`Fault::Corrupt`] and never a
+//! row.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
 use synod_types::{Position, Tip};
 
+use super::ceilings::Ceilings;
 use super::latency::ReadLatency;
 use super::pending::PendingSpace;
 use super::{
@@ -50,6 +52,7 @@ struct Shared {
     open: RwLock<Option<OpenDb>>,
     first_fault: FirstFault,
     latency: ReadLatency,
+    ceilings: Ceilings,
     /// Only a primary's locking statements read the newest rows. They have a gate of their own, so that
     /// a payment does not queue behind the reports that read snapshots.
     newest_gate: ReadGate,
@@ -79,6 +82,7 @@ impl Rocks {
             open,
             first_fault,
             latency: ReadLatency::default(),
+            ceilings: Ceilings::default(),
             newest_gate,
             snapshot_gate,
         });
@@ -166,7 +170,7 @@ impl StorageEngine for Rocks {
         }
         let mut options = WriteOptions::default();
         options.disable_wal(true);
-        self.change(|db| db.write_opt(batch, &options))
+        self.change(|db| self.shared.ceilings.raise(db, update).and_then(|()| db.write_opt(batch, &options)))
     }
 
     fn flush(&self) -> Result<()> {
@@ -259,6 +263,9 @@ impl ReadView for Reader {
 
     fn get_cached(&self, key: &Key) -> Result<Lookup> {
         self.shared.with(|open| {
+            if self.shared.ceilings.rules_out(key) {
+                return Ok(Lookup::Found(Version::default()));
+            }
             if self.snapshot.is_none() {
                 return open.get(key, &open.cached_only, MAX_QUICK_ROW_BYTES);
             }
