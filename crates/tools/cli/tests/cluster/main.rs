@@ -18,6 +18,7 @@ mod filling_disks;
 mod fleet;
 mod force;
 mod forgotten_epochs;
+mod large_transactions;
 mod limits;
 mod log;
 mod log_disk;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use synod_types::{Batch, Position};
 
 use crate::data::Version;
@@ -10,9 +11,11 @@ use crate::engine::Put;
 use crate::record::Changes;
 use crate::{Key, KeyRange, Row};
 
-/// A batch with an index by key. It holds no copy of any row, because the index points into the batch.
+/// A batch with an index by key. It holds no copy of any row, because the index points into the records.
 pub(crate) struct Layer {
     batch: Batch,
+    /// The records that were sent in parts and are committed in this batch, by the commit's position.
+    assembled: Vec<(Position, Bytes)>,
     /// The first reader builds this, so that a store that only writes never pays for it.
     index: OnceLock<Vec<Indexed>>,
 }
@@ -27,7 +30,11 @@ struct Indexed {
 impl Layer {
     /// `batch` must hold well-formed change records.
     pub fn new(batch: Batch) -> Self {
-        Self { batch, index: OnceLock::new() }
+        Self::with_assembled(batch, Vec::new())
+    }
+
+    pub fn with_assembled(batch: Batch, assembled: Vec<(Position, Bytes)>) -> Self {
+        Self { batch, assembled, index: OnceLock::new() }
     }
 
     pub fn batch(&self) -> &Batch {
@@ -58,13 +65,13 @@ impl Layer {
 
     fn index(&self) -> &[Indexed] {
         self.index.get_or_init(|| {
-            let locate = |part: &[u8]| {
-                let start = (part.as_ptr().addr() - self.batch.body().as_ptr().addr()) as u32;
-                start..start + part.len() as u32
+            let locate = |position, row: &[u8]| {
+                let start = (row.as_ptr().addr() - self.source(position).as_ptr().addr()) as u32;
+                start..start + row.len() as u32
             };
             let indexed = |put: Put<'_>| Indexed {
                 key: put.key,
-                row: put.row.map_or(0..0, locate),
+                row: put.row.map_or(0..0, |row| locate(put.position, row)),
                 position: put.position,
             };
             net_effect([self]).into_iter().map(indexed).collect()
@@ -72,20 +79,26 @@ impl Layer {
     }
 
     fn put(&self, entry: &Indexed) -> Put<'_> {
-        let row = (!entry.row.is_empty()).then(|| self.slice(&entry.row));
+        let range = entry.row.start as usize..entry.row.end as usize;
+        let row = (!range.is_empty()).then(|| &self.source(entry.position)[range]);
         Put { key: entry.key.clone(), position: entry.position, row }
     }
 
-    fn slice(&self, range: &Range<u32>) -> &[u8] {
-        &self.batch.body()[range.start as usize..range.end as usize]
+    /// The bytes that hold the rows of the transaction at `position`.
+    fn source(&self, position: Position) -> &[u8] {
+        self.assembled(position).unwrap_or(self.batch.body())
+    }
+
+    fn assembled(&self, position: Position) -> Option<&[u8]> {
+        self.assembled.iter().find(|(at, _)| *at == position).map(|(_, record)| &record[..])
     }
 }
 
 /// The last change that `layers` make to each key, by rising key.
 pub(super) fn net_effect<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> Vec<Put<'a>> {
     let mut puts = Vec::new();
-    for txn in layers.into_iter().flat_map(|layer| layer.batch.txns()) {
-        for change in Changes::of(txn.payload) {
+    for (layer, txn) in layers.into_iter().flat_map(|layer| layer.batch.txns().map(move |txn| (layer, txn))) {
+        for change in Changes::of(layer.assembled(txn.position).unwrap_or(txn.payload)) {
             let put = Put { row: change.after(), key: change.key, position: txn.position };
             puts.push((head(put.key.as_bytes()), put));
         }

@@ -4,6 +4,7 @@
 //! writes layers to the engine a little later and many at a time, so no commit waits for the
 //! engine, and a hot row is written once for hundreds of changes.
 
+mod assembly;
 mod layer;
 mod prefix;
 mod scan;

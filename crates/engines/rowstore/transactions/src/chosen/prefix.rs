@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use synod_types::{Position, Tip};
 use tokio::sync::oneshot;
 
+use super::assembly::{Assembly, StoredPart};
 use super::snapshot::{Sources, View};
 use super::{Layer, Snapshot};
 use crate::engine::ReadView;
@@ -19,6 +20,7 @@ pub(super) struct Prefix {
     /// A view of the engine, frozen at the position where `unwritten` begins.
     pub base: Arc<dyn ReadView>,
     pub unwritten: VecDeque<Unwritten>,
+    pub assembly: Assembly,
     /// The snapshot at `tip`, once someone has asked for it.
     snapshot: Option<Snapshot>,
     /// The callers that are waiting for a snapshot at a position that has not been applied yet.
@@ -31,20 +33,22 @@ pub(super) struct Unwritten {
     pub catalog: Arc<Catalog>,
     /// The tables that the layer dropped.
     pub dropped: Vec<TableId>,
+    pub parts: Vec<StoredPart>,
     /// The snapshot at the layer's end, while anyone holds one.
     pub view: Weak<View>,
 }
 
 impl Prefix {
-    pub fn new(tip: Tip, catalog: Arc<Catalog>, base: Arc<dyn ReadView>) -> Self {
-        Self {
+    pub fn new(tip: Tip, catalog: Arc<Catalog>, base: Arc<dyn ReadView>) -> crate::Result<Self> {
+        Ok(Self {
+            assembly: Assembly::recover(&*base)?,
             tip,
             catalog,
             base,
             unwritten: VecDeque::new(),
             snapshot: None,
             snapshot_requests: BTreeMap::new(),
-        }
+        })
     }
 
     pub fn snapshot(&mut self) -> Snapshot {
@@ -109,12 +113,21 @@ impl Prefix {
         Err(Fault::Diverged(format!("it ends with {}, not {}", describe(self.tip), describe(claimed))))
     }
 
-    fn push(&mut self, layer: Arc<Layer>) -> Result<(), Fault> {
+    fn push(&mut self, mut layer: Arc<Layer>) -> Result<(), Fault> {
         let (mut catalog, mut dropped) = (self.catalog.clone(), Vec::new());
+        let (mut parts, mut assembled) = (Vec::new(), Vec::new());
+        if layer.batch().epoch() != self.tip.id.epoch {
+            self.assembly.abandon_all(&mut parts);
+        }
         for txn in layer.batch().txns() {
             match ChangeRecord::decode(txn.payload)? {
                 ChangeRecord::Rows(changes) if changes.is_whole() => {}
                 ChangeRecord::Rows(_) => return Err(malformed()),
+                ChangeRecord::Part(part) => {
+                    let payload = layer.batch().body().slice_ref(txn.payload);
+                    let record = self.assembly.accept(txn.position, part, payload, &mut parts)?;
+                    assembled.extend(record.map(|record| (txn.position, record)));
+                }
                 ChangeRecord::Schema(change) => {
                     let next = catalog.with(&change, txn.position).map_err(|error| {
                         Fault::Diverged(format!(
@@ -127,10 +140,13 @@ impl Prefix {
                 }
             }
         }
+        if !assembled.is_empty() {
+            layer = Arc::new(Layer::with_assembled(layer.batch().clone(), assembled));
+        }
         self.tip = layer.batch().through();
         self.catalog = catalog.clone();
         self.snapshot = None;
-        self.unwritten.push_back(Unwritten { layer, catalog, dropped, view: Weak::new() });
+        self.unwritten.push_back(Unwritten { layer, catalog, dropped, parts, view: Weak::new() });
         Ok(())
     }
 

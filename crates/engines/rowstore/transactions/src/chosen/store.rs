@@ -92,7 +92,7 @@ impl Store {
         let (tip, catalog) = engine.head()?;
         let catalog = Arc::new(catalog);
         let shared = Arc::new(Shared {
-            prefix: Mutex::new(Prefix::new(tip, catalog.clone(), engine.freeze()?)),
+            prefix: Mutex::new(Prefix::new(tip, catalog.clone(), engine.freeze()?)?),
             published: Condvar::new(),
             catalog_position: AtomicU64::new(catalog.position().0),
             applied: Watermark::new(tip.position),
@@ -159,6 +159,11 @@ impl Store {
         let (flushed, written) = (self.flushed(), self.written());
         let unwritten_bytes = self.shared().unwritten_bytes.load(SeqCst);
         Stats { applied: self.position(), written, flushed, unwritten_bytes }
+    }
+
+    /// How many large transactions it holds parts of, which are neither committed nor given up.
+    pub fn unfinished_transactions(&self) -> usize {
+        self.shared().prefix.lock().assembly.count()
     }
 
     /// The tables that exist now.

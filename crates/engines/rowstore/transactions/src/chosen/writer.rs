@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use synod_types::Position;
 
 use super::Layer;
+use super::assembly::StoredPart;
 use super::layer::net_effect;
 use super::store::Shared;
 use crate::engine::Update;
@@ -36,6 +37,7 @@ struct Group {
     layers: Vec<Arc<Layer>>,
     catalog: Arc<Catalog>,
     dropped: Vec<TableId>,
+    parts: Vec<StoredPart>,
 }
 
 impl Shared {
@@ -72,12 +74,14 @@ impl Shared {
     pub(super) fn write_through(&self, goal: Position) -> Result<()> {
         let mut stored_catalog = self.writing.lock();
         while self.written() < goal {
-            let Group { layers, catalog, dropped } = self.next_group();
+            let Group { layers, catalog, dropped, parts } = self.next_group();
             let tip =
                 layers.last().expect("what is published and not written is in a layer").batch().through();
+            let mut puts = net_effect(layers.iter().map(Arc::as_ref));
+            puts.extend(parts.iter().map(StoredPart::as_put));
             self.engine.write(&Update {
                 tip,
-                puts: net_effect(layers.iter().map(Arc::as_ref)),
+                puts,
                 catalog: (catalog.position() != *stored_catalog).then_some(&catalog),
                 dropped,
             })?;
@@ -90,12 +94,18 @@ impl Shared {
 
     fn next_group(&self) -> Group {
         let prefix = self.prefix.lock();
-        let mut group = Group { layers: Vec::new(), catalog: prefix.catalog.clone(), dropped: Vec::new() };
+        let mut group = Group {
+            layers: Vec::new(),
+            catalog: prefix.catalog.clone(),
+            dropped: Vec::new(),
+            parts: Vec::new(),
+        };
         let mut bytes = 0;
         for unwritten in &prefix.unwritten {
             group.layers.push(unwritten.layer.clone());
             group.catalog = unwritten.catalog.clone();
             group.dropped.extend(&unwritten.dropped);
+            group.parts.extend_from_slice(&unwritten.parts);
             bytes += unwritten.layer.bytes();
             // Stop where a snapshot is in use, to freeze the engine for it.
             if bytes >= ENOUGH_BYTES || unwritten.view.strong_count() > 0 {

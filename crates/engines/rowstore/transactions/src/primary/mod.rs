@@ -10,6 +10,7 @@
 
 mod escrow;
 mod ids;
+mod parts;
 mod row_table;
 mod sequencer;
 mod shard;
@@ -29,6 +30,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use ids::Reservation;
+pub(crate) use parts::SentAhead;
 pub(crate) use row_table::RowTable;
 use sequencer::Sequencer;
 pub(crate) use shard::ReleasedRow;
@@ -207,7 +209,7 @@ impl SequencerGuard<'_> {
     pub fn sequence_rows(
         mut self,
         payload: &[u8],
-        tables: &[&Table],
+        tables: &[&Arc<Table>],
         reservation: Option<&Reservation>,
     ) -> Result<(TxnId, Position)> {
         tables.iter().try_for_each(|table| self.sequencer.catalog.require(table))?;
@@ -242,7 +244,7 @@ impl SequencerGuard<'_> {
     fn push(
         &mut self,
         payload: &[u8],
-        tables: &[&Table],
+        tables: &[&Arc<Table>],
         reservation: Option<&Reservation>,
     ) -> Result<(TxnId, Position)> {
         if payload.len() > synod_types::MAX_TXN_BYTES {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip};
 
 use super::ids::IdAllocator;
@@ -26,6 +27,8 @@ pub(super) struct Sequencer {
     pub awaited: bool,
     stretch: Stretch,
     open: BatchBuilder,
+    /// The records that were sent in parts and are committed in `open`.
+    assembled: Vec<(Position, Bytes)>,
     /// Closed batches that are not known to be chosen, oldest first.
     closed: VecDeque<Arc<Layer>>,
     closed_bytes: usize,
@@ -42,6 +45,7 @@ impl Sequencer {
             throttle: Throttle::default(),
             awaited: false,
             open: BatchBuilder::new(epoch, after),
+            assembled: Vec::new(),
             closed: VecDeque::new(),
             closed_bytes: 0,
             taken: after.position,
@@ -60,13 +64,18 @@ impl Sequencer {
         self.closed_bytes + self.open.bytes()
     }
 
-    pub fn push(&mut self, number: u64, record: &[u8], tables: &[&Table]) -> Tip {
+    pub fn push(&mut self, number: u64, record: &[u8], tables: &[&Arc<Table>]) -> Tip {
         if self.open.bytes() >= FULL_BATCH_BYTES {
             self.close_batch();
         }
         let payload = self.stretch.add_maps(self.position().next(), record, tables);
         self.open.set_time(Timestamp::now());
         self.open.push(number, &payload)
+    }
+
+    /// Lets scans of what is sequenced see the `record` whose commit has just been pushed.
+    pub fn attach(&mut self, record: Bytes) {
+        self.assembled.push((self.position(), record));
     }
 
     /// The oldest batch that has not been handed out.
@@ -108,7 +117,8 @@ impl Sequencer {
     fn close_batch(&mut self) {
         if let Some(batch) = self.open.take() {
             self.closed_bytes += batch.body().len();
-            self.closed.push_back(Arc::new(Layer::new(batch)));
+            self.closed
+                .push_back(Arc::new(Layer::with_assembled(batch, std::mem::take(&mut self.assembled))));
         }
     }
 }

@@ -84,9 +84,10 @@ impl PrimaryTerm {
     pub fn throttle(&self, headroom: u64, elapsed: Duration) -> bool {
         let mut sequencer = self.shared().sequencer.lock();
         let was_holding_back = sequencer.throttle.is_holding_back();
+        let may_have_waiters = sequencer.throttle.is_holding_back_parts();
         sequencer.throttle.refill(headroom, elapsed);
         drop(sequencer);
-        if was_holding_back {
+        if may_have_waiters {
             self.shared().store.room().notify_waiters();
         }
         was_holding_back

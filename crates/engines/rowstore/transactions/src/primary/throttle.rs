@@ -25,11 +25,13 @@ pub(super) struct Throttle {
     headroom: u64,
     /// Bytes that may be sequenced before the next refill. A large transaction leaves a debt.
     credit: i64,
+    /// The most credit that can be saved up.
+    burst: i64,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { headroom: u64::MAX, credit: i64::MAX }
+        Self { headroom: u64::MAX, credit: i64::MAX, burst: 0 }
     }
 }
 
@@ -39,11 +41,19 @@ impl Throttle {
         self.credit <= 0 && self.headroom > 0
     }
 
+    /// Whether the parts of large transactions have to wait, so that small ones find some credit left.
+    pub fn is_holding_back_parts(&self) -> bool {
+        self.credit <= self.burst / 2 && self.headroom > 0
+    }
+
+    /// Fails if there is no room for a transaction of that size.
+    pub fn require_room(&self, bytes: usize) -> Result<()> {
+        if bytes as u64 >= self.headroom { Err(Error::DiskFull) } else { Ok(()) }
+    }
+
     /// Counts a transaction of that size, unless there is no room for it.
     pub fn admit(&mut self, bytes: usize) -> Result<()> {
-        if bytes as u64 >= self.headroom {
-            return Err(Error::DiskFull);
-        }
+        self.require_room(bytes)?;
         self.credit -= bytes as i64;
         Ok(())
     }
@@ -51,7 +61,8 @@ impl Throttle {
     pub fn refill(&mut self, headroom: u64, elapsed: Duration) {
         let rate = (headroom / HORIZON.as_secs()).max(LEAST_RATE);
         let earned = |time: Duration| (rate as f64 * time.as_secs_f64()) as i64;
-        self.credit = self.credit.saturating_add(earned(elapsed)).min(earned(elapsed.max(BURST)));
+        self.burst = earned(elapsed.max(BURST));
+        self.credit = self.credit.saturating_add(earned(elapsed)).min(self.burst);
         self.headroom = headroom;
     }
 }

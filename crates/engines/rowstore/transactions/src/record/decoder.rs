@@ -1,12 +1,12 @@
 //! Reads change records without a store, from any position of the log.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 
 use serde_json::{Value as Json, json};
-use synod_types::{Position, Txn};
+use synod_types::{Epoch, Position, Txn};
 
-use super::{ChangeRecord, Changes, Envelope, Stretch, json, malformed};
+use super::{ChangeRecord, Changes, Envelope, Part, Stretch, assembled_changes, json, malformed};
 use crate::data::{TableMap, varint};
 use crate::{Result, TableId};
 
@@ -14,13 +14,17 @@ use crate::{Result, TableId};
 #[derive(Default)]
 pub struct Decoder {
     tables: HashMap<TableId, TableMap>,
+    epoch: Epoch,
+    /// The records that are being sent in parts, by first position, and their parts by position.
+    parts: HashMap<Position, BTreeMap<Position, Vec<u8>>>,
 }
 
 /// What came of decoding a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decoded {
     /// Its `position`, `id` and `time`, and either its row `changes` (each with `op`, `table`, `key`,
-    /// `before` and `after`) or its `schema` change.
+    /// `before` and `after`) or its `schema` change. A part of a large transaction has no changes, and
+    /// `part_of` is the position of the first part. All the changes come with the commit.
     Json(Json),
     /// It depends on transactions that the decoder has not seen, as happens soon after a start. Pass those
     /// that the log has in this range to [`Decoder::learn`], and decode it again.
@@ -28,7 +32,7 @@ pub enum Decoded {
 }
 
 impl Decoder {
-    /// Takes from a transaction what others may need. It may be given any, in any order.
+    /// Takes from a transaction what others may need. It may be given any, and again.
     pub fn learn(&mut self, txn: Txn<'_>) -> Result<()> {
         let mut maps = Envelope::open(txn.payload)?.table_maps;
         while !maps.is_empty() {
@@ -36,6 +40,12 @@ impl Decoder {
             let map: TableMap = map.ok_or_else(malformed)?;
             self.tables.insert(map.id, map);
         }
+        let (first, bytes) = match ChangeRecord::decode(txn.payload)? {
+            ChangeRecord::Part(Part::Begin { .. }) => (txn.position, &[][..]),
+            ChangeRecord::Part(Part::Bytes { first, bytes }) => (first, bytes),
+            _ => return Ok(()),
+        };
+        self.parts.entry(first).or_default().insert(txn.position, bytes.into());
         Ok(())
     }
 
@@ -43,6 +53,9 @@ impl Decoder {
     pub fn decode(&mut self, txn: Txn<'_>) -> Result<Decoded> {
         if Stretch::starts_at(txn.position) {
             self.tables.clear();
+        }
+        if std::mem::replace(&mut self.epoch, txn.id.epoch) != txn.id.epoch {
+            self.parts.clear();
         }
         self.learn(txn)?;
         let (id, time) = (txn.id.to_string(), txn.time.to_string());
@@ -53,6 +66,19 @@ impl Decoder {
                 Some(changes) => line["changes"] = changes,
                 None => return Ok(Decoded::Needs(Stretch::around(txn.position))),
             },
+            ChangeRecord::Part(Part::Commit { first }) => {
+                let Some(parts) = self.parts.remove(&first).filter(|parts| parts.contains_key(&first)) else {
+                    return Ok(Decoded::Needs(first..=txn.position));
+                };
+                let record = parts.into_values().collect::<Vec<_>>().concat();
+                line["changes"] = self.changes(assembled_changes(&record)?)?.ok_or_else(malformed)?;
+            }
+            ChangeRecord::Part(part) => {
+                if let Part::Abandon { first } = part {
+                    self.parts.remove(&first);
+                }
+                line["part_of"] = part.first(txn.position).0.into();
+            }
         }
         Ok(Decoded::Json(line))
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! record  = version kind [bytes(bytes(map)*)] body        the maps are there if `kind` has its top bit set
-//! body    = row changes | a SchemaChange
+//! body    = row changes | a SchemaChange | a Part
 //! ```
 //!
 //! A store applies a record by itself, with no catalog and without reading a row. Other readers of the log
@@ -12,10 +12,12 @@
 mod changes;
 mod decoder;
 mod json;
+mod part;
 mod stretch;
 
 pub(crate) use changes::{Change, Changes, RowsRecord};
 pub use decoder::{Decoded, Decoder};
+pub(crate) use part::Part;
 pub(crate) use stretch::Stretch;
 
 use crate::data::varint;
@@ -26,11 +28,13 @@ const VERSION: u8 = 2;
 
 const ROWS: u8 = 0;
 const SCHEMA: u8 = 1;
+const PART: u8 = 2;
 const HAS_TABLE_MAPS: u8 = 0x80;
 
 pub(crate) enum ChangeRecord<'a> {
     Rows(Changes<'a>),
     Schema(SchemaChange),
+    Part(Part<'a>),
 }
 
 impl<'a> ChangeRecord<'a> {
@@ -40,6 +44,7 @@ impl<'a> ChangeRecord<'a> {
         let record = match kind {
             ROWS => Some(Self::Rows(Changes::new(body))),
             SCHEMA => postcard::from_bytes(body).ok().map(Self::Schema),
+            PART => Part::decode(body).map(Self::Part),
             _ => None,
         };
         record.ok_or_else(malformed)
@@ -74,6 +79,14 @@ impl<'a> Envelope<'a> {
         varint::put_bytes(&mut payload, self.table_maps);
         payload.extend_from_slice(self.body);
         payload
+    }
+}
+
+/// The row changes of a record that was sent in parts.
+pub(crate) fn assembled_changes(record: &[u8]) -> Result<Changes<'_>, Fault> {
+    match ChangeRecord::decode(record)? {
+        ChangeRecord::Rows(changes) => Ok(changes),
+        _ => Err(malformed()),
     }
 }
 

@@ -12,11 +12,12 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use synod_types::Position;
 
-use super::{Envelope, SCHEMA};
+use super::{Envelope, ROWS, SCHEMA};
 use crate::data::varint;
 use crate::{Catalog, Table, TableId};
 
@@ -67,7 +68,12 @@ impl Stretch {
 
     /// Adds the maps that are due to the record for `position`, which changes `tables`. It must be called
     /// for every position in turn.
-    pub fn add_maps<'a>(&mut self, position: Position, record: &'a [u8], tables: &[&Table]) -> Cow<'a, [u8]> {
+    pub fn add_maps<'a>(
+        &mut self,
+        position: Position,
+        record: &'a [u8],
+        tables: &[&Arc<Table>],
+    ) -> Cow<'a, [u8]> {
         let envelope = Envelope::open(record).expect("this store wrote the record");
         let mut maps = Vec::new();
         if Self::starts_at(position) {
@@ -81,8 +87,9 @@ impl Stretch {
         }
         for table in tables {
             let map = table.table_map();
+            let is_small = envelope.kind == ROWS && record.len() < ALWAYS_CARRIED_RATIO * map.len();
             match self.tables.get_mut(&table.id()) {
-                Some(known) if record.len() < ALWAYS_CARRIED_RATIO * map.len() => known.is_owed = true,
+                Some(known) if is_small => known.is_owed = true,
                 _ => {
                     varint::put_bytes(&mut maps, map);
                     self.tables.insert(table.id(), Described { map: map.clone(), is_owed: false });

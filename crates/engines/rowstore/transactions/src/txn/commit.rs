@@ -81,6 +81,9 @@ impl Transaction {
         let Some(held) = self.held().filter(|held| held.has_writes()) else {
             return Ok(self.without_record());
         };
+        if held.is_bulky() {
+            return Box::pin(self.commit_bulky(reservation)).await;
+        }
         let tables = held.changed_tables();
         if tables.is_empty() && reservation.is_none() {
             return Ok(self.without_record());
@@ -112,7 +115,7 @@ impl Transaction {
     }
 
     /// Releases the row locks. If the transaction was sequenced, the next holder of each sees its writes.
-    async fn unlock_and_conclude(
+    pub(super) async fn unlock_and_conclude(
         &mut self,
         sequenced: Result<(TxnId, Position)>,
         reservation: &mut Option<Reservation>,
@@ -145,7 +148,7 @@ impl Transaction {
         }
     }
 
-    fn without_record(&self) -> Commit {
+    pub(super) fn without_record(&self) -> Commit {
         let seen = self.snapshot_position().unwrap_or_else(|| self.store().position());
         let primary = self.held().map(|held| held.primary().clone());
         Commit { id: None, position: seen.max(self.rests_on), primary, outcome_timeout: self.outcome_timeout }
@@ -153,7 +156,7 @@ impl Transaction {
 }
 
 /// Runs `sequence` as soon as the backlog has room.
-async fn with_sequencer<T>(
+pub(super) async fn with_sequencer<T>(
     primary: &Primary,
     sequence: impl FnOnce(SequencerGuard<'_>) -> Result<T>,
 ) -> Result<T> {

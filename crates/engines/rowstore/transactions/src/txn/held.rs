@@ -45,6 +45,9 @@ const MAX_READ_AHEAD: usize = 16;
 /// small transaction is never refused because of large ones, and shares no counter with them.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
 
+/// Going through all that a transaction holds takes about a millisecond at this size.
+const BULKY_BYTES: usize = 1 << 20;
+
 /// A lock's cost beyond its key and row: here, in the index and in the row table.
 const LOCK_OVERHEAD_BYTES: usize = 320;
 
@@ -323,13 +326,18 @@ impl Held {
         self.size.changed_rows > 0
     }
 
+    /// Whether going through its rows would hold up the other sessions of this thread.
+    pub fn is_bulky(&self) -> bool {
+        self.size.charged_bytes >= BULKY_BYTES
+    }
+
     /// The tables in which its writes change a row.
-    pub fn changed_tables(&self) -> SmallVec<[&Table; 4]> {
+    pub fn changed_tables(&self) -> SmallVec<[&Arc<Table>; 4]> {
         let mut changed: SmallVec<[bool; 16]> = smallvec::smallvec![false; self.tables.len()];
         for locked in &self.rows {
             changed[locked.table] = changed[locked.table] || locked.change().is_some();
         }
-        self.tables.iter().zip(changed).filter_map(|(table, changed)| changed.then_some(&**table)).collect()
+        self.tables.iter().zip(changed).filter_map(|(table, changed)| changed.then_some(table)).collect()
     }
 
     pub fn record(&self) -> Vec<u8> {
@@ -345,15 +353,20 @@ impl Held {
 
     /// Lets go of every row, leaving its writes in them if it was `sequenced`.
     pub fn release(&mut self, sequenced: Option<Position>) {
+        let is_bulky = self.is_bulky();
+        let charged = std::mem::take(&mut self.size).charged_bytes;
+        if charged > 0 {
+            self.primary.open_bytes().fetch_sub(charged, Relaxed);
+        }
+        if is_bulky { self.release_off_thread(sequenced) } else { self.let_go_of_all(sequenced) }
+    }
+
+    pub fn let_go_of_all(&mut self, sequenced: Option<Position>) {
         for locked in std::mem::take(&mut self.rows) {
             self.let_go(locked, sequenced);
         }
         self.index.clear();
         self.undo.clear();
-        let charged = std::mem::take(&mut self.size).charged_bytes;
-        if charged > 0 {
-            self.primary.open_bytes().fetch_sub(charged, Relaxed);
-        }
     }
 
     /// Lets go of the rows that it shares, as the first step of a [`release`](Self::release).

@@ -5,6 +5,7 @@
 //! fails, so no update is lost. Gaps are not locked, so write skew and phantoms are possible, as
 //! in any snapshot isolation, unless the rows that a decision rests on are locked.
 
+mod bulky;
 mod commit;
 mod held;
 mod sharing;

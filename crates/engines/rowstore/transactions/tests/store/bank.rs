@@ -4,6 +4,7 @@ use std::ops::{Bound, Deref};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use synod_transactions::testing::Standalone;
 use synod_transactions::*;
@@ -140,9 +141,20 @@ impl Bank {
         self.log.extend(self.standalone.choose_all());
     }
 
+    /// Runs `work`, and chooses all that is sequenced while it waits.
+    pub async fn choosing<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            match tokio::time::timeout(Duration::from_millis(1), &mut work).await {
+                Ok(done) => return done,
+                Err(_) => self.choose(),
+            }
+        }
+    }
+
     /// Sequences `txn`, has it chosen, and waits for the acknowledgement.
     pub async fn commit(&mut self, txn: Transaction) -> Result<Position> {
-        let commit = txn.commit(&mut None).await?;
+        let commit = self.choosing(txn.commit(&mut None)).await?;
         self.choose();
         commit.chosen().await.map(|()| commit.position)
     }

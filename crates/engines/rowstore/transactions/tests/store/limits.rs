@@ -11,12 +11,12 @@ fn smallest() -> Options {
     Options { memory_bytes: 0, ..Options::default() }
 }
 
-async fn blob_table(bank: &mut Bank) -> Arc<Table> {
+pub async fn blob_table(bank: &mut Bank) -> Arc<Table> {
     bank.alter(create_table("blobs", ColumnType::Blob(u32::MAX))).await;
     bank.store().catalog().table("bank", "blobs").unwrap().clone()
 }
 
-async fn write_blob(
+pub async fn write_blob(
     txn: &mut Transaction,
     table: &Arc<Table>,
     id: i64,
@@ -72,9 +72,11 @@ async fn large_transactions_share_a_budget_that_small_ones_never_feel() {
 async fn a_full_backlog_makes_commits_wait_and_then_refuses_them() {
     let mut bank = Bank::open_with(smallest()).await;
     let table = blob_table(&mut bank).await;
-    let mut large = bank.begin();
-    write_blob(&mut large, &table, 1, 0, 1 << 20).await.unwrap();
-    let _ = large.commit(&mut None).await.unwrap();
+    for id in [1, 2] {
+        let mut large = bank.begin();
+        write_blob(&mut large, &table, id, 0, 1 << 19).await.unwrap();
+        let _ = large.commit(&mut None).await.unwrap();
+    }
 
     let (mut refused, mut patient, mut none) = (bank.begin(), bank.begin(), None);
     bank.set(&mut refused, 1, 0).await.unwrap();

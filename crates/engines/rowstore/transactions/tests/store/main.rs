@@ -5,6 +5,7 @@ mod disk;
 mod isolation;
 mod limits;
 mod model;
+mod parts;
 mod records;
 mod replica;
 mod schema;
