@@ -107,6 +107,12 @@ impl Sink for Answers {
         (self.finished, self.error) = (true, Some(error.clone()));
     }
 
+    fn mark(&mut self) {}
+
+    fn retract(&mut self) {
+        self.columns = None;
+    }
+
     fn is_full(&self) -> bool {
         false
     }

@@ -24,7 +24,7 @@ pub use execute::{Execute, ParameterType, Prepared};
 pub use field::{Malformed, PutField, Reader};
 pub use handshake::{AuthSwitch, Greeting, Login, NATIVE_PASSWORD};
 pub use listener::{ClientListener, PendingLogin, hang_up, tune};
-pub use packet::{Inbox, MAX_PACKET_BYTES, Outbox, Packet, TooLarge};
+pub use packet::{Inbox, MAX_PACKET_BYTES, Mark, Outbox, Packet, TooLarge};
 pub use password::Challenge;
 pub use reply::{BINARY, Column, Done, POSITION_VARIABLE, ServerError, UTF8MB4};
 pub use stream::Stream;

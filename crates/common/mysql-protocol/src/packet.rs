@@ -121,7 +121,26 @@ pub struct Outbox {
     sequence: u8,
 }
 
+/// A place between two packets of an [`Outbox`].
+#[derive(Clone, Copy)]
+pub struct Mark {
+    length: usize,
+    sequence: u8,
+}
+
 impl Outbox {
+    /// Where the next packet will go.
+    pub fn mark(&self) -> Mark {
+        Mark { length: self.bytes.len(), sequence: self.sequence }
+    }
+
+    /// Takes back the packets after `mark`. Nothing may have been sent since it was made.
+    pub fn retract(&mut self, mark: Mark) {
+        assert!((self.sent..=self.bytes.len()).contains(&mark.length), "what was sent cannot be taken back");
+        self.bytes.truncate(mark.length);
+        self.sequence = mark.sequence;
+    }
+
     /// Numbers the next packet: 0 for a request, [`Packet::next_sequence`] for an answer.
     pub fn set_sequence(&mut self, sequence: u8) {
         self.sequence = sequence;

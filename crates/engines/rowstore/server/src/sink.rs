@@ -1,7 +1,7 @@
 //! Turns what a session says into packets.
 
 use synod_mysql_protocol::{
-    self as wire, BINARY, Prepared, PutField, RowFormat, UTF8MB4, capability, column_flag, column_type,
+    self as wire, BINARY, Mark, Prepared, PutField, RowFormat, UTF8MB4, capability, column_flag, column_type,
     status,
 };
 use synod_sql::{Column, ColumnType, Disconnected, Done, Error, Sink, Status, Value};
@@ -25,12 +25,14 @@ pub struct AnswerWriter<'a> {
     kinds: Vec<u8>,
     /// Where numbers are written out.
     digits: Vec<u8>,
+    /// Where the answers that may be retracted begin.
+    mark: Option<Mark>,
     broken: bool,
 }
 
 impl<'a> AnswerWriter<'a> {
     pub fn new(link: &'a mut Link, capabilities: u32, format: RowFormat) -> Self {
-        Self { link, capabilities, format, kinds: Vec::new(), digits: Vec::new(), broken: false }
+        Self { link, capabilities, format, kinds: Vec::new(), digits: Vec::new(), mark: None, broken: false }
     }
 
     /// Fails if the client went away meanwhile.
@@ -135,11 +137,20 @@ impl Sink for AnswerWriter<'_> {
         self.link.error(&errors::from_sql(error));
     }
 
+    fn mark(&mut self) {
+        self.mark = Some(self.link.outbox.mark());
+    }
+
+    fn retract(&mut self) {
+        self.link.outbox.retract(self.mark.take().expect("nothing is flushed between a mark and its use"));
+    }
+
     fn is_full(&self) -> bool {
         self.link.outbox.bytes().len() >= FLUSH_BYTES
     }
 
     async fn flush(&mut self) -> Result<(), Disconnected> {
+        self.mark = None;
         self.broken = self.broken || self.link.flush().await.is_err();
         if self.broken { Err(Disconnected) } else { Ok(()) }
     }

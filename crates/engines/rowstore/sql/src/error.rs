@@ -29,6 +29,7 @@ impl Error {
     pub(crate) const OVERLOADED: u16 = 1040;
     pub(crate) const OUT_OF_MEMORY: u16 = 1041;
     pub(crate) const DISCONNECTED: u16 = 1158;
+    pub(crate) const OUTCOME_UNKNOWN: u16 = 1180;
     pub(crate) const TIMEOUT: u16 = 1205;
     pub(crate) const DEADLOCK: u16 = 1213;
     pub(crate) const NOT_PRIMARY: u16 = 1290;

@@ -6,8 +6,8 @@
 //! - `columns`, any number of `row`, then `end` or `error`;
 //! - `error`.
 //!
-//! An error is the last answer to a query. Whatever is handed to a sink may be sent at once: the
-//! session has already waited until the data behind it was chosen.
+//! An error is the last answer to a query. A sink sends nothing until it is flushed or the query has
+//! ended. By then the session has waited until the data behind each answer was chosen, or has retracted it.
 
 use synod_types::Position;
 
@@ -29,6 +29,13 @@ pub trait Sink: Send {
 
     /// The statement failed, and the rest of the query will not run.
     fn error(&mut self, error: &Error);
+
+    /// Notes where the next answer will begin.
+    fn mark(&mut self);
+
+    /// Takes back every answer since the last [`mark`](Self::mark). No flush has come in between, and an
+    /// error follows.
+    fn retract(&mut self);
 
     /// Whether enough is buffered that the session should flush before it adds more.
     fn is_full(&self) -> bool;

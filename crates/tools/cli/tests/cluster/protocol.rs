@@ -314,3 +314,24 @@ async fn a_client_that_does_not_read_holds_back_its_result_and_nobody_else() {
     wait_until("the session to end", async || cluster.metric(store(1), "synod_sql_sessions").await == 1.0)
         .await;
 }
+
+#[tokio::test]
+async fn a_primary_without_a_quorum_sends_none_of_the_rows_that_a_request_has_locked() {
+    let (cluster, _session) = with_table(Cluster::of(3)).await;
+    let primary = cluster.primary().await;
+    let rests =
+        ["COMMIT", "ROLLBACK", "UPDATE t SET v = 'x' WHERE id = 1", "INSERT INTO t (id) VALUES (9); COMMIT"];
+    let mut requests = Vec::new();
+    for (id, rest) in rests.into_iter().enumerate() {
+        let sql = format!(
+            "SET synod_wait_ms = 100; BEGIN; SELECT COUNT(*) FROM t WHERE id = {id} FOR UPDATE; {rest}"
+        );
+        requests.push((cluster.connect(primary).await, sql));
+    }
+    cluster.others(primary).into_iter().for_each(|member| cluster.freeze_member(member));
+    let ask = |(mut session, sql): (Connection, String)| async move {
+        let answer = session.query_each(&sql, |row| panic!("{sql} showed {row:?}")).await;
+        assert!(matches!(answer.unwrap_err().code(), Some(1180 | 1205 | 1290)), "{sql}");
+    };
+    tokio::task::JoinSet::from_iter(requests.into_iter().map(ask)).join_all().await;
+}

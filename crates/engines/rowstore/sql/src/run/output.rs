@@ -63,15 +63,20 @@ impl<'o, S: Sink> Output<'o, S> {
     }
 
     pub async fn push(&mut self, scope: Scope<'_>) -> Result<()> {
+        if self.buffer(scope).await? { self.flush().await } else { Ok(()) }
+    }
+
+    /// Like [`push`](Self::push), but sends nothing. Returns whether it is time to [`flush`](Self::flush).
+    pub async fn buffer(&mut self, scope: Scope<'_>) -> Result<bool> {
         consume_budget().await;
         if self.select.aggregated {
-            return self.accumulate(scope).await;
+            return self.accumulate(scope).await.map(|()| false);
         }
-        self.emit(scope).await?;
-        if self.sink.is_full() {
-            self.sink.flush().await.map_err(|_| Error::disconnected())?;
-        }
-        Ok(())
+        self.emit(scope).await.map(|()| self.sink.is_full())
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.sink.flush().await.map_err(|_| Error::disconnected())
     }
 
     /// After this, the result set lacks only its end.

@@ -12,6 +12,7 @@ use synod_types::TxnId;
 
 use super::Session;
 use super::transaction::State;
+use super::withheld::Withheld;
 use crate::error::Error;
 use crate::syntax::ast::Statement;
 
@@ -38,6 +39,7 @@ pub(super) struct RequestProgress {
     pub statements: usize,
     /// The last transaction that it committed, explicitly or not.
     pub committed: Option<TxnId>,
+    pub withheld: Option<Withheld>,
 }
 
 impl RequestProgress {

@@ -2,7 +2,8 @@
 //!
 //! A plain read waits *before* it takes its snapshot, which holds only chosen data. A statement
 //! that locks sees the newest versions, which may be unchosen, so it waits *afterwards*: until they
-//! are chosen, and until a majority confirms that no other primary has written newer ones.
+//! are chosen, and until a majority confirms that no other primary has written newer ones. Within a
+//! request of several statements that wait can be [put off](super::withheld).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,11 +65,11 @@ impl Session {
 
     /// Waits until what a locking statement saw is chosen and confirmed to be current. It must finish
     /// before the statement is answered.
-    pub(super) async fn confirm_locked_rows(&self, open: &mut Open) -> Result<()> {
+    pub(super) async fn confirm_locked_rows(&mut self, open: &mut Open) -> Result<()> {
         let (chosen, confirmed) = tokio::join!(open.txn.wait_for_dependencies(), self.confirm());
         chosen?;
         confirmed?;
-        open.unconfirmed = false;
+        (open.unconfirmed, self.progress.withheld) = (false, None);
         Ok(())
     }
 

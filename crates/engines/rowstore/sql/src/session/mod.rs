@@ -17,6 +17,7 @@ mod select;
 mod show;
 mod transaction;
 mod variables;
+mod withheld;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -151,7 +152,12 @@ impl Session {
 
     /// Runs a text query, one statement after another, up to the first error.
     pub async fn query(&mut self, sql: &[u8], multi_statements: bool, sink: &mut impl Sink) {
-        let result = self.control().clone().serve(sql, pin!(self.run_all(sql, multi_statements, sink))).await;
+        let control = self.control().clone();
+        let request = async {
+            let result = self.run_all(sql, multi_statements, sink).await;
+            self.settle_withheld(result, sink).await
+        };
+        let result = control.serve(sql, pin!(request)).await;
         self.end_request(result, sink);
     }
 
@@ -241,19 +247,26 @@ impl Session {
         let mut statements = statements.iter();
         while let Some(planned) = statements.next() {
             let more_results = more_follow || statements.len() > 0;
+            if !withheld::may_follow(planned.statement) {
+                self.release_withheld().await?;
+            }
             self.run(StatementCall { planned, parameters, sink, more_results }).await?;
             self.progress.statements += 1;
             if self.met_contention && matches!(planned.statement, Statement::Begin { .. }) {
                 Box::pin(self.read_ahead(statements.as_slice(), parameters)).await;
             }
-            if sink.is_full() && sink.flush().await.is_err() {
-                let error = Error::disconnected();
-                self.fail(&error, self.at_risk());
-                return Err(error);
+            if sink.is_full() {
+                Box::pin(self.flush(sink)).await?;
             }
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
+    }
+
+    async fn flush(&mut self, sink: &mut impl Sink) -> Result<()> {
+        self.release_withheld().await?;
+        let flushed = sink.flush().await.map_err(|_| Error::disconnected());
+        flushed.inspect_err(|error| self.fail(error, self.at_risk()))
     }
 
     async fn run(&mut self, call: StatementCall<'_, impl Sink>) -> Result<()> {

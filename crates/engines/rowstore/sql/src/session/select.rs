@@ -84,7 +84,7 @@ impl Session {
     }
 
     /// Runs `SELECT ... FOR UPDATE`. No row is sent before all are locked, chosen and confirmed, so one
-    /// wait serves them all.
+    /// wait serves them all. If the request goes on, so does the transaction, and that wait is put off.
     async fn read_locking(
         &mut self,
         open: &mut Open,
@@ -105,9 +105,13 @@ impl Session {
         let scope = Scope::new(parameters, &registers, Strictness::Lenient);
         let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, &[], scope).await {
             Err(error) if error.ends_transaction() => return Err(error),
+            Ok(locked) if status.more_results && open.lasting => {
+                self.withhold(open, sink);
+                locked
+            }
             locked => self.confirm_locked_rows(open).await.and(locked)?,
         };
-        let position = self.admission.engine().position();
+        let position = self.admission.engine().position().max(open.txn.rests_on());
         for (register, value) in plan.registers.iter().zip(&mut registers) {
             if asks_position(std::slice::from_ref(register)) {
                 *value = position.0.into();
@@ -116,7 +120,10 @@ impl Session {
         let scope = Scope::new(parameters, &registers, Strictness::Lenient);
         let mut output = Output::new(plan, &registers, status, sink);
         for lock in locked.matching {
-            output.push(scope.at(&run::values_of(&open.txn, lock))).await?;
+            if output.buffer(scope.at(&run::values_of(&open.txn, lock))).await? {
+                self.confirm_withheld().await?;
+                output.flush().await?;
+            }
         }
         output.finish(scope).await.map(|()| position)
     }

@@ -134,6 +134,8 @@ impl Session {
         let commit = commit?;
         self.wait_chosen(&commit).await?;
         if commit.id.is_some() {
+            // Any later primary's commits come after this one, so none was acknowledged before it read.
+            self.progress.withheld = None;
             return Ok(commit.position);
         }
         // Nothing went to the log, so nothing proves that this member is still the primary. If the
@@ -141,6 +143,7 @@ impl Session {
         if open.unconfirmed {
             Box::pin(self.confirm()).await?;
         }
+        self.progress.withheld = None;
         Ok(snapshot.unwrap_or_else(|| self.admission.engine().position()))
     }
 

@@ -121,7 +121,7 @@ impl Client {
     }
 
     /// Sends a query whose answer must be held back, and returns the wait for that answer.
-    pub async fn held(&mut self, sql: &'static str) -> Pin<Box<impl Future<Output = String> + Send>> {
+    pub async fn held(&mut self, sql: &str) -> Pin<Box<impl Future<Output = String> + Send>> {
         let mut answer = Box::pin(self.ask(sql));
         let early = tokio::time::timeout(Duration::from_millis(50), &mut answer).await;
         assert!(early.is_err(), "`{sql}` was answered at once: {early:?}");
@@ -147,6 +147,9 @@ pub struct Answers {
     /// How many flushes succeed before the client is gone.
     pub flushes_left: usize,
     pub rows: usize,
+    /// How many of those rows had been flushed.
+    pub sent: usize,
+    pub marked: usize,
 }
 
 impl Sink for Answers {
@@ -179,12 +182,22 @@ impl Sink for Answers {
         (self.last, self.message) = (format!("error {}", error.code), error.message.clone());
     }
 
+    fn mark(&mut self) {
+        self.marked = self.rows;
+    }
+
+    fn retract(&mut self) {
+        assert!(self.sent <= self.marked, "a row that was sent is retracted");
+        self.rows = self.marked;
+    }
+
     fn is_full(&self) -> bool {
         self.capacity > 0 && self.rows.is_multiple_of(self.capacity)
     }
 
     async fn flush(&mut self) -> Result<(), Disconnected> {
         self.flushes_left = self.flushes_left.checked_sub(1).ok_or(Disconnected)?;
+        self.sent = self.rows;
         Ok(())
     }
 }
