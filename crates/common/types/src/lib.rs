@@ -22,6 +22,7 @@ mod outcome;
 pub mod planted;
 mod space;
 mod state;
+mod throttle;
 mod timestamp;
 
 pub use access::{Identity, Revocations, Serial};
@@ -35,4 +36,5 @@ pub use membership::{Addresses, Member, Membership};
 pub use outcome::{Outcome, TurnedAway};
 pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};
+pub use throttle::{DiskFull, Throttle};
 pub use timestamp::Timestamp;

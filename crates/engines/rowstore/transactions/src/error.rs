@@ -97,3 +97,9 @@ pub enum Fault {
     #[error("{0}; run a version of Synod that knows it")]
     Incompatible(String),
 }
+
+impl From<synod_types::DiskFull> for Error {
+    fn from(_: synod_types::DiskFull) -> Self {
+        Self::DiskFull
+    }
+}

@@ -15,7 +15,6 @@ mod row_table;
 mod sequencer;
 mod shard;
 mod term;
-mod throttle;
 mod waits;
 
 use std::num::NonZeroU64;

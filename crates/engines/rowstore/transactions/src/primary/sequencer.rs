@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip};
+use synod_types::{Batch, BatchBuilder, Epoch, Position, Throttle, Timestamp, Tip};
 
 use super::ids::IdAllocator;
-use super::throttle::Throttle;
 use crate::chosen::Layer;
 use crate::record::Stretch;
 use crate::{Catalog, Table};

@@ -7,8 +7,6 @@
 
 use std::time::Duration;
 
-use crate::{Error, Result};
-
 /// This is longer than a store takes to flush what it has applied, which is when the disk space is really
 /// used.
 const HORIZON: Duration = Duration::from_secs(30);
@@ -21,7 +19,13 @@ const LEAST_RATE: u64 = 256 << 10;
 /// How much unused time may be saved up for a burst.
 const BURST: Duration = Duration::from_secs(1);
 
-pub(super) struct Throttle {
+/// There is no room for a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a disk is full")]
+pub struct DiskFull;
+
+/// Says how much a primary may sequence.
+pub struct Throttle {
     headroom: u64,
     /// Bytes that may be sequenced before the next refill. A large transaction leaves a debt.
     credit: i64,
@@ -47,17 +51,18 @@ impl Throttle {
     }
 
     /// Fails if there is no room for a transaction of that size.
-    pub fn require_room(&self, bytes: usize) -> Result<()> {
-        if bytes as u64 >= self.headroom { Err(Error::DiskFull) } else { Ok(()) }
+    pub fn require_room(&self, bytes: usize) -> Result<(), DiskFull> {
+        if bytes as u64 >= self.headroom { Err(DiskFull) } else { Ok(()) }
     }
 
     /// Counts a transaction of that size, unless there is no room for it.
-    pub fn admit(&mut self, bytes: usize) -> Result<()> {
+    pub fn admit(&mut self, bytes: usize) -> Result<(), DiskFull> {
         self.require_room(bytes)?;
         self.credit -= bytes as i64;
         Ok(())
     }
 
+    /// Adds the credit for the time since the last call.
     pub fn refill(&mut self, headroom: u64, elapsed: Duration) {
         let rate = (headroom / HORIZON.as_secs()).max(LEAST_RATE);
         let earned = |time: Duration| (rate as f64 * time.as_secs_f64()) as i64;
@@ -113,6 +118,6 @@ mod tests {
     fn a_transaction_that_would_not_fit_is_refused_and_a_smaller_one_is_not() {
         let mut throttle = Throttle::default();
         throttle.refill(MIB, Duration::ZERO);
-        assert_eq!((throttle.admit(2 * MIB as usize), throttle.admit(100)), (Err(Error::DiskFull), Ok(())));
+        assert_eq!((throttle.admit(2 * MIB as usize), throttle.admit(100)), (Err(DiskFull), Ok(())));
     }
 }
