@@ -55,6 +55,12 @@ impl Tip {
         }
     }
 
+    /// Whether both end the same chain. The time and the ID's number are left out: the checksum covers them,
+    /// and an engine may have no room to store them with its rows.
+    pub fn is_same_chain(self, other: Self) -> bool {
+        (self.position, self.id.epoch, self.checksum) == (other.position, other.id.epoch, other.checksum)
+    }
+
     /// The tip after one more transaction.
     pub fn then(self, id: TxnId, time: Timestamp, payload: &[u8]) -> Self {
         let mut name = [0; 24];

@@ -22,6 +22,9 @@ use crate::Snapshot;
 /// To repair or rebuild a database, the runtime [closes](Self::close) it, replaces its folder and
 /// [opens](Self::open) another.
 pub trait Engine: Clone + Send + Sync + 'static {
+    /// What `synod status` calls it.
+    const NAME: &str;
+
     /// The runtime's side of a primary.
     type Term: Term;
     /// The sessions' side of a primary. The runtime only hands it to them, in an
@@ -48,7 +51,8 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// does not continue the rest, by its whole [`Tip`], is [`Fault::Diverged`].
     fn apply(&self, batch: Batch) -> impl Future<Output = Result<(), Fault>>;
 
-    /// The last transaction that readers can see, with the running checksum up to it.
+    /// The last transaction that readers can see, with the running checksum up to it. Its time and ID number
+    /// may be 0 if the engine could not store them: see [`Tip::is_same_chain`].
     fn applied(&self) -> Tip;
 
     /// The position of [`applied`](Self::applied), for an engine that can give that more cheaply.
@@ -79,9 +83,15 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// one already. It is called many times.
     fn failed(&self) -> impl Future<Output = Fault>;
 
-    /// Starts sequencing transactions of `epoch` after [`applied`](Self::applied). The lease is held,
-    /// and all earlier epochs are applied.
-    fn promote(&self, epoch: Epoch) -> (Self::Term, Self::Writer);
+    /// Whether threads of the engine's own, which the runtime cannot probe, still get work done. A primary
+    /// that says no for five lease periods gives up its lease.
+    fn is_responsive(&self) -> bool {
+        true
+    }
+
+    /// Starts sequencing transactions of `epoch` after `tip`, which is where the log ends. The lease is held,
+    /// and everything up to there is applied.
+    fn promote(&self, epoch: Epoch, tip: Tip) -> (Self::Term, Self::Writer);
 
     /// Makes a new folder `dir`, of subfolders and plain files that never change, which [`open`](Self::open)
     /// turns into a database at the returned position or later. Writes go on meanwhile. The files must be

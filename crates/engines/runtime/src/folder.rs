@@ -33,7 +33,7 @@ pub fn engine_folder(config: &Config) -> PathBuf {
 }
 
 /// The folder, which no other process can take while this lives.
-pub(crate) struct Folder {
+pub struct Folder {
     path: PathBuf,
     handle: RealFolder,
     _lock: FolderLock,
@@ -72,19 +72,20 @@ impl Folder {
         self.handle.space().ok().map(|space| DiskSpace::new(space.total, space.free, reserve))
     }
 
+    /// Where the engine keeps its files.
     pub fn engine(&self) -> PathBuf {
         self.path.join(ENGINE)
     }
 
-    pub fn binlog(&self) -> PathBuf {
+    pub(crate) fn binlog(&self) -> PathBuf {
         self.path.join("binlog")
     }
 
-    pub fn incoming(&self) -> PathBuf {
+    pub(crate) fn incoming(&self) -> PathBuf {
         self.path.join("incoming")
     }
 
-    pub fn outgoing(&self) -> PathBuf {
+    pub(crate) fn outgoing(&self) -> PathBuf {
         self.path.join("outgoing")
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_client::{Client, Credentials};
-use synod_types::{MemberId, Outcome, Position, TxnId};
+use synod_types::{Epoch, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -91,6 +91,12 @@ impl<E: Engine> Runtime<E> {
         Some(PrimaryAddress { member, sql: view.primary_addresses()?.sql.clone() })
     }
 
+    /// Who holds the lease, and in which epoch, as the local log node knows it. That member may still be
+    /// catching up. This too is only a hint.
+    pub fn lease_holder(&self) -> Option<(MemberId, Epoch)> {
+        self.state.view.borrow().as_ref().and_then(|view| Some((view.primary?, view.epoch)))
+    }
+
     /// Lets a session in.
     pub fn admit(&self) -> Result<Admission<E>, Recovering> {
         self.state.admission().ok_or(Recovering)
@@ -142,7 +148,9 @@ impl<E: Engine> Runtime<E> {
         self.state.finished().await
     }
 
-    async fn confirm(&self) -> Position {
+    /// The first half of [`wait_latest`](Self::wait_latest), for an engine that does its own waiting: a
+    /// position that covers every commit acknowledged before the call. It waits while there is no majority.
+    pub async fn confirm(&self) -> Position {
         match &self.log {
             Log::Node(client) => confirm(client).await,
             #[cfg(feature = "solo")]

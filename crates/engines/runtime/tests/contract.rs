@@ -52,6 +52,8 @@ fn mishap_of(config: &Config) -> Mishap {
 }
 
 impl Engine for Awkward {
+    const NAME: &str = "guestbook";
+
     type Term = GuestbookTerm;
     type Writer = Writer;
     type Snapshot = Lines;
@@ -89,8 +91,8 @@ impl Engine for Awkward {
         self.book.failed().await
     }
 
-    fn promote(&self, epoch: Epoch) -> (GuestbookTerm, Writer) {
-        self.book.promote(epoch)
+    fn promote(&self, epoch: Epoch, tip: Tip) -> (GuestbookTerm, Writer) {
+        self.book.promote(epoch, tip)
     }
 
     fn checkpoint(&self, dir: &Path) -> io::Result<Position> {

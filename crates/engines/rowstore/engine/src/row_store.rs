@@ -35,6 +35,8 @@ impl Deref for RowStore {
 }
 
 impl Engine for RowStore {
+    const NAME: &str = "rowstore";
+
     type Term = RowTerm;
     type Writer = Primary;
     type Snapshot = RowSnapshot;
@@ -87,7 +89,7 @@ impl Engine for RowStore {
         fault(self.0.failed().await)
     }
 
-    fn promote(&self, epoch: Epoch) -> (RowTerm, Primary) {
+    fn promote(&self, epoch: Epoch, _: Tip) -> (RowTerm, Primary) {
         let term = self.0.promote(epoch);
         let primary = term.primary();
         (RowTerm(term), primary)

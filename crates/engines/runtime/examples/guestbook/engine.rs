@@ -53,6 +53,8 @@ impl Guestbook {
 }
 
 impl Engine for Guestbook {
+    const NAME: &str = "guestbook";
+
     type Term = GuestbookTerm;
     type Writer = Writer;
     type Snapshot = Lines;
@@ -92,9 +94,9 @@ impl Engine for Guestbook {
         std::future::pending().await
     }
 
-    fn promote(&self, epoch: Epoch) -> (GuestbookTerm, Writer) {
+    fn promote(&self, epoch: Epoch, tip: Tip) -> (GuestbookTerm, Writer) {
         let (committed, acknowledged) = watch::channel(self.position());
-        let batches = BatchBuilder::new(epoch, self.applied());
+        let batches = BatchBuilder::new(epoch, tip);
         let sequencer = Sequencer { batches, in_flight: VecDeque::new(), is_deposed: false, is_full: false };
         let writer =
             Writer { sequencer: Arc::new(Mutex::new(sequencer)), queued: Arc::default(), acknowledged };

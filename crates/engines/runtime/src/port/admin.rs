@@ -10,6 +10,8 @@ use crate::{Progress, Role, Throttling};
 /// One store's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
+    /// The name of its engine.
+    pub engine: String,
     /// What it serves.
     pub role: Role,
     /// The last position that reads can see.

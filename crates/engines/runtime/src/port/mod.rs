@@ -102,6 +102,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials) -> StoreStatus
     let (engine, lag, pressure) = (state.engine(), state.lag.lock(), state.pressure.lock());
     let rebuild = state.rebuild.lock();
     StoreStatus {
+        engine: E::NAME.into(),
         role: state.role(),
         applied: engine.position(),
         tip: engine.applied(),

@@ -219,7 +219,7 @@ async fn first_tip(subscription: &mut Subscription) -> Result<Tip, synod_client:
 }
 
 fn expect_same(rows: Tip, log: Tip) -> Result<(), Interruption> {
-    if rows == log {
+    if rows.is_same_chain(log) {
         return Ok(());
     }
     let [rows, log] = [rows, log].map(|tip| format!("{} at {} ({})", tip.id, tip.position, tip.checksum));

@@ -39,7 +39,7 @@ pub(super) async fn serve<E: Engine>(
     lease: Lease,
 ) -> Interruption {
     let (engine, epoch, period) = (supervisor.state.engine(), lease.epoch(), attachment.period());
-    let (term, writer) = engine.promote(epoch);
+    let (term, writer) = engine.promote(epoch, lease.tip());
     supervisor.state.serve(Some(writer));
     supervisor.counters.promotions.inc();
     supervisor.peers(carryover);
@@ -197,6 +197,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             at: Instant::now(),
             hears_log_node: self.supervisor.state.view.borrow().is_some(),
             binlog_has_room: self.supervisor.binlog.has_room(),
+            is_responsive: self.supervisor.state.engine().is_responsive(),
             sent: self.in_flight.back().map_or(self.chosen, |sent| sent.through),
             chosen: self.chosen,
             written: self.supervisor.state.engine().written(),

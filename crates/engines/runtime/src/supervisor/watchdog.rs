@@ -21,6 +21,8 @@ pub(super) struct Observation {
     pub at: Instant,
     pub hears_log_node: bool,
     pub binlog_has_room: bool,
+    /// See [`Engine::is_responsive`](crate::Engine::is_responsive).
+    pub is_responsive: bool,
     pub sent: Position,
     pub chosen: Position,
     /// See [`Engine::written`](crate::Engine::written).
@@ -46,6 +48,7 @@ pub(super) struct Watchdog {
     appends: Streak,
     disk: Streak,
     threads: Streak,
+    engine: Streak,
 }
 
 impl Watchdog {
@@ -60,6 +63,7 @@ impl Watchdog {
             appends: Streak::default(),
             disk: Streak::default(),
             threads: Streak::default(),
+            engine: Streak::default(),
         }
     }
 
@@ -78,6 +82,7 @@ impl Watchdog {
             (self.appends.count(!appends_move, step), "its appends do not get through"),
             (self.disk.count(!disk_moves, step), "its disk is stuck"),
             (self.threads.count(!threads_move, step), "its SQL threads are stuck"),
+            (self.engine.count(!now.is_responsive, step), "its engine does not respond"),
         ];
         // The view is cleared only after two silent periods. Half a period more leaves time to reconnect.
         if self.log_node.count(!now.hears_log_node, step) > self.period / 2 {
@@ -122,7 +127,15 @@ mod tests {
 
     fn at(sent: u64, chosen: u64, written: u64) -> Observation {
         let [sent, chosen, written] = [sent, chosen, written].map(Position);
-        Observation { at: Instant::now(), hears_log_node: true, binlog_has_room: true, sent, chosen, written }
+        Observation {
+            at: Instant::now(),
+            hears_log_node: true,
+            binlog_has_room: true,
+            is_responsive: true,
+            sent,
+            chosen,
+            written,
+        }
     }
 
     #[test]
@@ -141,6 +154,8 @@ mod tests {
             stuck("its disk is stuck")
         );
         assert_eq!(watch(true, |_| at(7, 7, 7)), stuck("its SQL threads are stuck"));
+        let unresponsive = watch(false, |_| Observation { is_responsive: false, ..at(7, 7, 7) });
+        assert_eq!(unresponsive, stuck("its engine does not respond"));
         let silent = watch(false, |_| Observation { hears_log_node: false, ..at(7, 7, 7) });
         assert_eq!(silent, Some((Stall::LogNodeSilent, 0)));
     }
