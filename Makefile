@@ -2,6 +2,7 @@
 
 DIR  ?= run/cluster
 PORT ?= 4400
+ENGINE ?= rowstore
 SIM_SEEDS ?= 100000
 # An end-to-end test runs up to eleven servers against real timers, so each gets four cores.
 TEST_THREADS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
@@ -13,14 +14,14 @@ help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 10
 
 .PHONY: build
-build: ## Build target/release/synod
+build: ## Build target/release/synod, and the library that MariaDB loads
 	@scripts/packages build
-	cargo build --release --package synod
+	cargo build --release --package synod --package synod-mariadb-provider
 
 .PHONY: up
-up: build ## Start a three-member cluster and print how to connect (DIR=run/cluster PORT=4400)
-	@scripts/packages up
-	$(SYNOD) up --dir $(DIR) --port $(PORT)
+up: build ## Start a three-member cluster and print how to connect (DIR=run/cluster PORT=4400 ENGINE=rowstore|mariadb)
+	@scripts/packages up $(filter mariadb,$(ENGINE))
+	$(SYNOD) up --dir $(DIR) --port $(PORT) --engine $(ENGINE)
 
 .PHONY: down
 down: ## Stop that cluster and keep its data

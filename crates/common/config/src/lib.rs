@@ -9,6 +9,7 @@
 
 mod admin;
 mod descriptors;
+mod engine;
 mod file;
 mod member;
 mod ports;
@@ -18,6 +19,7 @@ pub mod units;
 
 pub use admin::{AdminConfig, Login};
 pub use descriptors::Descriptors;
+pub use engine::{EngineKind, MariaDbConfig};
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
 pub use member::{Config, LogConfig, Peer, StoreConfig, check_lease};
 pub use ports::Ports;

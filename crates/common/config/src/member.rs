@@ -10,7 +10,7 @@ use synod_types::{Addresses, ClusterId, MemberId, Membership, Position, Tip};
 
 use crate::security::check_exposure;
 use crate::units::{self, GIB, KIB, MIB, format_size};
-use crate::{ConfigFile, PasswordHash, Ports, TlsFiles, User, VERSION};
+use crate::{ConfigFile, EngineKind, MariaDbConfig, PasswordHash, Ports, TlsFiles, User, VERSION};
 
 /// A member's configuration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Config {
     pub cluster: ClusterId,
     /// This member's number.
     pub member: MemberId,
+    /// The database engine, the same on every member.
+    #[serde(default)]
+    pub engine: EngineKind,
     /// The lease period: the longest that a failover may keep writes waiting.
     #[serde(default = "default::lease", with = "units::duration")]
     pub lease: Duration,
@@ -34,6 +37,9 @@ pub struct Config {
     pub log: LogConfig,
     /// The store.
     pub store: StoreConfig,
+    /// What only MariaDB needs.
+    #[serde(default, skip_serializing_if = "MariaDbConfig::is_default")]
+    pub mariadb: MariaDbConfig,
     /// The member's certificate. Without it nothing is encrypted, and everything must listen on loopback.
     pub tls: Option<TlsFiles>,
     /// Who may log in over SQL. With none, anyone may, and SQL must listen on loopback.
@@ -191,6 +197,7 @@ impl Config {
             version: VERSION,
             cluster,
             member,
+            engine: EngineKind::default(),
             lease: default::lease(),
             database: None,
             founded_at: None,
@@ -224,6 +231,7 @@ impl Config {
                 flush_interval: default::flush_interval(),
                 scrub_interval: default::day(),
             },
+            mariadb: MariaDbConfig::default(),
             tls: None,
             users: Vec::new(),
             peers: founders.clone(),
@@ -291,6 +299,7 @@ impl ConfigFile for Config {
         self.store.dir = folder.join(self.store.dir);
         self.log.pid_file = self.log.pid_file.map(|file| folder.join(file));
         self.store.pid_file = self.store.pid_file.map(|file| folder.join(file));
+        self.mariadb = self.mariadb.rooted_at(folder);
         self.tls = self.tls.map(|files| files.rooted_at(folder));
         self
     }

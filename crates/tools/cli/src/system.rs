@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::fs::Mode;
-use rustix::process::{Resource, getrlimit, setrlimit, umask};
+use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit, umask};
 use synod_telemetry::logging;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -84,6 +84,12 @@ pub fn termination() -> io::Result<impl Future<Output = ()> + Send + use<>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Has the child that `command` starts killed when the calling thread ends.
+pub fn die_with_parent(command: &mut Command) {
+    // SAFETY: it is one system call, which may be made between fork and exec.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
 }
 
 /// Replaces this process with a new run of the same command. It returns only if that fails.

@@ -69,5 +69,8 @@ async fn greeted_by_primary(address: &str) -> Option<(TcpStream, Vec<u8>)> {
         }
     };
     let Stream::Plain(socket) = stream else { return None };
-    Greeting::decode(&greeting).ok()?.version.ends_with(Greeting::PRIMARY).then(|| (socket, greeting.into()))
+    let version = Greeting::decode(&greeting).ok()?.version;
+    // MariaDB's greeting cannot show its role. It keeps a session waiting instead, until it has taken over.
+    let is_mariadb = version.contains("MariaDB");
+    (is_mariadb || version.ends_with(Greeting::PRIMARY)).then(|| (socket, greeting.into()))
 }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use synod_config::{Ports, Setting, check_lease, units};
+use synod_config::{EngineKind, Ports, Setting, check_lease, units};
 
 use crate::layout::Plan;
 
 #[derive(clap::Args)]
 pub struct ClusterOptions {
+    /// What serves SQL: rowstore, which is Synod's own stand-in, or mariadb [default: rowstore]
+    #[arg(long)]
+    pub engine: Option<EngineKind>,
     /// The longest that a failover may keep writes waiting [default: 1s]
     #[arg(long, value_name = "PERIOD", value_parser = parse_lease)]
     lease: Option<Duration>,
@@ -36,6 +39,7 @@ impl ClusterOptions {
     /// `plan`, with what the options say in place of its defaults.
     pub fn apply_to(&self, plan: Plan) -> Plan {
         Plan {
+            engine: self.engine.unwrap_or(plan.engine),
             user: self.user.clone().unwrap_or(plan.user),
             password: self.password.clone(),
             database: self.database.clone().unwrap_or(plan.database),

@@ -101,7 +101,9 @@ async fn let_replicas_settle(folder: &Folder, started: &[Process]) -> Result<()>
 async fn ensure_database(address: &str, login: &Login) -> Result<()> {
     let attempt = async || {
         let mut connection = Connection::open(&Options::new(address, &login.user, &login.password)).await?;
-        let databases = connection.query("SET synod_read = 'latest'; SHOW DATABASES").await?.text();
+        // Only a primary hands out IDs, and its reads wait for a majority.
+        connection.query("SELECT synod_txn_id()").await?;
+        let databases = connection.query("SHOW DATABASES").await?.text();
         if !databases.iter().flatten().any(|name| *name == login.database) {
             connection.query(format!("CREATE DATABASE IF NOT EXISTS `{}`", login.database)).await?;
         }
@@ -179,6 +181,7 @@ fn note_ignored(args: &Args, folder: &Folder) -> Result<()> {
         ("--user", options.user.is_some() && options.user.as_ref() != user.map(|user| &user.name)),
         ("--password", hash.is_some() && hash != user.map(|user| user.password_hash)),
         ("--database", options.database.is_some() && options.database != config.database),
+        ("--engine", options.engine.is_some_and(|engine| engine != config.engine)),
         ("--no-tls", args.no_tls && config.tls.is_some()),
     ];
     for (option, _) in differences.iter().filter(|(_, differs)| *differs) {

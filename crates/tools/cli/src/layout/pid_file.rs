@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk};
 
 /// How long a predecessor gets to finish dying. After that, whatever it still holds is reported.
@@ -21,7 +22,7 @@ const EXITING: u64 = 4;
 
 /// This process's claim on a pid file.
 pub struct PidFile {
-    _locked: File,
+    locked: File,
 }
 
 impl PidFile {
@@ -44,7 +45,12 @@ impl PidFile {
         // reason to stop here: the server that meets it next explains it better.
         let line = format!("{}\n", std::process::id());
         file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64)).ok();
-        Ok(Self { _locked: file })
+        Ok(Self { locked: file })
+    }
+
+    /// Leaves the claim to the program that this process is about to become.
+    pub fn keep_across_exec(&self) -> io::Result<()> {
+        Ok(fcntl_setfd(&self.locked, FdFlags::empty())?)
     }
 }
 

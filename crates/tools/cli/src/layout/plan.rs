@@ -9,8 +9,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use synod_config::{
-    Access, AdminConfig, Config, ConfigFile, Login, Peer, Ports, RouterConfig, Setting, TlsFiles, User,
-    VERSION,
+    Access, AdminConfig, Config, ConfigFile, EngineKind, Login, Peer, Ports, RouterConfig, Setting, TlsFiles,
+    User, VERSION,
 };
 use synod_net::{Authority, CertificateOptions, Identity};
 use synod_types::{ClusterId, MemberId, Serial};
@@ -89,6 +89,8 @@ pub struct Plan {
     pub ports: Ports,
     /// Whether to make certificates and use them.
     pub tls: bool,
+    /// The database engine.
+    pub engine: EngineKind,
     /// The SQL user.
     pub user: String,
     /// That user's password; a random one if none.
@@ -107,6 +109,7 @@ impl Plan {
             aliases: Vec::new(),
             ports,
             tls: true,
+            engine: EngineKind::default(),
             user: "synod".into(),
             password: None,
             database: "synod".into(),
@@ -119,6 +122,7 @@ impl Plan {
         let ids = (1..=MemberId::MAX).map(MemberId::new);
         let founders: Vec<Peer> = ids.zip(&self.hosts).map(|(id, host)| host.peer(id, self.ports)).collect();
         let mut config = Config::local(ClusterId(rand::random()), MemberId::new(1), 0, self.ports);
+        config.engine = self.engine;
         config.database = Some(self.database.clone());
         config.users.extend(self.password.iter().map(|password| User::new(&self.user, password)));
         config.users.push(User { access: Access::Admin, ..User::new(&login.user, &login.password) });

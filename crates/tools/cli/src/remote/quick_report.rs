@@ -70,6 +70,7 @@ impl Remote {
             })
         };
         Some(ClusterReport {
+            engine: None,
             epoch: leader.view.epoch,
             primary: Some(primary),
             lease_ms: Some(leader.view.lease.as_millis() as u64),

@@ -24,6 +24,8 @@ pub struct ClusterReport {
     pub epoch: Epoch,
     /// The member that takes writes.
     pub primary: Option<MemberId>,
+    /// The database engine; unknown if no store was asked, or none answers.
+    pub engine: Option<String>,
     /// The lease period; unknown if no log node answers.
     pub lease_ms: Option<u64>,
     /// All of it in one word.
@@ -161,6 +163,7 @@ impl ClusterReport {
         };
         Self {
             epoch: poll.epoch(),
+            engine: poll.members().find_map(|(_, seen)| Some(seen.store.as_ref().ok()?.engine.clone())),
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
             advice: [
                 disks::advice(&members),

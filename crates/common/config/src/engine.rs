@@ -1,0 +1,57 @@
+//! The choice of a database engine, and the `[mariadb]` section.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// What holds the rows and serves SQL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EngineKind {
+    /// Synod's own stand-in.
+    #[default]
+    RowStore,
+    /// An unpatched MariaDB server, which loads Synod as its wsrep provider.
+    MariaDb,
+}
+
+impl fmt::Display for EngineKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::RowStore => "rowstore",
+            Self::MariaDb => "mariadb",
+        })
+    }
+}
+
+impl FromStr for EngineKind {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let mut all = [Self::RowStore, Self::MariaDb].into_iter();
+        all.find(|engine| engine.to_string() == name).ok_or("choose rowstore or mariadb")
+    }
+}
+
+/// The `[mariadb]` section.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MariaDbConfig {
+    /// The `mariadbd` to run, in place of the one that is installed.
+    pub server: Option<PathBuf>,
+    /// An option file of the operator's own, which is read after Synod's.
+    pub options_file: Option<PathBuf>,
+}
+
+impl MariaDbConfig {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(crate) fn rooted_at(self, folder: &Path) -> Self {
+        let [server, options_file] = [self.server, self.options_file].map(|path| Some(folder.join(path?)));
+        Self { server, options_file }
+    }
+}

@@ -1,0 +1,126 @@
+//! Committing what is chosen: the appliers, and each thread's turn in the commit order.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use synod_mariadb_record::Record;
+use synod_mariadb_server::Stamp;
+use synod_runtime::Fault;
+use synod_types::{Position, Tip};
+use wsrep::{Applier, Flags, Gtid, Thread};
+
+use crate::member::Member;
+use crate::park::block_on;
+use crate::queue::{Entry, Job};
+use crate::schema;
+
+/// What the thread is about to commit. The server's calls name only the last position.
+enum Turn {
+    /// A session's own transaction.
+    Session(Tip),
+    /// Write sets that follow `previous`.
+    WriteSets { previous: Position, tip: Tip },
+    /// Something that the caller has waited for, and will show to readers, itself. It ends with this error.
+    Alone(Vec<u8>),
+}
+
+thread_local! {
+    static TURN: RefCell<Option<Turn>> = const { RefCell::new(None) };
+}
+
+pub fn gtid(tip: Tip) -> Gtid {
+    Gtid { uuid: Stamp::of(tip).uuid, seqno: tip.position.0 }
+}
+
+/// The current session is about to commit `tip`.
+pub fn expect_turn(tip: Tip) {
+    TURN.set(Some(Turn::Session(tip)));
+}
+
+/// When a chosen transaction fails, the server rolls it back, and enters the order to store its position all the
+/// same. That would hide the gap for ever, so such a thread never gets in.
+pub fn enter(member: &Member, thread: &Thread, position: Position) {
+    TURN.with_borrow(|turn| match turn.as_ref().expect("only what is chosen enters the commit order") {
+        Turn::Session(_) if !thread.is_committing() => {
+            member.restart(&format!("the server rolled back position {position}, which is chosen"))
+        }
+        Turn::Session(_) => {
+            member.order.wait_for_turn(position.previous());
+            member.order.claim(position);
+        }
+        Turn::WriteSets { previous, .. } => {
+            member.order.wait_for_turn(*previous);
+            if !thread.is_committing() {
+                member.fail(cannot_apply(*previous, position));
+            }
+        }
+        Turn::Alone(_) => {}
+    });
+}
+
+pub fn leave(member: &Member, position: Position, error: &[u8]) {
+    let (previous, tip) = match TURN.take().expect("it has entered the commit order") {
+        Turn::Session(tip) => (tip.position.previous(), tip),
+        Turn::WriteSets { previous, tip } => (previous, tip),
+        Turn::Alone(_) => return TURN.set(Some(Turn::Alone(error.into()))),
+    };
+    assert_eq!(tip.position, position, "a thread commits what it was given");
+    member.order.advance(previous, tip);
+}
+
+/// Applies jobs until the queue is closed.
+pub fn run(member: &Member, applier: &Applier) {
+    let is_in_force =
+        |epoch| member.runtime().and_then(|it| it.lease_holder()).is_some_and(|(_, it)| it == epoch);
+    while let Some(Job { entries, expected_error }) = member.queue.take(&member.order, is_in_force) {
+        let tip = entries[0].tip;
+        match entries[0].record() {
+            Record::WriteSet { flags, .. } => apply_write_sets(member, applier, &entries, Flags(flags)),
+            Record::SchemaChange { events, .. } => {
+                schema::apply_change(member, applier, tip, events, expected_error)
+            }
+            Record::SchemaResult { change, error, .. } => {
+                schema::apply_result(member, applier, tip, change, error)
+            }
+        }
+    }
+}
+
+fn apply_write_sets(member: &Member, applier: &Applier, entries: &[Entry], flags: Flags) {
+    let (previous, tip) = (entries[0].tip.position.previous(), entries[entries.len() - 1].tip);
+    let (mut merged, mut needed) = (Cow::Borrowed(&[][..]), Position(0));
+    for entry in entries {
+        let Record::WriteSet { depends_on, events, .. } = entry.record() else {
+            unreachable!("only these merge")
+        };
+        // A transaction names only the last one that it conflicts with. If that is in this job, it may also
+        // conflict with any before the job.
+        needed = needed.max(depends_on.min(previous));
+        match merged.is_empty() {
+            true => merged = Cow::Borrowed(events),
+            false => merged.to_mut().extend_from_slice(events),
+        }
+    }
+    block_on(member.order.reached(needed));
+    TURN.set(Some(Turn::WriteSets { previous, tip }));
+    if !applier.apply(gtid(tip), flags, &merged) || TURN.take().is_some() {
+        member.fail(cannot_apply(previous, tip.position));
+    }
+    member.counters.merged.observe(entries.len() as u64);
+}
+
+/// Applies something while nothing else commits, and leaves it to the caller to advance the order. The error is the
+/// server's description of what went wrong.
+pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result<(), Vec<u8>> {
+    TURN.set(Some(Turn::Alone(Vec::new())));
+    let has_worked = applier.apply(gtid(tip), flags, events);
+    let Some(Turn::Alone(error)) = TURN.take() else { unreachable!("nothing else has run on this thread") };
+    if has_worked && error.is_empty() { Ok(()) } else { Err(error) }
+}
+
+fn cannot_apply(previous: Position, last: Position) -> Fault {
+    Fault::Diverged(format!(
+        "the server could not apply positions {} to {last}, as it says above",
+        previous.next()
+    ))
+}

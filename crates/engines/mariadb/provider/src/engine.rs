@@ -1,0 +1,122 @@
+//! What the runtime calls.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use synod_config::Config;
+use synod_runtime::{Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_types::{Batch, Epoch, Position, Tip};
+
+use crate::member::Member;
+use crate::sequencer::{MariaDbTerm, Sequencer};
+
+/// The server around this library, as an engine.
+#[derive(Clone)]
+pub struct MariaDb(&'static Member);
+
+impl Engine for MariaDb {
+    const NAME: &str = "mariadb";
+
+    type Term = MariaDbTerm;
+    type Writer = Arc<Sequencer>;
+    type Snapshot = NoSnapshot;
+    type Binlog = NoBinlog;
+
+    /// The server has its data directory open already, and cannot change to another. So when the runtime has
+    /// replaced the folder and opens it again, the process starts over.
+    fn open(_: &Path, _: &Config) -> Result<Self, Fault> {
+        static IS_OPEN: AtomicBool = AtomicBool::new(false);
+        if IS_OPEN.swap(true, SeqCst) {
+            Member::get().restart("its rows have been replaced");
+        }
+        Ok(Self(Member::get()))
+    }
+
+    /// What follows is the server's own shutdown, which flushes, or else a restart on other rows.
+    fn close(&self) -> Result<(), Fault> {
+        self.0.queue.close();
+        let _ = self.0.closed.set(());
+        Ok(())
+    }
+
+    async fn apply(&self, batch: Batch) -> Result<(), Fault> {
+        self.0.queue.wait_for_room().await;
+        if let Some(change) = self.0.queue.add(&batch)? {
+            self.0.schema.set_unacknowledged(change);
+        }
+        Ok(())
+    }
+
+    fn applied(&self) -> Tip {
+        self.0.order.tip()
+    }
+
+    fn position(&self) -> Position {
+        self.0.order.position()
+    }
+
+    async fn wait_applied(&self, position: Position) -> Result<(), Closed> {
+        tokio::select! {
+            biased;
+            () = self.0.order.reached(position) => Ok(()),
+            _ = self.0.closed.wait() => Err(Closed),
+        }
+    }
+
+    /// A schema change may take hours, and is no reason to give up the lease while the server is responsive.
+    fn written(&self) -> Position {
+        self.0.schema.running().unwrap_or(self.position())
+    }
+
+    fn flushed(&self) -> Position {
+        self.0.keeper.flushed().min(self.position())
+    }
+
+    async fn failed(&self) -> Fault {
+        self.0.fault.wait().await.clone()
+    }
+
+    fn is_responsive(&self) -> bool {
+        self.0.keeper.is_responsive()
+    }
+
+    fn promote(&self, epoch: Epoch, tip: Tip) -> (MariaDbTerm, Arc<Sequencer>) {
+        let sequencer = Sequencer::new(self.0, epoch, tip);
+        if let Some(errors) = self.0.schema.errors_at(tip.position) {
+            // The log ends with a schema change, whose own primary did not get to say how it ended.
+            sequencer.finish_schema_change(tip.position, errors.last().copied().unwrap_or(0), false);
+        }
+        (MariaDbTerm(sequencer.clone()), sequencer)
+    }
+
+    fn checkpoint(&self, _: &Path) -> io::Result<Position> {
+        Err(io::Error::other("a MariaDB member cannot make checkpoints yet"))
+    }
+
+    fn snapshot_at(
+        &self,
+        _: Position,
+    ) -> impl Future<Output = io::Result<Option<NoSnapshot>>> + Send + use<> {
+        std::future::ready(Err(io::Error::other("a MariaDB member cannot compare its rows yet")))
+    }
+}
+
+#[derive(Clone)]
+pub enum NoSnapshot {}
+
+impl Snapshot for NoSnapshot {
+    fn tables(&self) -> TableList {
+        match *self {}
+    }
+
+    fn digest(&self, _: &RowRange) -> io::Result<RangeDigest> {
+        match *self {}
+    }
+
+    fn first_row(&self, _: &RowRange) -> io::Result<Option<Sample>> {
+        match *self {}
+    }
+}

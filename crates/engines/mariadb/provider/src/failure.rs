@@ -1,0 +1,80 @@
+//! The errors that clients get from Synod, with the meanings that `docs/lost-answers.md` gives them.
+
+use synod_types::{MAX_TXN_BYTES, TxnId};
+
+pub const DISK_FULL: u32 = 1021;
+pub const UNAVAILABLE: u32 = 1040;
+pub const TOO_LARGE: u32 = 1041;
+pub const UNKNOWN_OUTCOME: u32 = 1180;
+pub const TIMED_OUT: u32 = 1205;
+pub const BAD_ARGUMENT: u32 = 1210;
+pub const ABORTED: u32 = 1213;
+pub const NOT_SUPPORTED: u32 = 1235;
+pub const NOT_PRIMARY: u32 = 1290;
+pub const INTERRUPTED: u32 = 1317;
+
+/// What the server says of a table before the provider has let it become ready.
+pub const NOT_READY: u32 = 1047;
+const WRITE_CONFLICT: u32 = 1020;
+const STATEMENT_TIMEOUT: u32 = 1969;
+
+/// Whether the error tells a client that nothing in its request was committed.
+pub fn means_not_committed(code: u32) -> bool {
+    [UNAVAILABLE, TOO_LARGE, TIMED_OUT, ABORTED, NOT_PRIMARY, INTERRUPTED, WRITE_CONFLICT, STATEMENT_TIMEOUT]
+        .contains(&code)
+}
+
+/// Whether it is one of the errors that the server puts in place of the provider's own, after a refusal.
+pub fn stands_for_refusal(code: u32) -> bool {
+    [ABORTED, UNKNOWN_OUTCOME, TIMED_OUT].contains(&code)
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub code: u32,
+    pub message: String,
+}
+
+impl Failure {
+    pub fn new(code: u32, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    pub fn recovering() -> Self {
+        Self::new(UNAVAILABLE, synod_runtime::Recovering.to_string())
+    }
+
+    pub fn interrupted() -> Self {
+        Self::new(INTERRUPTED, "the statement was interrupted")
+    }
+
+    pub fn aborted() -> Self {
+        Self::new(ABORTED, "the transaction was rolled back, for a schema change or by KILL; try it again")
+    }
+
+    pub fn fenced() -> Self {
+        Self::new(
+            ABORTED,
+            "the transaction was aborted by a lookup of its ID, and this session is being closed",
+        )
+    }
+
+    pub fn too_large() -> Self {
+        Self::new(
+            TOO_LARGE,
+            format!("a transaction's row changes may take at most {} MiB", MAX_TXN_BYTES >> 20),
+        )
+    }
+
+    pub fn unknown_outcome(id: TxnId) -> Self {
+        let advice = format!("look it up with synod_txn_status('{id}')");
+        Self::new(UNKNOWN_OUTCOME, format!("the outcome of transaction {id} is unknown; {advice}"))
+    }
+
+    /// The same failure, in a request that has committed `id` before it.
+    pub fn after_commit(self, id: TxnId) -> Self {
+        let Self { code, message } = self;
+        let story = format!("transaction {id} was committed, and then the request failed with error {code}");
+        Self::new(UNKNOWN_OUTCOME, format!("{story}: {message}"))
+    }
+}

@@ -1,0 +1,92 @@
+//! Synod's SQL functions.
+
+use std::time::{Duration, Instant};
+
+use synod_config::Access;
+use synod_runtime::Role;
+use synod_types::{Position, TxnId};
+use wsrep::{Refusal, Thread, Value, export_function};
+
+use crate::failure::{self, Failure};
+use crate::member::{Member, WAIT};
+use crate::park::block_on_unless;
+use crate::session::{self, refuse};
+
+export_function!("synod_last_commit", [], Integer, last_commit);
+export_function!("synod_position", [], Integer, position);
+export_function!("synod_role", [], Text, role);
+export_function!("synod_txn_id", [], Text, txn_id);
+export_function!("synod_txn_status", [Text], Text, txn_status);
+export_function!("synod_wait", [Integer, Integer], Integer, wait);
+
+fn answer<T>(
+    thread: &Thread,
+    work: impl FnOnce(&'static Member) -> Result<T, Failure>,
+) -> Result<T, Refusal> {
+    work(Member::get()).map_err(|failure| refuse(thread, failure))
+}
+
+fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    Ok(session::with(thread, |local| local.last_commit.0))
+}
+
+/// A member that is still recovering has no position to give: it might be below one that it gave before a crash.
+fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    answer(thread, |member| {
+        session::with(thread, |local| local.session.admission(member))?;
+        Ok(member.order.position().0)
+    })
+}
+
+fn role(_: &Thread, _: &[Value]) -> Result<String, Refusal> {
+    Ok(Member::get().runtime().map_or(Role::Recovering, |runtime| runtime.role()).to_string())
+}
+
+fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
+    answer(thread, |member| {
+        let sequencer = member.sequencer_for(thread)?;
+        session::with(thread, |local| {
+            let session = local.session.clone();
+            Ok(local.reservation.get_or_insert_with(|| sequencer.reserve(session)).id.to_string())
+        })
+    })
+}
+
+fn txn_status(thread: &Thread, arguments: &[Value]) -> Result<String, Refusal> {
+    answer(thread, |member| {
+        let id = match arguments {
+            [Value::Text(text)] => String::from_utf8_lossy(text).parse::<TxnId>().ok(),
+            _ => None,
+        };
+        let id =
+            id.ok_or(Failure::new(failure::BAD_ARGUMENT, "synod_txn_status takes an ID such as '21-4711'"))?;
+        let is_admin = |name: &str| match &member.config.users[..] {
+            [] => true,
+            users => users.iter().any(|user| user.name == name && user.access == Access::Admin),
+        };
+        let user = Some(thread.user()).filter(|name| thread.is_remote() && !is_admin(name));
+        let runtime = member.runtime().ok_or_else(Failure::recovering)?;
+        let lookup = member.tasks.spawn(async move { runtime.outcome(id, user.as_deref(), WAIT).await });
+        let outcome = block_on_unless(lookup, || thread.is_interrupted().then(Failure::interrupted))?;
+        Ok(outcome.expect("a lookup does not panic").to_string())
+    })
+}
+
+/// Returns the position that the member has reached.
+fn wait(thread: &Thread, arguments: &[Value]) -> Result<u64, Refusal> {
+    answer(thread, |member| {
+        let &[Value::Integer(position @ 0..), Value::Integer(limit @ 0..)] = arguments else {
+            return Err(Failure::new(failure::BAD_ARGUMENT, "synod_wait takes a position and milliseconds"));
+        };
+        let admission = session::with(thread, |local| local.session.admission(member))?;
+        let (began, limit) = (Instant::now(), Duration::from_millis(limit as u64));
+        let late =
+            || Failure::new(failure::TIMED_OUT, format!("this member has not reached position {position}"));
+        block_on_unless(member.order.reached(Position(position as u64)), || {
+            (admission.is_over().then(|| member.role_changed(&admission)))
+                .or_else(|| thread.is_interrupted().then(Failure::interrupted))
+                .or_else(|| (began.elapsed() >= limit).then(late))
+        })?;
+        Ok(member.order.position().0)
+    })
+}

@@ -1,0 +1,181 @@
+//! What the server calls.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+use synod_mariadb_record::Draft;
+use synod_mariadb_server::Stamp;
+use synod_types::{Position, Tip};
+use wsrep::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread};
+
+use crate::conflicts::Keys;
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::order::Hold;
+use crate::park::block_on;
+use crate::sequencer::Offer;
+use crate::session::{self, refuse};
+use crate::victims::Fate;
+use crate::{apply, reads, schema};
+
+pub struct Hooks {
+    member: &'static Member,
+    has_connected: AtomicBool,
+    has_joined: AtomicBool,
+    pauses: Mutex<Vec<Hold<'static>>>,
+}
+
+#[derive(Default)]
+pub struct WriteSet {
+    keys: Keys,
+    draft: Draft,
+}
+
+impl Hooks {
+    fn commit(
+        &self,
+        thread: &Thread,
+        transaction: u64,
+        rows: &mut WriteSet,
+        flags: Flags,
+    ) -> Result<Tip, Failure> {
+        if !flags.is_whole() {
+            return Err(Failure::new(
+                failure::NOT_SUPPORTED,
+                "XA and streamed transactions cannot be replicated",
+            ));
+        }
+        if thread.is_creating_table() {
+            // The server offers this as rows, so its table would be made without a schema change's safeguards.
+            let advice =
+                "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
+            return Err(Failure::new(failure::NOT_SUPPORTED, advice));
+        }
+        if flags.must_be_serial() {
+            rows.keys.set_serial();
+        }
+        let offer = Offer::Rows { transaction, keys: &rows.keys, flags };
+        self.member.sequencer_for(thread)?.commit(thread, &mut rows.draft, offer)
+    }
+}
+
+impl Provider for Hooks {
+    type WriteSet = WriteSet;
+
+    fn load(server: Server, recovered: Option<Gtid>) -> Result<Self, String> {
+        let Gtid { uuid, seqno } = recovered.unwrap_or_default();
+        let member = Member::load(server, Stamp { uuid, position: Position(seqno) }.tip())?;
+        Ok(Self { member, has_connected: false.into(), has_joined: false.into(), pauses: Mutex::default() })
+    }
+
+    fn connect(&self) {
+        if self.has_connected.swap(true, SeqCst) {
+            self.member.restart("somebody has set `wsrep_cluster_address`");
+        }
+        self.member.tasks.spawn(self.member.run());
+    }
+
+    fn disconnect(&self) {
+        self.member.stop();
+    }
+
+    fn run_applier(&self, applier: &Applier) {
+        let is_first = !self.has_joined.swap(true, SeqCst);
+        if is_first {
+            applier.join(self.last_committed());
+            let _ = self.member.joined.set(());
+        }
+        apply::run(self.member, applier);
+        if is_first {
+            self.member.wait_until_quiet();
+            applier.leave(self.last_committed());
+        }
+    }
+
+    fn last_committed(&self) -> u64 {
+        self.member.order.position().0
+    }
+
+    fn append_key<'a>(rows: &mut WriteSet, parts: impl Iterator<Item = &'a [u8]>, is_write: bool) {
+        rows.keys.add(parts, is_write);
+    }
+
+    fn append_data(rows: &mut WriteSet, events: &[u8]) {
+        rows.draft.append(events);
+    }
+
+    fn certify(
+        &self,
+        thread: &Thread,
+        transaction: u64,
+        rows: &mut WriteSet,
+        flags: Flags,
+    ) -> Result<Gtid, Refusal> {
+        let tip = self.commit(thread, transaction, rows, flags).map_err(|failure| refuse(thread, failure))?;
+        session::with(thread, |local| local.note_commit(tip));
+        apply::expect_turn(tip);
+        Ok(apply::gtid(tip))
+    }
+
+    fn enter_commit_order(&self, thread: &Thread, seqno: u64) {
+        apply::enter(self.member, thread, Position(seqno));
+    }
+
+    fn leave_commit_order(&self, seqno: u64, error: &[u8]) {
+        apply::leave(self.member, Position(seqno), error);
+    }
+
+    fn release(&self, thread: &Thread, transaction: u64, has_written: bool) {
+        if has_written {
+            session::with(thread, |local| local.reservation = None);
+        }
+        if self.member.victims.forget(transaction) == Some(Fate::Aborted) {
+            self.member.counters.aborted.inc();
+            // Without an error, the server would go on with the rest of a multi-statement request, and commit each
+            // of its statements alone.
+            refuse(thread, Failure::aborted());
+        }
+    }
+
+    fn may_abort(&self, transaction: u64) -> bool {
+        self.member.victims.decide(transaction, Fate::Aborted)
+    }
+
+    fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
+        let sequencer = self.member.sequencer_for(thread);
+        let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));
+        begun.map(apply::gtid).map_err(|failure| refuse(thread, failure))
+    }
+
+    fn end_schema_change(&self, thread: &Thread) {
+        if let Err(failure) = schema::end(self.member, thread) {
+            refuse(thread, failure);
+        }
+    }
+
+    fn wait_for_latest(&self, thread: &Thread) -> Result<Option<u64>, Refusal> {
+        if thread.is_selecting() && thread.with_query(reads::reads_no_rows) {
+            return Ok(None);
+        }
+        let position =
+            reads::wait_for_latest(self.member, thread).map_err(|failure| refuse(thread, failure))?;
+        Ok(Some(position.0))
+    }
+
+    fn pause(&self) -> u64 {
+        let hold = self.member.order.hold(None).expect("a hold without a position is never refused");
+        let position = hold.position;
+        self.pauses.lock().push(hold);
+        block_on(self.member.order.reached(position));
+        position.0
+    }
+
+    fn resume(&self) {
+        self.pauses.lock().pop();
+    }
+
+    fn observe(&self, thread: &Thread, event: Event) {
+        session::observe(self.member, thread, event);
+    }
+}

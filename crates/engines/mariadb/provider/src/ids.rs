@@ -1,0 +1,55 @@
+//! Hands out the numbers in transaction IDs. Each is sequenced at most once, and never after it was *fenced*, that
+//! is, after somebody who asked for its outcome was promised that it will not commit.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use crate::session::Session;
+
+/// The most numbers that are remembered as fenced before they were handed out. Only made-up IDs get here. Beyond
+/// this many, those who ask about them get no promise.
+const MAX_BARRED: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Ids {
+    last: u64,
+    reserved: HashMap<u64, Arc<Session>>,
+    barred: BTreeSet<u64>,
+}
+
+impl Ids {
+    pub fn fresh(&mut self) -> u64 {
+        self.last += 1;
+        while self.barred.remove(&self.last) {
+            self.last += 1;
+        }
+        self.last
+    }
+
+    pub fn reserve(&mut self, session: Arc<Session>) -> u64 {
+        let number = self.fresh();
+        self.reserved.insert(number, session);
+        number
+    }
+
+    /// Ends a reservation, to use its number or to give it up.
+    pub fn redeem(&mut self, number: u64) -> u64 {
+        self.reserved.remove(&number);
+        number
+    }
+
+    /// Returns whether `number` is now sure not to be sequenced in future. A session whose number is fenced commits
+    /// nothing more: its delayed statements could otherwise get in under another ID.
+    pub fn fence(&mut self, number: u64, user: Option<&str>) -> bool {
+        if let Some(session) = self.reserved.get(&number) {
+            if user.is_some_and(|user| user != session.user) {
+                return false;
+            }
+            session.fence();
+        }
+        if number > self.last && self.barred.len() < MAX_BARRED {
+            self.barred.insert(number);
+        }
+        number <= self.last || self.barred.contains(&number)
+    }
+}

@@ -1,0 +1,36 @@
+//! `libsynod_wsrep.so`: the library with which an unpatched MariaDB server commits through a Synod log.
+//!
+//! The server asks its wsrep provider *before* it commits. So nothing that is not chosen ever reaches the rows,
+//! and there is never anything to undo. The engine runtime runs inside the server, on threads of its own.
+//!
+//! ```text
+//! primary:  session -> sequencer -> runtime -> log -> chosen -+
+//!                                                             +-> commit order -> InnoDB
+//! replica:  log -> runtime -> queue -> appliers --------------+
+//! ```
+//!
+//! Read `hooks`, which is what the server calls, and `engine`, which is what the runtime calls. They meet in the
+//! `member`. A session's thread does its own commit: it takes the `sequencer`'s lock once, sleeps until its
+//! transaction is chosen and its turn in the `order` is near, and is woken once.
+
+#![forbid(unsafe_code)]
+
+mod apply;
+mod conflicts;
+mod engine;
+mod failure;
+mod functions;
+mod hooks;
+mod ids;
+mod keeper;
+mod member;
+mod order;
+mod park;
+mod queue;
+mod reads;
+mod schema;
+mod sequencer;
+mod session;
+mod victims;
+
+wsrep::export_provider!(hooks::Hooks);

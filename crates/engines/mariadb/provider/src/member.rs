@@ -1,0 +1,273 @@
+//! The one member that a server is: its parts, its start and its end.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use synod_config::{Config, ConfigFile};
+use synod_mariadb_server::{BINARY_VARIABLE, CONFIG_VARIABLE, Marker};
+use synod_runtime::{Admission, Fault, Role, Runtime};
+use synod_telemetry::{Counter, Histogram, Metrics, logging};
+use synod_types::Tip;
+use tokio::sync::SetOnce;
+use wsrep::{Server, Thread};
+
+use crate::engine::MariaDb;
+use crate::failure::{self, Failure};
+use crate::keeper::Keeper;
+use crate::order::Order;
+use crate::park::{self, block_on};
+use crate::queue::Queue;
+use crate::reads::{self, Reads};
+use crate::schema::Schema;
+use crate::sequencer::Sequencer;
+use crate::session::{self, Session, Sessions};
+use crate::victims::Victims;
+
+/// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
+pub const WAIT: Duration = Duration::from_secs(5);
+/// For the few waits that nothing signals, all of them at a start, a stop or a change of primary.
+const POLL: Duration = Duration::from_millis(2);
+
+static MEMBER: OnceLock<Member> = OnceLock::new();
+
+pub struct Member {
+    pub config: Config,
+    pub server: Server,
+    pub order: Order,
+    pub queue: Queue,
+    pub schema: Schema,
+    pub reads: Reads,
+    pub sessions: Sessions,
+    pub victims: Victims,
+    pub keeper: Keeper,
+    pub counters: Counters,
+    /// Runs the store's ports, and the sessions' questions to the log.
+    pub tasks: tokio::runtime::Runtime,
+    pub fault: SetOnce<Fault>,
+    /// Set when the server has accepted the position of its rows.
+    pub joined: SetOnce<()>,
+    /// Set when the runtime has let go of the rows.
+    pub closed: SetOnce<()>,
+    metrics: Metrics,
+    /// `None` if the server was stopped before the runtime had started.
+    runtime: SetOnce<Option<Runtime<MariaDb>>>,
+    is_ready: AtomicBool,
+    is_stopped: AtomicBool,
+    /// The `synod` binary and the configuration file.
+    paths: [PathBuf; 2],
+}
+
+pub struct Counters {
+    pub merged: Histogram,
+    pub schema_changes: Counter,
+    pub aborted: Counter,
+    pub restored_settings: Counter,
+}
+
+impl Member {
+    /// Sets the member up, for rows that end at `tip`.
+    pub fn load(server: Server, tip: Tip) -> Result<&'static Self, String> {
+        logging::init();
+        exit_on_panic();
+        let variable = |name| std::env::var_os(name).map(PathBuf::from).ok_or("start it with `synod store`");
+        let paths = [variable(BINARY_VARIABLE)?, variable(CONFIG_VARIABLE)?];
+        let config = Config::load(&paths[1]).map_err(|error| error.to_string())?;
+        let marker = Marker::read(".".as_ref()).map_err(|error| error.to_string())?;
+        let mut tasks = tokio::runtime::Builder::new_multi_thread();
+        let tasks = tasks.worker_threads(2).thread_name("synod-worker").enable_all().build();
+        let metrics = Metrics::new();
+        let counter = |name, help| metrics.counter(&format!("synod_mariadb_{name}_total"), help);
+        let member = Self {
+            config,
+            server,
+            order: Order::new(tip),
+            queue: Queue::new(tip),
+            schema: Schema::new(marker),
+            reads: Reads::default(),
+            sessions: Sessions::default(),
+            victims: Victims::default(),
+            keeper: Keeper::new(tip.position),
+            counters: Counters {
+                merged: metrics.sizes("synod_mariadb_merged_transactions", "Transactions applied as one"),
+                schema_changes: counter("schema_changes", "Schema changes run"),
+                aborted: counter(
+                    "aborted_transactions",
+                    "Open transactions aborted by a schema change or KILL",
+                ),
+                restored_settings: counter(
+                    "restored_settings",
+                    "Global variables found changed, and put back",
+                ),
+            },
+            tasks: tasks.map_err(|error| error.to_string())?,
+            fault: SetOnce::new(),
+            joined: SetOnce::new(),
+            closed: SetOnce::new(),
+            metrics,
+            runtime: SetOnce::new(),
+            is_ready: false.into(),
+            is_stopped: false.into(),
+            paths,
+        };
+        MEMBER.set(member).map_err(|_| "it is loaded already")?;
+        Ok(Self::get())
+    }
+
+    pub fn get() -> &'static Self {
+        MEMBER.get().expect("the provider is loaded first")
+    }
+
+    /// The runtime, once it has started.
+    pub fn runtime(&self) -> Option<&Runtime<MariaDb>> {
+        self.runtime.get()?.as_ref()
+    }
+
+    /// Whether the member has caught up since it started.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready.load(SeqCst)
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(SeqCst)
+    }
+
+    /// Runs the store, from the moment at which the server has started.
+    pub async fn run(&'static self) {
+        while !self.server.has_started() || !self.joined.initialized() {
+            if self.is_stopped() {
+                return drop(self.runtime.set(None));
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        self.show_metrics();
+        self.keeper.start(self).unwrap_or_else(|error| exit(&error));
+        let started = Runtime::start(&self.config, self.metrics.clone()).await;
+        let _ = self.runtime.set(Some(started.unwrap_or_else(|error| exit(&error))));
+        let runtime = self.runtime().expect("it has just been set");
+        tokio::spawn(reads::confirm_rounds(self, runtime));
+        tokio::spawn(self.follow_roles(runtime));
+        exit(&runtime.failed().await)
+    }
+
+    async fn follow_roles(&self, runtime: &Runtime<MariaDb>) {
+        let mut roles = runtime.watch_role();
+        while roles.wait_for(|role| *role != Role::Recovering).await.is_ok() {
+            let Ok(admission) = runtime.admit() else { continue };
+            if !self.is_ready() {
+                self.server.set_ready();
+                self.is_ready.store(true, SeqCst);
+            }
+            admission.ended().await;
+            self.keeper.wake();
+        }
+    }
+
+    fn show_metrics(&'static self) {
+        let show = |name, help, read: fn(&Self) -> usize| {
+            self.metrics.computed(name, help, move || read(self) as f64)
+        };
+        show("synod_mariadb_sessions", "Open sessions", |member| member.sessions.count());
+        show("synod_mariadb_queued_bytes", "Chosen and waiting for an applier", |member| {
+            member.queue.bytes()
+        });
+        show("synod_mariadb_schema_change_running", "1 while a schema change holds up writes", |member| {
+            member.schema.running().is_some().into()
+        });
+    }
+
+    /// Hands the lease over, and waits until all that has begun to commit has finished and been answered.
+    pub fn stop(&self) {
+        if !self.server.has_started() {
+            self.is_stopped.store(true, SeqCst);
+        }
+        if let Some(runtime) = block_on(self.runtime.wait()) {
+            self.tasks.block_on(runtime.shut_down()).unwrap_or_else(|error| exit(&error));
+        }
+        self.queue.close();
+        self.wait_until_quiet();
+        wait_up_to(WAIT, || self.sessions.matching(Session::is_owed_answer).is_empty());
+        self.is_stopped.store(true, SeqCst);
+        self.keeper.join();
+        logging::flush();
+    }
+
+    pub fn wait_until_quiet(&self) {
+        wait_up_to(Duration::MAX, || self.order.is_quiet() || self.fault.initialized());
+        // The thread that met a fault never returns, and the server would wait for it for ever.
+        if let Some(fault) = self.fault.get() {
+            exit(fault);
+        }
+    }
+
+    /// Reports that the rows cannot be used any more, and keeps the calling thread from making them worse.
+    pub fn fail(&self, fault: Fault) -> ! {
+        let _ = self.fault.set(fault);
+        park::forever()
+    }
+
+    /// Starts over as `synod store`, under the same process ID. The rows are then recovered as after a crash.
+    pub fn restart(&self, why: &str) -> ! {
+        tracing::warn!("restarting the server: {why}");
+        logging::flush();
+        let [binary, config] = &self.paths;
+        let mut command = Command::new(binary);
+        let error = wsrep::replace_process(command.args(["store", "--config"]).arg(config).current_dir("/"));
+        exit(&format!("cannot run {} ({error}); start the store again", binary.display()))
+    }
+
+    /// The router sends sessions as soon as the log names this member. They wait here while it catches up, so that
+    /// they do not start out as a replica's.
+    pub fn wait_for_promotion(&self) {
+        let Some(runtime) = self.runtime() else { return };
+        let holds_lease = || runtime.lease_holder().is_some_and(|(holder, _)| holder == self.config.member);
+        wait_up_to(self.config.lease, || runtime.role() == Role::Primary || !holds_lease());
+    }
+
+    /// The term in which the thread's session may write.
+    pub fn sequencer_for(&self, thread: &Thread) -> Result<Arc<Sequencer>, Failure> {
+        let admission = session::with(thread, |local| local.session.admission(self)).ok();
+        let sequencer = admission.filter(|it| !it.is_over()).and_then(|it| it.primary().cloned());
+        sequencer.ok_or_else(|| self.not_primary())
+    }
+
+    pub fn not_primary(&self) -> Failure {
+        let primary = self.runtime().and_then(Runtime::primary).filter(|it| it.member != self.config.member);
+        let hint = primary.map(|it| format!("; member {} is, at {}", it.member, it.sql)).unwrap_or_default();
+        Failure::new(failure::NOT_PRIMARY, format!("nothing was committed: this is not the primary{hint}"))
+    }
+
+    /// The error for a session whose role is over.
+    pub fn role_changed(&self, admission: &Admission<MariaDb>) -> Failure {
+        match admission.primary() {
+            Some(_) => self.not_primary(),
+            None => Failure::new(failure::UNAVAILABLE, "this member's role has changed; connect again"),
+        }
+    }
+}
+
+fn wait_up_to(limit: Duration, condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() && began.elapsed() < limit {
+        std::thread::sleep(POLL);
+    }
+}
+
+/// Ends the process for a reason that only the operator can remove.
+fn exit(why: &dyn std::fmt::Display) -> ! {
+    tracing::error!("{why}");
+    logging::flush();
+    wsrep::exit(1)
+}
+
+/// A server that lived on without one of these threads might keep the lease and do nothing.
+fn exit_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!("this is a bug in Synod: {panic}\n{}", std::backtrace::Backtrace::force_capture());
+        logging::flush();
+        wsrep::exit(wsrep::EXIT_BUG);
+    }));
+}

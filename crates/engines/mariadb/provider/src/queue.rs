@@ -1,0 +1,233 @@
+//! Chosen transactions that wait for an applier.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use synod_mariadb_record::{self as record, Record};
+use synod_runtime::Fault;
+use synod_types::{Batch, Epoch, Position, Tip};
+use tokio::sync::Notify;
+use wsrep::Flags;
+
+use crate::order::Order;
+use crate::park::PATIENCE;
+
+/// The subscription waits while this much is queued. It is a few tenths of a second of payments, which is also what
+/// a server that shuts down still applies.
+const MAX_BYTES: usize = 8 << 20;
+
+/// Consecutive write sets are applied as one transaction, up to these limits. That saves their commits, and the
+/// hand-over of the commit order between them.
+const MAX_MERGED: usize = 64;
+const MAX_MERGED_BYTES: usize = 256 << 10;
+
+/// A record that has been checked.
+pub struct Entry {
+    pub tip: Tip,
+    payload: Bytes,
+}
+
+impl Entry {
+    pub fn record(&self) -> Record<'_> {
+        Record::decode(&self.payload).expect("it was checked before it was queued")
+    }
+
+    fn is_plain(&self) -> bool {
+        matches!(self.record(), Record::WriteSet { flags, .. } if flags == Flags::PLAIN.0)
+    }
+
+    fn is_schema_change(&self) -> bool {
+        matches!(self.record(), Record::SchemaChange { .. })
+    }
+}
+
+/// What one applier is to commit next: one record, or consecutive write sets.
+pub struct Job {
+    pub entries: Vec<Entry>,
+    /// For a schema change, the error with which it ended on the primary, if that is known.
+    pub expected_error: Option<u32>,
+}
+
+pub struct Queue {
+    state: Mutex<State>,
+    has_work: Condvar,
+    has_room: Notify,
+}
+
+struct State {
+    entries: VecDeque<Entry>,
+    bytes: usize,
+    /// The last chosen transaction that an applier or a session has been given.
+    tip: Tip,
+    is_closed: bool,
+}
+
+impl Queue {
+    pub fn new(tip: Tip) -> Self {
+        let state = State { entries: VecDeque::new(), bytes: 0, tip, is_closed: false };
+        Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.state.lock().bytes
+    }
+
+    pub async fn wait_for_room(&self) {
+        while self.bytes() > MAX_BYTES {
+            self.has_room.notified().await;
+        }
+    }
+
+    /// Queues what is new in `batch`. Returns the position of its last transaction, if that is a schema change.
+    pub fn add(&self, batch: &Batch) -> Result<Option<Position>, Fault> {
+        let known = self.state.lock().tip;
+        let (old, new) = batch.split(known.position);
+        let meets_at = old.map_or(batch.after(), |old| old.through());
+        if meets_at.position >= known.position && !meets_at.is_same_chain(known) {
+            return Err(Fault::Diverged(format!(
+                "the log does not continue them at position {}",
+                known.position
+            )));
+        }
+        let Some(new) = new else { return Ok(None) };
+        let (mut entries, mut tip) = (Vec::new(), new.after());
+        for txn in new.txns() {
+            Record::decode(txn.payload).map_err(|error| match error {
+                record::Error::Foreign => {
+                    Fault::Incompatible(format!("{error}: is `engine` the same everywhere?"))
+                }
+                _ => Fault::Incompatible(error.to_string()),
+            })?;
+            tip = tip.then(txn.id, txn.time, txn.payload);
+            entries.push(Entry { tip, payload: new.body().slice_ref(txn.payload) });
+        }
+        let schema_change = entries.last().is_some_and(Entry::is_schema_change).then_some(tip.position);
+        let mut state = self.state.lock();
+        entries.into_iter().for_each(|entry| state.push(entry));
+        self.has_work.notify_one();
+        Ok(schema_change)
+    }
+
+    /// Notes chosen transactions of this member's own. Sessions commit those that have no payload here.
+    pub fn add_own(&self, chosen: impl Iterator<Item = (Tip, Option<Bytes>)>) {
+        let mut state = self.state.lock();
+        for (tip, payload) in chosen {
+            state.tip = tip;
+            if let Some(payload) = payload {
+                state.push(Entry { tip, payload });
+                self.has_work.notify_one();
+            }
+        }
+    }
+
+    /// Waits for a job and claims its positions. Returns `None` once the queue is closed and empty.
+    ///
+    /// A schema change is given out only when something follows it, or when `is_in_force` says that its epoch is
+    /// over. So it runs on the primary first, and a power cut cannot catch all members in the middle of it.
+    pub fn take(&self, order: &Order, is_in_force: impl Fn(Epoch) -> bool) -> Option<Job> {
+        let mut state = self.state.lock();
+        loop {
+            let Some(first) = state.entries.front() else {
+                if state.is_closed {
+                    return None;
+                }
+                self.has_work.wait(&mut state);
+                continue;
+            };
+            let Tip { position, id, .. } = first.tip;
+            let is_early = first.is_schema_change() && state.entries.len() == 1 && is_in_force(id.epoch);
+            let last = state.entries[state.mergeable() - 1].tip.position;
+            match (!is_early).then(|| order.try_claim(position, last)).flatten() {
+                None => drop(self.has_work.wait_for(&mut state, PATIENCE)),
+                Some(last) => {
+                    let job = state.pop(last.since(position) as usize + 1);
+                    if !state.entries.is_empty() {
+                        self.has_work.notify_one();
+                    }
+                    self.has_room.notify_one();
+                    return Some(job);
+                }
+            }
+        }
+    }
+
+    /// Lets the appliers finish. They begin no further schema change, since that could take hours.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        let kept = state.entries.iter().take_while(|entry| !entry.is_schema_change()).count();
+        state.entries.truncate(kept);
+        state.is_closed = true;
+        self.has_work.notify_all();
+    }
+}
+
+impl State {
+    fn push(&mut self, entry: Entry) {
+        (self.tip, self.bytes) = (entry.tip, self.bytes + entry.payload.len());
+        self.entries.push_back(entry);
+    }
+
+    /// How many entries the next job can have.
+    fn mergeable(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            bytes += entry.payload.len();
+            entry.is_plain() && bytes <= MAX_MERGED_BYTES
+        };
+        self.entries.iter().take(MAX_MERGED).take_while(fits).count().max(1)
+    }
+
+    fn pop(&mut self, count: usize) -> Job {
+        let entries: Vec<Entry> = self.entries.drain(..count).collect();
+        self.bytes -= entries.iter().map(|entry| entry.payload.len()).sum::<usize>();
+        let expected_error = match self.entries.front().map(Entry::record) {
+            Some(Record::SchemaResult { change, error, .. }) if change == entries[0].tip.position => {
+                Some(error)
+            }
+            _ => None,
+        };
+        Job { entries, expected_error }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_mariadb_record::Draft;
+    use synod_types::BatchBuilder;
+
+    use super::*;
+
+    /// A batch with a write set for each `w`, a schema change for `c`, and its result for `r`.
+    fn batch(kinds: &str) -> Batch {
+        let mut builder = BatchBuilder::new(Epoch(11), Tip::default());
+        for (number, kind) in (1..).zip(kinds.chars()) {
+            let mut draft = Draft::default();
+            let payload = match kind {
+                'w' => draft.write_set(Position(0), Flags::PLAIN.0),
+                'c' => draft.schema_change(Flags::SCHEMA_CHANGE.0),
+                _ => draft.schema_result(Position(number - 1), 1050),
+            };
+            builder.push(number, payload);
+        }
+        builder.take().unwrap()
+    }
+
+    #[test]
+    fn write_sets_merge_up_to_a_schema_change_and_nothing_is_queued_twice() {
+        let (queue, order) = (Queue::new(Tip::default()), Order::new(Tip::default()));
+        assert_eq!(queue.add(&batch("wwwc")), Ok(Some(Position(4))));
+        assert_eq!(queue.add(&batch("ww")), Ok(None));
+        assert_eq!(queue.add(&batch("wwwcrww")), Ok(None));
+        let next =
+            || queue.take(&order, |_| true).map(|job| (job.entries.len(), job.expected_error)).unwrap();
+        assert_eq!([next(), next(), next(), next()], [(3, None), (1, Some(1050)), (1, None), (2, None)]);
+    }
+
+    #[test]
+    fn a_batch_from_another_history_is_a_divergence() {
+        let queue = Queue::new(batch("ww").through());
+        assert!(matches!(queue.add(&batch("wcr")), Err(Fault::Diverged(_))));
+        assert!(matches!(queue.add(&batch("wwww").split(Position(3)).1.unwrap()), Err(Fault::Diverged(_))));
+    }
+}

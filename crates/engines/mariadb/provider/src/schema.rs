@@ -1,0 +1,179 @@
+//! Schema changes, and the other statements that every member runs for itself.
+//!
+//! 1. The primary logs the statement, and sequences nothing more.
+//! 2. Once it is chosen, the primary runs it, between the two writes of a [`Marker`].
+//! 3. The primary logs how it ended, and answers the client when that is chosen.
+//! 4. Replicas then run it in the same way. One on which it ends otherwise has diverged.
+//!
+//! If the primary is lost before step 3, the replicas run the statement without waiting, and the next primary logs
+//! its own result.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+use synod_mariadb_record::Draft;
+use synod_mariadb_server::Marker;
+use synod_runtime::Fault;
+use synod_types::{Position, Tip};
+use wsrep::{Applier, Flags, Thread};
+
+use crate::failure::Failure;
+use crate::member::Member;
+use crate::park::block_on;
+use crate::sequencer::{Offer, Sequencer};
+use crate::{apply, session};
+
+/// The errors for a lack of privileges. The server logs some statements before it checks those. They change nothing
+/// on the primary, but would succeed in an applier, which has every privilege.
+const DENIED: [u32; 6] = [1044, 1045, 1142, 1143, 1227, 1370];
+
+pub struct Schema {
+    /// The last change that has finished here, and its errors.
+    last: Mutex<Option<(Position, Vec<u32>)>>,
+    /// The change that a session runs now, and its term.
+    running: Mutex<Option<(Tip, Arc<Sequencer>)>>,
+    /// The position of a change whose client has no answer unless the log goes beyond it, or 0.
+    unacknowledged: AtomicU64,
+}
+
+impl Schema {
+    pub fn new(marker: Option<Marker>) -> Self {
+        let last = match marker {
+            Some(Marker::Finished(position, errors)) => Some((position, errors)),
+            Some(Marker::Started(_)) | None => None,
+        };
+        Self { last: Mutex::new(last), running: Mutex::default(), unacknowledged: 0.into() }
+    }
+
+    pub fn set_unacknowledged(&self, position: Position) {
+        self.unacknowledged.store(position.0, SeqCst);
+    }
+
+    /// The position that a strong read must wait for, if the log ends at `confirmed`. It need not wait for a schema
+    /// change that still runs on the primary, so reads go on meanwhile.
+    pub fn needed_for_reads(&self, confirmed: Position) -> Position {
+        match self.unacknowledged.load(SeqCst) == confirmed.0 {
+            true => Position(confirmed.0.saturating_sub(1)),
+            false => confirmed,
+        }
+    }
+
+    /// The position of the change that a session runs now.
+    pub fn running(&self) -> Option<Position> {
+        self.running.lock().as_ref().map(|(tip, _)| tip.position)
+    }
+
+    /// The errors with which the change at `position` ended here, if it is the last.
+    pub fn errors_at(&self, position: Position) -> Option<Vec<u32>> {
+        self.last.lock().clone().filter(|(last, _)| *last == position).map(|(_, errors)| errors)
+    }
+}
+
+/// Steps 1 and 2, up to the statement itself.
+pub fn begin(
+    member: &Member,
+    thread: &Thread,
+    sequencer: Arc<Sequencer>,
+    events: &[u8],
+) -> Result<Tip, Failure> {
+    let mut draft = Draft::default();
+    draft.append(events);
+    let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
+    block_on(member.order.reached(tip.position.previous()));
+    member.order.claim(tip.position);
+    mark(member, &Marker::Started(tip.position));
+    *member.schema.running.lock() = Some((tip, sequencer));
+    Ok(tip)
+}
+
+/// The rest of step 2, and step 3.
+pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
+    let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
+    let error = thread.error();
+    finish(member, tip.position, Vec::from_iter((error != 0).then_some(error)));
+    *member.schema.running.lock() = None;
+    let result = sequencer.finish_schema_change(tip.position, error, true);
+    member.order.advance(tip.position.previous(), tip);
+    // Without a chosen result, the next primary's counts, and it may differ.
+    result.and_then(|result| sequencer.wait(result).ok()).ok_or(Failure::unknown_outcome(tip.id))?;
+    if error == 0 {
+        session::with(thread, |local| local.note_commit(tip));
+    }
+    Ok(())
+}
+
+/// Step 4.
+pub fn apply_change(
+    member: &Member,
+    applier: &Applier,
+    tip: Tip,
+    events: &[u8],
+    expected_error: Option<u32>,
+) {
+    block_on(member.order.reached(tip.position.previous()));
+    let _ = member.schema.unacknowledged.compare_exchange(tip.position.0, 0, SeqCst, SeqCst);
+    if expected_error.is_some_and(|error| DENIED.contains(&error)) {
+        return skip(member, applier, tip);
+    }
+    mark(member, &Marker::Started(tip.position));
+    let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
+    let errors = errors.map_or(Vec::new(), |description| error_numbers(&description));
+    if let Some(expected) = expected_error {
+        compare(member, tip.position, &errors, expected);
+    }
+    finish(member, tip.position, errors);
+    member.order.advance(tip.position.previous(), tip);
+}
+
+/// Checks a result, on a member that may have run the change before the result was known.
+pub fn apply_result(member: &Member, applier: &Applier, tip: Tip, change: Position, expected_error: u32) {
+    block_on(member.order.reached(tip.position.previous()));
+    if let Some(errors) = member.schema.errors_at(change) {
+        compare(member, change, &errors, expected_error);
+    }
+    skip(member, applier, tip);
+}
+
+/// Stores a position, and changes nothing else.
+fn skip(member: &Member, applier: &Applier, tip: Tip) {
+    if apply::alone(applier, tip, Flags::NOTHING, &[]).is_err() {
+        member.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
+    }
+    member.order.advance(tip.position.previous(), tip);
+}
+
+fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
+    if !(errors.contains(&expected) || (errors.is_empty() && expected == 0)) {
+        member.fail(Fault::Diverged(format!(
+            "the schema change at position {change} ended with errors {errors:?} here, and with {expected} on the \
+             primary, where 0 is success"
+        )));
+    }
+}
+
+/// Makes the change's position durable, and then says so in the marker.
+fn finish(member: &Member, position: Position, errors: Vec<u32>) {
+    if let Err(why) = member.keeper.flush_now(member, position) {
+        member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
+    }
+    mark(member, &Marker::Finished(position, errors.clone()));
+    *member.schema.last.lock() = Some((position, errors));
+    member.counters.schema_changes.inc();
+}
+
+fn mark(member: &Member, marker: &Marker) {
+    // The server's working directory is its data directory, even after the runtime has set that aside.
+    if let Err(error) = marker.write(".".as_ref()) {
+        member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+    }
+}
+
+/// The numbers in an applier's description of a failure, which lists warnings too. There is at least one.
+fn error_numbers(description: &[u8]) -> Vec<u32> {
+    const UNKNOWN_ERROR: u32 = 1105;
+    let description = String::from_utf8_lossy(description);
+    let numbers = description.split(';').filter_map(|part| part.rsplit_once("Error_code: ")?.1.parse().ok());
+    Some(numbers.collect::<Vec<_>>()).filter(|numbers| !numbers.is_empty()).unwrap_or(vec![UNKNOWN_ERROR])
+}

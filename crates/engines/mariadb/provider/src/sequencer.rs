@@ -1,0 +1,332 @@
+//! One term as primary: gives transactions their positions, and tells their sessions what became of them.
+//!
+//! The *commit lock* guards the batch being built. A session holds it once for each commit, for a few lookups and a
+//! copy. It never sleeps with it, and nobody calls the server with it, except to set `@@read_only`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use synod_mariadb_record::Draft;
+use synod_runtime::{Fault, Term};
+use synod_types::{Batch, BatchBuilder, Epoch, MAX_TXN_BYTES, Position, Throttle, Timestamp, Tip, TxnId};
+use tokio::sync::Notify;
+use wsrep::{Flags, Thread};
+
+use crate::conflicts::{Conflicts, Keys};
+use crate::failure::{self, Failure};
+use crate::ids::Ids;
+use crate::member::{Member, WAIT};
+use crate::order::Order;
+use crate::park::{PATIENCE, Ticket, block_on_unless};
+use crate::session::{self, Session};
+use crate::victims::Fate;
+
+/// Commits wait while this much has not been taken for the log. With one transaction of the largest size on top, a
+/// batch is still small enough.
+const MAX_QUEUED_BYTES: usize = 3 << 20;
+
+/// What a session wants to commit.
+pub enum Offer<'a> {
+    Rows { transaction: u64, keys: &'a Keys, flags: Flags },
+    SchemaChange,
+}
+
+#[derive(Clone, Copy)]
+enum Verdict {
+    Chosen,
+    Refused,
+    Unknown,
+}
+
+/// A transaction that is sequenced, and not known to be chosen.
+struct Pending {
+    tip: Tip,
+    ticket: Option<Arc<Ticket<Verdict>>>,
+    /// The payload, if it is for an applier to commit and not for a session.
+    to_apply: Option<Bytes>,
+}
+
+/// A transaction in the log's hands.
+pub struct Sent {
+    tip: Tip,
+    ticket: Arc<Ticket<Verdict>>,
+}
+
+pub struct Sequencer {
+    member: &'static Member,
+    epoch: Epoch,
+    state: Mutex<State>,
+    /// Signalled when sessions that were kept waiting may try again.
+    gate: Condvar,
+    has_batch: Notify,
+}
+
+struct State {
+    batches: BatchBuilder,
+    pending: VecDeque<Pending>,
+    ids: Ids,
+    conflicts: Conflicts,
+    throttle: Throttle,
+    /// The schema change that nothing may follow until it has finished.
+    schema_change: Option<Position>,
+    deposed_at: Option<Instant>,
+}
+
+/// An ID that a session holds ahead of its commit.
+pub struct Reservation {
+    pub id: TxnId,
+    /// `None` once the ID has been used.
+    sequencer: Option<Arc<Sequencer>>,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if let Some(sequencer) = &self.sequencer {
+            sequencer.state.lock().ids.redeem(self.id.number);
+        }
+    }
+}
+
+impl Sequencer {
+    pub fn new(member: &'static Member, epoch: Epoch, tip: Tip) -> Arc<Self> {
+        let state = Mutex::new(State {
+            batches: BatchBuilder::new(epoch, tip),
+            pending: VecDeque::new(),
+            ids: Ids::default(),
+            conflicts: Conflicts::new(tip.position),
+            throttle: Throttle::default(),
+            schema_change: None,
+            deposed_at: None,
+        });
+        member.server.set_read_only(false);
+        Arc::new(Self { member, epoch, state, gate: Condvar::new(), has_batch: Notify::new() })
+    }
+
+    pub fn reserve(self: &Arc<Self>, session: Arc<Session>) -> Reservation {
+        let id = TxnId { epoch: self.epoch, number: self.state.lock().ids.reserve(session) };
+        Reservation { id, sequencer: Some(self.clone()) }
+    }
+
+    /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it.
+    pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
+        let (session, mut reservation) =
+            session::with(thread, |local| (local.session.clone(), local.reservation.take()));
+        if reservation.as_ref().is_some_and(|it| it.id.epoch != self.epoch) {
+            return Err(self.member.not_primary());
+        }
+        if draft.bytes() > MAX_TXN_BYTES {
+            return Err(Failure::too_large());
+        }
+        session.owe_answer();
+        let ticket = Ticket::new();
+        let mut state = self.wait_for_room(thread, &offer)?;
+        if session.is_fenced() {
+            return Err(Failure::fenced());
+        }
+        if state.throttle.admit(draft.bytes()).is_err() {
+            return Err(Failure::new(failure::DISK_FULL, "a disk is full, so nothing was committed"));
+        }
+        let position = state.batches.tip().position.next();
+        let payload = match offer {
+            Offer::Rows { transaction, keys, flags } => {
+                if !self.member.victims.decide(transaction, Fate::Sequenced) {
+                    return Err(Failure::aborted());
+                }
+                draft.write_set(state.conflicts.add(position, keys), flags.0)
+            }
+            Offer::SchemaChange => {
+                state.schema_change = Some(position);
+                self.member.schema.set_unacknowledged(position);
+                draft.schema_change(Flags::SCHEMA_CHANGE.0)
+            }
+        };
+        let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id.number));
+        let tip = self.push(state, reserved, payload, Some(ticket.clone()), None);
+        self.wait(Sent { tip, ticket })
+    }
+
+    /// Takes the commit lock, at a moment when something can be sequenced. Until then the session can still be
+    /// aborted, and it must be: the schema change that it waits for may need its locks.
+    fn wait_for_room(&self, thread: &Thread, offer: &Offer) -> Result<MutexGuard<'_, State>, Failure> {
+        loop {
+            let mut state = self.state.lock();
+            if state.deposed_at.is_some() {
+                drop(state);
+                return Err(self.member.not_primary());
+            }
+            let is_full = state.batches.bytes() > MAX_QUEUED_BYTES || state.throttle.is_holding_back();
+            if !is_full && state.schema_change.is_none() {
+                return Ok(state);
+            }
+            self.gate.wait_for(&mut state, PATIENCE);
+            drop(state);
+            if matches!(offer, Offer::Rows { transaction, .. } if self.member.victims.is_aborted(*transaction))
+            {
+                return Err(Failure::aborted());
+            }
+            if thread.is_interrupted() {
+                return Err(Failure::interrupted());
+            }
+        }
+    }
+
+    fn push(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        reserved: Option<u64>,
+        payload: &[u8],
+        ticket: Option<Arc<Ticket<Verdict>>>,
+        to_apply: Option<Bytes>,
+    ) -> Tip {
+        let number = match reserved {
+            Some(number) => state.ids.redeem(number),
+            None => state.ids.fresh(),
+        };
+        let is_first = state.batches.bytes() == 0;
+        state.batches.set_time(Timestamp::now());
+        let tip = state.batches.push(number, payload);
+        state.pending.push_back(Pending { tip, ticket, to_apply });
+        drop(state);
+        if is_first {
+            self.has_batch.notify_one();
+        }
+        tip
+    }
+
+    /// Waits for the log's verdict. Neither `KILL` nor a timeout ends this wait, since they cannot take a
+    /// transaction back. But a deposed primary that hears nothing gives up after a while, and says so.
+    pub fn wait(&self, sent: Sent) -> Result<Tip, Failure> {
+        let began = Instant::now();
+        let verdict = block_on_unless(sent.ticket.answered(|_| true), || {
+            if began.elapsed() > WAIT && self.state.lock().deposed_at.is_some_and(|at| at.elapsed() > WAIT) {
+                self.end(Verdict::Unknown);
+            }
+            None::<()>
+        });
+        match verdict.expect("the wait is never given up") {
+            Verdict::Chosen => Ok(sent.tip),
+            Verdict::Refused => Err(self.member.not_primary()),
+            Verdict::Unknown => Err(Failure::unknown_outcome(sent.tip.id)),
+        }
+    }
+
+    /// Logs how the schema change at `change` has ended here, unless the term is over, and lets commits follow it.
+    /// If `is_awaited`, the result can be [waited](Self::wait) for.
+    pub fn finish_schema_change(&self, change: Position, error: u32, is_awaited: bool) -> Option<Sent> {
+        let mut state = self.state.lock();
+        state.schema_change = None;
+        self.gate.notify_all();
+        if state.deposed_at.is_some() {
+            self.member.server.set_read_only(true);
+            return None;
+        }
+        state.conflicts.set_barrier(change.next());
+        let payload = Bytes::copy_from_slice(Draft::default().schema_result(change, error));
+        let ticket = is_awaited.then(Ticket::new);
+        let tip = self.push(state, None, &payload, ticket.clone(), Some(payload.clone()));
+        ticket.map(|ticket| Sent { tip, ticket })
+    }
+
+    fn depose(&self) {
+        let mut state = self.state.lock();
+        // A schema change that is chosen must run to its end, as it does on the others. It would fail here
+        // if the server turned read-only under it.
+        if state.deposed_at.is_none() && state.schema_change.is_none() {
+            self.member.server.set_read_only(true);
+        }
+        state.deposed_at.get_or_insert_with(Instant::now);
+        self.gate.notify_all();
+    }
+
+    fn chosen(&self, through: Position) {
+        // The lock is kept until the queue knows of these, so that it hears of them in order.
+        let mut state = self.state.lock();
+        let count = state.pending.partition_point(|pending| pending.tip.position <= through);
+        let chosen: Vec<Pending> = state.pending.drain(..count).collect();
+        self.member.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
+        drop(state);
+        let answer = |pending: Pending| {
+            Some((Order::alarm_for(pending.tip.position), pending.ticket?.answer(Verdict::Chosen)))
+        };
+        self.member.order.wake_at(chosen.into_iter().filter_map(answer).collect::<Vec<_>>());
+    }
+
+    /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
+    /// subscription, like another primary's.
+    fn end(&self, verdict: Verdict) -> u64 {
+        self.depose();
+        let mut state = self.state.lock();
+        let pending = std::mem::take(&mut state.pending);
+        if state.schema_change.take_if(|change| pending.iter().any(|it| it.tip.position == *change)).is_some()
+        {
+            self.member.schema.set_unacknowledged(Position(0));
+            self.member.server.set_read_only(true);
+        }
+        drop(state);
+        pending.iter().filter_map(|it| it.ticket.as_ref()).for_each(|ticket| ticket.answer(verdict).wake());
+        pending.len() as u64
+    }
+}
+
+/// The runtime's side of a [`Sequencer`].
+pub struct MariaDbTerm(pub Arc<Sequencer>);
+
+impl Term for MariaDbTerm {
+    fn sequenced(&self) -> Position {
+        self.0.state.lock().batches.tip().position
+    }
+
+    fn take_batch(&self) -> Option<Batch> {
+        let batch = self.0.state.lock().batches.take()?;
+        if batch.body().len() > MAX_QUEUED_BYTES {
+            self.0.gate.notify_all();
+        }
+        Some(batch)
+    }
+
+    async fn next_batch(&self) -> Option<Batch> {
+        loop {
+            match self.take_batch() {
+                None => self.0.has_batch.notified().await,
+                batch => return batch,
+            }
+        }
+    }
+
+    fn chosen(&self, through: Position) -> Result<(), Fault> {
+        self.0.chosen(through);
+        Ok(())
+    }
+
+    fn fence(&self, id: TxnId, user: Option<&str>) -> Option<Position> {
+        let mut state = self.0.state.lock();
+        let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.number, user);
+        self.0.member.keeper.wake();
+        is_fenced.then(|| state.batches.tip().position)
+    }
+
+    fn throttle(&self, headroom: u64, elapsed: Duration) -> bool {
+        let throttle = &mut self.0.state.lock().throttle;
+        let was_holding_back = throttle.is_holding_back();
+        throttle.refill(headroom, elapsed);
+        was_holding_back
+    }
+
+    fn depose(&self) {
+        self.0.depose();
+    }
+
+    fn settle(&self, last_chosen: Position) -> Result<u64, Fault> {
+        self.0.chosen(last_chosen);
+        Ok(self.0.end(Verdict::Refused))
+    }
+}
+
+impl Drop for MariaDbTerm {
+    fn drop(&mut self) {
+        self.0.end(Verdict::Unknown);
+    }
+}

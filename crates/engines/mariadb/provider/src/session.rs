@@ -1,0 +1,230 @@
+//! What is known about each connection: the role that it was opened in, its reserved ID, and what its current
+//! request has done so far.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use synod_runtime::Admission;
+use synod_types::{Position, Tip, TxnId};
+use wsrep::{Event, Refusal, Thread};
+
+use crate::engine::MariaDb;
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::sequencer::Reservation;
+
+/// The part of a session that other threads look at.
+pub struct Session {
+    pub connection: u64,
+    pub user: String,
+    /// A session on the socket file is the machine owner's, or a backup's, and outlives a change of role.
+    pub is_remote: bool,
+    admission: OnceLock<Admission<MariaDb>>,
+    is_fenced: AtomicBool,
+    is_busy: AtomicBool,
+    /// The current request has tried to commit, so the client needs its answer.
+    is_owed_answer: AtomicBool,
+}
+
+impl Session {
+    /// The role that the session belongs to: the first that the member has had since it was opened.
+    pub fn admission(&self, member: &Member) -> Result<Admission<MariaDb>, Failure> {
+        if let Some(admission) = self.admission.get() {
+            return Ok(admission.clone());
+        }
+        let current =
+            member.runtime().and_then(|runtime| runtime.admit().ok()).ok_or_else(Failure::recovering)?;
+        Ok(if self.is_remote { self.admission.get_or_init(|| current).clone() } else { current })
+    }
+
+    pub fn fence(&self) {
+        self.is_fenced.store(true, SeqCst);
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced.load(SeqCst)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.load(SeqCst)
+    }
+
+    pub fn is_owed_answer(&self) -> bool {
+        self.is_owed_answer.load(SeqCst)
+    }
+
+    pub fn owe_answer(&self) {
+        self.is_owed_answer.store(true, SeqCst);
+    }
+
+    /// Whether it must be closed.
+    pub fn is_over(&self) -> bool {
+        self.is_fenced() || self.admission.get().is_some_and(Admission::is_over)
+    }
+}
+
+/// The sessions of all clients.
+#[derive(Default)]
+pub struct Sessions(Mutex<HashMap<u64, Arc<Session>>>);
+
+impl Sessions {
+    pub fn matching(&self, condition: impl Fn(&Session) -> bool) -> Vec<Arc<Session>> {
+        self.0.lock().values().filter(|session| condition(session)).cloned().collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    pub fn forget(&self, connection: u64) {
+        self.0.lock().remove(&connection);
+    }
+}
+
+/// The part of a session that only its own thread uses.
+pub struct Local {
+    pub session: Arc<Session>,
+    /// The ID of the open transaction, or else of the next, if the client has asked for it.
+    pub reservation: Option<Reservation>,
+    pub last_commit: Position,
+    /// Whether a `BEGIN` was in force when the last statement ended.
+    had_begun: bool,
+    request: Request,
+}
+
+#[derive(Default)]
+struct Request {
+    /// The last transaction that it has committed.
+    committed: Option<TxnId>,
+    /// The error that the client must get, whichever the server puts in its place.
+    refusal: Option<Failure>,
+    /// Set when it fails, to its last statement. The server may still replace the error, so the rest of this is
+    /// kept until another statement runs.
+    failed_at: Option<u64>,
+}
+
+thread_local! {
+    // The server runs each connection on a thread of its own, and then uses the thread again.
+    static LOCAL: RefCell<Option<Local>> = const { RefCell::new(None) };
+    static IS_RAISING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Works on the thread's session. `work` must not raise an error, since the server then calls back.
+pub fn with<T>(thread: &Thread, work: impl FnOnce(&mut Local) -> T) -> T {
+    LOCAL.with_borrow_mut(|local| {
+        local.take_if(|local| local.session.connection != thread.connection());
+        let local = local.get_or_insert_with(|| Local::new(thread));
+        if local.request.failed_at.is_some_and(|statement| statement != thread.statement()) {
+            local.request = Request::default();
+        }
+        work(local)
+    })
+}
+
+impl Local {
+    fn new(thread: &Thread) -> Self {
+        let session = Session {
+            connection: thread.connection(),
+            user: thread.user(),
+            is_remote: thread.is_remote(),
+            admission: OnceLock::new(),
+            is_fenced: false.into(),
+            is_busy: false.into(),
+            is_owed_answer: false.into(),
+        };
+        let (session, request) = (Arc::new(session), Request::default());
+        Self { session, reservation: None, last_commit: Position(0), had_begun: false, request }
+    }
+
+    pub fn note_commit(&mut self, tip: Tip) {
+        (self.last_commit, self.request.committed, self.request.refusal) = (tip.position, Some(tip.id), None);
+    }
+
+    fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
+        // An ID is spent when its transaction ends. One that has written rows is released by the server. These
+        // are the others: one that `BEGIN` opened, and a single statement that failed before its first row.
+        let has_ended = std::mem::replace(&mut self.had_begun, thread.has_begun()) && !self.had_begun;
+        if has_ended || (failed && thread.is_autocommitting() && !thread.is_selecting()) {
+            self.reservation = None;
+        }
+        if ends_request {
+            match failed {
+                true => self.request.failed_at = Some(thread.statement()),
+                false => self.request = Request::default(),
+            }
+            self.session.is_owed_answer.store(false, SeqCst);
+            self.session.is_busy.store(false, SeqCst);
+        }
+    }
+
+    /// No error may say that nothing was committed, if something was.
+    fn make_truthful(&self, failure: Failure) -> Failure {
+        match self.request.committed {
+            Some(id) if failure::means_not_committed(failure.code) => failure.after_commit(id),
+            _ => failure,
+        }
+    }
+
+    /// The error to give in place of the server's `code`, if that would mislead.
+    fn correct(&self, member: &Member, code: u32) -> Option<Failure> {
+        match &self.request.refusal {
+            Some(refusal) if failure::stands_for_refusal(code) => Some(refusal.clone()),
+            _ if code == failure::NOT_READY && !member.is_ready() => Some(Failure::recovering()),
+            _ if self.request.committed.is_some() && failure::means_not_committed(code) => {
+                Some(self.make_truthful(Failure::new(code, "run only the rest of it again")))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Fails the current statement, and with it the rest of the request.
+pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
+    let failure = with(thread, |local| {
+        let failure = local.make_truthful(failure);
+        local.request.refusal.insert(failure).clone()
+    });
+    raise(thread, &failure);
+    Refusal
+}
+
+fn raise(thread: &Thread, failure: &Failure) {
+    IS_RAISING.set(true);
+    thread.raise(failure.code, &failure.message);
+    IS_RAISING.set(false);
+}
+
+pub fn observe(member: &Member, thread: &Thread, event: Event) {
+    if thread.connection() == 0 || IS_RAISING.get() {
+        return;
+    }
+    match event {
+        Event::Connected => {
+            let session = LOCAL.with_borrow_mut(|local| local.insert(Local::new(thread)).session.clone());
+            member.sessions.0.lock().insert(session.connection, session.clone());
+            if session.is_remote {
+                member.wait_for_promotion();
+                // While the member recovers this fails, and the session takes its role at its first use.
+                let _ = session.admission(member);
+            }
+        }
+        Event::Began => with(thread, |local| local.session.is_busy.store(true, SeqCst)),
+        Event::Failing(code) => {
+            if let Some(failure) = with(thread, |local| local.correct(member, code)) {
+                raise(thread, &failure);
+            }
+        }
+        Event::StatementEnded { failed, ends_request } => {
+            with(thread, |local| local.end_statement(thread, failed, ends_request));
+        }
+        Event::Reset => with(thread, |local| (local.reservation, local.last_commit) = (None, Position(0))),
+        Event::Disconnected => {
+            member.sessions.forget(thread.connection());
+            LOCAL.with_borrow_mut(|local| local.take_if(|it| it.session.connection == thread.connection()));
+        }
+    }
+}

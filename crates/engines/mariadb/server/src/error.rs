@@ -1,0 +1,54 @@
+//! Why a server cannot be started.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Something that the operator must put right.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A program or a file that comes with MariaDB or with Synod.
+    #[error("cannot find {what}: {advice}")]
+    Missing {
+        /// Its name.
+        what: &'static str,
+        /// How to get it.
+        advice: &'static str,
+    },
+    /// The operator's option file sets something that Synod must decide.
+    #[error("{} sets `{option}`, which is refused because {why}; remove it", file.display())]
+    Forbidden {
+        /// The file.
+        file: PathBuf,
+        /// The option, as it is written there.
+        option: String,
+        /// What it would break.
+        why: &'static str,
+    },
+    /// The folder has the other engine's rows.
+    #[error("{} is not a MariaDB data directory; correct `engine` in the configuration", .0.display())]
+    NotMariaDb(PathBuf),
+    /// The server ran and failed.
+    #[error("mariadbd could not {task}:\n{output}")]
+    Server {
+        /// What it was to do.
+        task: &'static str,
+        /// The end of its messages.
+        output: String,
+    },
+    /// A file could not be read, written or run.
+    #[error("cannot use {}: {error}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What went wrong.
+        error: io::Error,
+    },
+    /// The store's folder cannot be used.
+    #[error(transparent)]
+    Folder(#[from] synod_runtime::Error),
+}
+
+/// Names the file in an I/O error.
+pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| Error::File { path: path.into(), error }
+}

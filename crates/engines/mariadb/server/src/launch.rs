@@ -1,0 +1,202 @@
+//! Bringing a store's folder to the point at which the server can be started on it.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+
+use synod_config::Config;
+use synod_runtime::Folder;
+
+use crate::error::at;
+use crate::programs::LIBRARY;
+use crate::{Error, Marker, Programs, Stamp, settings, users};
+
+/// The environment variable from which the provider learns the path of the member's configuration.
+pub const CONFIG_VARIABLE: &str = "SYNOD_STORE_CONFIG";
+/// The one with the path of the `synod` binary, which the provider runs again in order to restart.
+pub const BINARY_VARIABLE: &str = "SYNOD_STORE_BINARY";
+
+/// Whether `dir` holds a MariaDB server's files.
+pub fn is_data_directory(dir: &Path) -> bool {
+    dir.join("ibdata1").exists() || dir.join("mysql").is_dir()
+}
+
+/// Prepares one member's server.
+pub struct Launcher<'a> {
+    /// The member's configuration.
+    pub config: &'a Config,
+    /// The absolute path of the file that it came from.
+    pub config_file: &'a Path,
+    /// The absolute path of the `synod` binary.
+    pub binary: &'a Path,
+    /// Makes a child die with this process, so that none is left holding the folder after a `kill -9`.
+    pub tie: fn(&mut Command),
+}
+
+impl Launcher<'_> {
+    /// Returns the command that is to replace this process.
+    pub fn prepare(&self) -> Result<Command, Error> {
+        let programs = Programs::find(self.config, self.binary)?;
+        self.check_options(&programs)?;
+        let folder = Folder::take(&self.config.store.dir, self.config.cluster)?;
+        self.write_files(&programs)?;
+        let stamp = self.recover_or_install(&programs, &folder)?;
+
+        let mut server = self.server(&programs);
+        server.arg(format!("--init-file={}", self.path("init.sql").display()));
+        server.args([&format!("--plugin-load-add={LIBRARY}"), "--plugin-synod=FORCE_PLUS_PERMANENT"]);
+        if stamp.position.0 > 0 {
+            server.arg(format!("--wsrep-start-position={stamp}"));
+        }
+        server.env(CONFIG_VARIABLE, self.config_file).env(BINARY_VARIABLE, self.binary);
+        Ok(server)
+    }
+
+    /// Has the server read the operator's file, so that its groups and includes count as they will later.
+    fn check_options(&self, programs: &Programs) -> Result<(), Error> {
+        let Some(file) = &self.config.mariadb.options_file else { return Ok(()) };
+        File::open(file).map_err(at(file))?;
+        let mut print = Command::new(&programs.server);
+        print.args([&format!("--defaults-file={}", file.display()), "--print-defaults"]);
+        let printed = succeed("read `mariadb.options_file`", self.run(print)?)?.stdout;
+        let printed = String::from_utf8_lossy(&printed).replace('\n', " ");
+        for option in printed.split(" --").skip(1).map(str::trim) {
+            if let Some(why) = settings::objection(option) {
+                return Err(Error::Forbidden { file: file.clone(), option: option.into(), why });
+            }
+        }
+        Ok(())
+    }
+
+    fn write_files(&self, programs: &Programs) -> Result<(), Error> {
+        let owner = owner();
+        let write = |name, text| fs::write(self.path(name), text).map_err(at(&self.path(name)));
+        write("my.cnf", settings::option_file(self.config, &self.config.store.dir, &owner))?;
+        write("init.sql", users::script(self.config, &owner))?;
+        make_empty(&self.path("tmp"))?;
+        make_empty(&self.path("plugins"))?;
+        programs.link_plugins(&self.path("plugins"))
+    }
+
+    /// Leaves a usable data directory in the folder, and returns its position.
+    fn recover_or_install(&self, programs: &Programs, folder: &Folder) -> Result<Stamp, Error> {
+        let (dir, fresh) = (folder.engine(), self.path("tmp/installing"));
+        if dir.join("CURRENT").exists() && !is_data_directory(&dir) {
+            return Err(Error::NotMariaDb(dir));
+        }
+        let doubt = match is_data_directory(&dir).then(|| self.recover(programs, &dir)).transpose()? {
+            Some(Ok(stamp)) => return Ok(stamp),
+            Some(Err(doubt)) => Some(doubt),
+            None => None,
+        };
+        self.install(programs, &fresh)?;
+        if let Some(doubt) = doubt {
+            // A wrong setting or a full disk fails a recovery too. The rows are blamed only if new ones do better.
+            self.recover(programs, &fresh)?.map_err(|output| Error::Server { task: "start", output })?;
+            tracing::warn!("the rows are damaged; rebuilding them from the log or a peer:\n{doubt}");
+        }
+        folder.install(&fresh).map_err(at(&dir))?;
+        Ok(Stamp::default())
+    }
+
+    /// Runs InnoDB's crash recovery on `dir`. The inner error says why the rows cannot be used.
+    fn recover(&self, programs: &Programs, dir: &Path) -> Result<Result<Stamp, String>, Error> {
+        let marker = match Marker::read(dir) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Ok(Err("the record of the last schema change is garbled".into()));
+            }
+            marker => marker.map_err(at(dir))?,
+        };
+        let mut server = self.server(programs);
+        server.arg(format!("--datadir={}", dir.display()));
+        server.args(["--wsrep-recover", "--skip-networking", "--skip-log-error", "--log-warnings=2"]);
+        let output = self.run(server)?;
+        if was_stopped(&output) {
+            return Err(Error::Server { task: "recover its rows", output: "it was killed".into() });
+        }
+        let messages = String::from_utf8_lossy(&output.stderr);
+        let stamp = messages.lines().find_map(|line| line.split_once("Recovered position: ")?.1.parse().ok());
+        Ok(match stamp.filter(|_| output.status.success()) {
+            None => Err(last_words(&output)),
+            Some(Stamp { position, .. }) if marker.is_some_and(|it| !it.vouches_for(position)) => {
+                Err("the server stopped in the middle of a schema change".into())
+            }
+            Some(stamp) => Ok(stamp),
+        })
+    }
+
+    /// Makes a new data directory, durably.
+    fn install(&self, programs: &Programs, dir: &Path) -> Result<(), Error> {
+        make_empty(dir)?;
+        let script = self.path("tmp/install.sql");
+        let start = "CREATE DATABASE mysql;\nUSE mysql;\nSET @auth_root_socket = 'root';\n";
+        fs::write(&script, format!("{start}{}", programs.system_tables()?)).map_err(at(&script))?;
+        let mut server = self.server(programs);
+        server.arg(format!("--datadir={}", dir.display()));
+        server.args(["--bootstrap", "--wsrep-on=OFF", "--skip-log-error", "--enforce-storage-engine="]);
+        // One pass of fsyncs at the end takes the place of several for each table.
+        server.arg("--debug-no-sync").stdin(File::open(&script).map_err(at(&script))?);
+        succeed("make a data directory", self.run(server)?)?;
+        sync_tree(dir).map_err(at(dir))
+    }
+
+    fn server(&self, programs: &Programs) -> Command {
+        let mut server = Command::new(&programs.server);
+        server.arg(format!("--defaults-file={}", self.path("my.cnf").display())).stdin(Stdio::null());
+        server
+    }
+
+    fn run(&self, mut command: Command) -> Result<Output, Error> {
+        (self.tie)(&mut command);
+        command.output().map_err(at(Path::new(&command.get_program().to_owned())))
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.config.store.dir.join(name)
+    }
+}
+
+/// The name of the system user who runs this process.
+fn owner() -> String {
+    let id = rustix::process::geteuid().as_raw().to_string();
+    let accounts = fs::read_to_string("/etc/passwd").unwrap_or_default();
+    let own = accounts.lines().find(|line| line.split(':').nth(2) == Some(&id));
+    let name = own.and_then(|line| line.split(':').next()).map(String::from);
+    name.or_else(|| std::env::var("USER").ok()).unwrap_or(id)
+}
+
+/// Whether somebody else ended the process. A crash of its own may well come from damaged files.
+fn was_stopped(output: &Output) -> bool {
+    use rustix::process::Signal;
+    let signal = std::os::unix::process::ExitStatusExt::signal(&output.status);
+    [Signal::KILL, Signal::TERM, Signal::INT, Signal::XFSZ].iter().any(|it| signal == Some(it.as_raw()))
+}
+
+fn succeed(task: &'static str, output: Output) -> Result<Output, Error> {
+    if output.status.success() {
+        Ok(output)
+    } else {
+        Err(Error::Server { task, output: last_words(&output) })
+    }
+}
+
+fn last_words(output: &Output) -> String {
+    let messages = String::from_utf8_lossy(&output.stderr);
+    let complaints = messages.lines().filter(|line| !line.contains("[Note]") && !line.is_empty());
+    complaints.take(10).collect::<Vec<_>>().join("\n")
+}
+
+fn make_empty(dir: &Path) -> Result<(), Error> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(dir)(error)),
+        _ => fs::create_dir(dir).map_err(at(dir)),
+    }
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
+}

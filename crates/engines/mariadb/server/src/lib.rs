@@ -1,0 +1,27 @@
+//! What `synod store` does before it becomes `mariadbd`: it writes the server's settings, installs a data
+//! directory if there is none, and recovers the position of one that exists.
+//!
+//! ```text
+//! engine/        the data directory, which the runtime replaces in a rebuild
+//! my.cnf         the server's settings; written at each start, like the next two
+//! init.sql       the member's users and SQL functions
+//! plugins/       links to the server's own plugins, and to Synod's library
+//! mariadb.sock   where the system user who runs the store logs in, with all privileges
+//! tmp/           the server's temporary files
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod error;
+mod launch;
+mod marker;
+mod programs;
+pub mod settings;
+mod stamp;
+mod users;
+
+pub use error::Error;
+pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};
+pub use marker::Marker;
+pub use programs::Programs;
+pub use stamp::Stamp;

@@ -1,0 +1,209 @@
+//! The server's settings: those that the promises rest on, and those that an operator may change.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use synod_config::Config;
+
+use crate::programs::LIBRARY;
+
+/// A variable that `SET GLOBAL` can change, and that must keep one value.
+pub struct Required {
+    /// The variable.
+    pub name: &'static str,
+    /// Its value, as `SELECT` shows it.
+    pub value: &'static str,
+    /// What another value would do.
+    pub why: &'static str,
+}
+
+const BYPASS: &str = "writes could then bypass the log";
+const STALE: &str = "reads could then miss acknowledged commits";
+const DIVERGE: &str = "members could then differ without anyone noticing";
+const DURABLE: &str = "the log could then be trimmed beyond what a power cut leaves";
+const FOLDER: &str = "a rebuild must find all of the rows in the store's folder";
+const OWN: &str = "Synod sets it from the member's configuration";
+
+const fn required(name: &'static str, value: &'static str, why: &'static str) -> Required {
+    Required { name, value, why }
+}
+
+/// The server starts with these, and the provider puts back any that changes.
+pub const REQUIRED: [Required; 15] = [
+    required("wsrep_on", "1", BYPASS),
+    required("wsrep_mode", "STRICT_REPLICATION,REQUIRED_PRIMARY_KEY,DISALLOW_LOCAL_GTID", BYPASS),
+    required("wsrep_osu_method", "TOI", BYPASS),
+    // Writes wait too, because one that changes no row, or fails on a key, is a read.
+    required("wsrep_sync_wait", "7", STALE),
+    required("wsrep_dirty_reads", "0", STALE),
+    required("wsrep_retry_autocommit", "0", "a retry would commit under an ID that the client was not told"),
+    required("wsrep_ignore_apply_errors", "0", DIVERGE),
+    required("wsrep_auto_increment_control", "0", OWN),
+    required("wsrep_certify_nonpk", "1", DIVERGE),
+    required("wsrep_slave_fk_checks", "1", DIVERGE),
+    // This is the log's limit. The provider checks it again, with the record's header counted.
+    required("wsrep_max_ws_size", "150994944", "the log takes no larger transaction"),
+    required("binlog_format", "ROW", DIVERGE),
+    required("slave_exec_mode", "STRICT", DIVERGE),
+    required("slave_run_triggers_for_rbr", "NO", DIVERGE),
+    required("innodb_undo_log_truncate", "0", "InnoDB keeps the position in its undo logs"),
+];
+
+/// Options that an operator's file must not name. One that ends in `_` stands for all that start so.
+const FORBIDDEN: [(&str, &str); 27] = [
+    ("wsrep_", "Synod is the server's wsrep provider"),
+    ("grant_tables", BYPASS),
+    ("log_bin", "the server's own binlog would take over the commit order"),
+    ("binlog_do_db", BYPASS),
+    ("binlog_ignore_db", BYPASS),
+    ("replicate_", DIVERGE),
+    ("slave_skip_errors", DIVERGE),
+    ("innodb_force_recovery", DIVERGE),
+    ("innodb_read_only", "a member must be able to apply the log"),
+    ("innodb_autoinc_lock_mode", "appliers that run side by side could then deadlock"),
+    ("debug_no_sync", DURABLE),
+    ("sync_frm", DURABLE),
+    ("aria_sync_log_dir", DURABLE),
+    ("datadir", FOLDER),
+    ("innodb_data_home_dir", FOLDER),
+    ("innodb_log_group_home_dir", FOLDER),
+    ("innodb_undo_directory", FOLDER),
+    ("aria_log_dir_path", FOLDER),
+    ("thread_handling", "a commit keeps its thread while it waits for the log"),
+    ("read_only", "it follows the member's role"),
+    ("init_file", OWN),
+    ("plugin_dir", OWN),
+    ("name_resolve", OWN),
+    ("networking", OWN),
+    ("bind_address", OWN),
+    ("port", OWN),
+    ("socket", OWN),
+];
+
+/// Options that break a promise only with one value.
+const FORBIDDEN_VALUES: [(&str, &str, &str); 3] = [
+    ("transaction_isolation", "READ_UNCOMMITTED", "reads would then show rows that are not chosen"),
+    ("innodb_flush_method", "NOSYNC", DURABLE),
+    ("innodb_flush_method", "LITTLESYNC", DURABLE),
+];
+
+/// The wsrep options that are the operator's to choose.
+const HARMLESS: [&str; 3] = ["wsrep_slave_threads", "wsrep_debug", "wsrep_log_conflicts"];
+
+/// Why an option, written as `name` or `name=value`, is refused. The server also takes a name's beginning for the
+/// whole, so this does too.
+pub(crate) fn objection(option: &str) -> Option<&'static str> {
+    let normal = option.to_lowercase().replace('-', "_");
+    let (mut name, value) = normal.split_once('=').unwrap_or((&normal, ""));
+    let modifiers = ["loose_", "maximum_", "autoset_", "skip_", "disable_", "enable_"];
+    while let Some(rest) = modifiers.iter().find_map(|modifier| name.strip_prefix(modifier)) {
+        name = rest;
+    }
+    let names = |known: &str| known.starts_with(name) || (known.ends_with('_') && name.starts_with(known));
+    if let Some(it) = REQUIRED.iter().find(|it| names(it.name)) {
+        let is_the_same = normal == format!("{}={}", it.name, it.value.to_lowercase());
+        return (!is_the_same).then_some(it.why);
+    }
+    let has_value = |bad: &str| !value.is_empty() && bad.to_lowercase().starts_with(value);
+    let by_value = FORBIDDEN_VALUES.iter().find(|(known, bad, _)| names(known) && has_value(bad));
+    let by_name = FORBIDDEN.iter().find(|(known, _)| names(known) && !HARMLESS.contains(&name));
+    by_value.map(|&(.., why)| why).or(by_name.map(|&(_, why)| why))
+}
+
+/// The server's option file, for a store whose folder is `dir`.
+pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
+    let store = &config.store;
+    let path =
+        |path: &Path| format!("\"{}\"", path.display().to_string().replace('\\', r"\\").replace('"', "\\\""));
+    let mut text = String::from(
+        "# Written at each start. Put your own settings in `mariadb.options_file`.\n[mariadbd]\n",
+    );
+    let mut set = |name: &str, value: &dyn std::fmt::Display| {
+        writeln!(text, "{name} = {value}").expect("writing to a string cannot fail");
+    };
+
+    REQUIRED.iter().for_each(|it| set(it.name, &it.value));
+    set("maximum_wsrep_retry_autocommit", &0);
+    set("wsrep_provider", &path(&dir.join("plugins").join(LIBRARY)));
+    set("wsrep_cluster_address", &"gcomm://synod");
+    set("wsrep_node_address", &"127.0.0.1");
+    set("innodb_autoinc_lock_mode", &2);
+    set("read_only", &1);
+    set("user", &owner);
+    set("datadir", &path(&synod_runtime::engine_folder(config)));
+    set("plugin_dir", &path(&dir.join("plugins")));
+    set("tmpdir", &path(&dir.join("tmp")));
+    set("pid_file", &path(&dir.join("tmp/mariadbd.pid")));
+    // This is relative to the data directory, because a socket's whole path may have only 107 bytes.
+    set("socket", &"../mariadb.sock");
+    set("bind_address", &store.sql.ip());
+    set("port", &store.sql.port());
+    // With this, `localhost` means the socket file alone, so the owner's account hides no configured one.
+    set("skip_name_resolve", &1);
+    if let Some(tls) = &config.tls {
+        set("ssl_cert", &path(&tls.cert));
+        set("ssl_key", &path(&tls.key));
+        set("require_secure_transport", &u8::from(store.require_tls));
+    }
+
+    // The rest are defaults. The log makes a commit durable, so InnoDB need not wait for its own disk.
+    set("innodb_flush_log_at_trx_commit", &0);
+    set("innodb_buffer_pool_size", &store.memory.max(32 << 20));
+    set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
+    set("wsrep_slave_threads", &store.thread_count().min(4));
+    set("binlog_row_image", &"MINIMAL");
+    set("log_bin_trust_function_creators", &1);
+    set("max_connections", &store.max_connections.min(100_000));
+    set("back_log", &4096);
+    // All clients come from the router's address, which must never be blocked for the faults of some.
+    set("max_connect_errors", &u32::MAX);
+    set("max_allowed_packet", &(64 << 20));
+    set("idle_transaction_timeout", &store.idle_transaction_timeout.as_secs().max(1));
+    set("character_set_server", &"utf8mb4");
+    set("key_buffer_size", &(1 << 20));
+    set("aria_pagecache_buffer_size", &(store.memory / 8).clamp(8 << 20, 128 << 20));
+    set("log_warnings", &1);
+    if let Some(file) = &config.mariadb.options_file {
+        text += &format!("!include {}\n", file.display());
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_option_is_recognised_however_it_is_spelled() {
+        for option in [
+            "wsrep_on=OFF",
+            "skip-wsrep-on",
+            "loose-WSREP_provider=none",
+            "maximum-wsrep-retry-autocommit=5",
+            "binlog-form=MIXED",
+            "skip-grant-tables",
+            "log-bin",
+            "replicate-wild-ignore-table=a.%",
+            "transaction-isolation=READ-UNCOMMITTED",
+            "innodb_flush_method=nosync",
+        ] {
+            assert!(objection(option).is_some(), "{option}");
+        }
+        for option in [
+            "binlog_format=row",
+            "wsrep_slave_threads=16",
+            "transaction-isolation=READ-COMMITTED",
+            "innodb_flush_method=O_DIRECT",
+            "innodb_buffer_pool_size=8G",
+            "log_bin_trust_function_creators=1",
+        ] {
+            assert_eq!(objection(option), None, "{option}");
+        }
+    }
+
+    #[test]
+    fn the_server_takes_transactions_as_large_as_the_log_does() {
+        let limit = REQUIRED.iter().find(|it| it.name == "wsrep_max_ws_size").unwrap();
+        assert_eq!(limit.value.parse(), Ok(synod_types::MAX_TXN_BYTES));
+    }
+}

@@ -1,0 +1,171 @@
+//! The memory layout of what the server and a provider pass to each other, in version 26 of the interface.
+//! A field that Synod does not use has a name that starts with an underscore, and only keeps its place.
+
+use std::ffi::{c_char, c_int, c_void};
+
+pub type Opaque = *mut c_void;
+
+/// What a provider's functions return.
+pub type Status = c_int;
+pub const OK: Status = 0;
+pub const TRANSACTION_FAILED: Status = 3;
+pub const CONNECTION_FAILED: Status = 6;
+pub const NODE_FAILED: Status = 7;
+pub const NOT_IMPLEMENTED: Status = 9;
+pub const NOT_ALLOWED: Status = 10;
+
+/// Certification, parallel applying, isolated statements, pausing and causal reads. Without the bit for
+/// streaming, the server refuses to send a transaction in pieces.
+pub const CAPABILITIES: u32 = 1 << 1 | 1 << 2 | 1 << 4 | 1 << 5 | 1 << 6;
+
+/// Key types from this one up are taken by writers, and those below it by readers.
+pub const FIRST_WRITING_KEY: c_int = 2;
+/// The type of data that replicas must apply.
+pub const ORDERED_DATA: c_int = 0;
+
+#[repr(C, align(8))]
+#[derive(Clone, Copy)]
+pub struct Gtid {
+    pub uuid: [u8; 16],
+    pub seqno: i64,
+}
+
+impl Gtid {
+    pub const NONE: Self = Self { uuid: [0; 16], seqno: -1 };
+}
+
+impl From<crate::Gtid> for Gtid {
+    fn from(gtid: crate::Gtid) -> Self {
+        Self { uuid: gtid.uuid, seqno: gtid.seqno as i64 }
+    }
+}
+
+/// A transaction's place in the order, and where it came from.
+#[repr(C)]
+pub struct Placement {
+    pub gtid: Gtid,
+    pub origin: [u8; 16],
+    pub transaction: u64,
+    pub connection: u64,
+    pub depends_on: i64,
+}
+
+#[repr(C)]
+pub struct Buffer {
+    pub start: *const u8,
+    pub length: usize,
+}
+
+impl Buffer {
+    /// # Safety
+    /// The buffer must be one that the server passed to the current call.
+    pub unsafe fn bytes(&self) -> &[u8] {
+        // SAFETY: the caller vouches for the buffer.
+        unsafe { slice(self.start, self.length) }
+    }
+}
+
+/// A C array, whose pointer may be null if it is empty.
+///
+/// # Safety
+/// Unless `count` is 0, that many items must lie at `start` for as long as the result is used.
+pub unsafe fn slice<'a, T>(start: *const T, count: usize) -> &'a [T] {
+    // SAFETY: the caller vouches for the items.
+    if count == 0 { &[] } else { unsafe { std::slice::from_raw_parts(start, count) } }
+}
+
+#[repr(C)]
+pub struct Key {
+    pub parts: *const Buffer,
+    pub count: usize,
+}
+
+/// The server keeps one for each open transaction. `state` starts out null, and is the provider's to use.
+#[repr(C)]
+pub struct Handle {
+    pub transaction: u64,
+    pub state: Opaque,
+}
+
+/// A group of servers. The server is told that it is alone, since membership is the log's business.
+#[repr(C)]
+pub struct View {
+    pub state: Gtid,
+    pub number: i64,
+    pub status: c_int,
+    pub capabilities: u32,
+    pub own_index: c_int,
+    pub members: c_int,
+    pub protocol: c_int,
+    pub first_member: ViewMember,
+}
+
+#[repr(C, align(8))]
+pub struct ViewMember {
+    pub id: [u8; 16],
+    pub name: [u8; 32],
+    pub address: [u8; 256],
+}
+
+/// What the server hands to `init`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub context: Opaque,
+    _names_and_options: [*const c_char; 5],
+    pub protocol: c_int,
+    pub recovered: *const Gtid,
+    _state: Opaque,
+    _log: Opaque,
+    pub connected: unsafe extern "C" fn(Opaque, *const View) -> c_int,
+    pub view: unsafe extern "C" fn(Opaque, Opaque, *const View, *const c_char, usize) -> c_int,
+    _request_state: Opaque,
+    _encrypt: Opaque,
+    pub apply:
+        unsafe extern "C" fn(Opaque, *const Handle, u32, *const Buffer, *const Placement, *mut bool) -> c_int,
+    _unordered: Opaque,
+    _donate_state: Opaque,
+    pub synced: unsafe extern "C" fn(Opaque) -> c_int,
+}
+
+/// A provider's table of functions and names. Two more words follow it, which are the loader's own.
+pub type Table = [*const (); 43];
+
+/// An audit plugin's description of itself.
+#[repr(C)]
+pub struct Audit {
+    pub interface: c_int,
+    pub release: Option<unsafe extern "C" fn(Opaque)>,
+    pub notify: unsafe extern "C" fn(Opaque, u32, *const AuditEvent),
+    pub classes: u64,
+}
+
+/// How general events start. Connection events share the first two fields, and are at least as long.
+#[repr(C)]
+pub struct AuditEvent {
+    pub kind: u32,
+    pub error: c_int,
+    _thread: u64,
+    _user: *const c_char,
+    _user_length: u32,
+    pub command: *const c_char,
+}
+
+/// One entry in a library's list of plugins. The list ends with an entry of zeros.
+#[repr(C)]
+pub struct Plugin {
+    pub kind: c_int,
+    pub description: *const Audit,
+    pub name: *const c_char,
+    pub author: *const c_char,
+    pub summary: *const c_char,
+    pub licence: c_int,
+    pub start_and_stop: [usize; 2],
+    pub version: u32,
+    pub variables: [usize; 2],
+    pub version_text: *const c_char,
+    pub maturity: u32,
+}
+
+// SAFETY: it points only to statics, which never change.
+unsafe impl Sync for Plugin {}

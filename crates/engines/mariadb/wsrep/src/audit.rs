@@ -1,0 +1,96 @@
+//! The library as an audit plugin. The wsrep interface knows only transactions, so this is where sessions,
+//! requests and errors come from.
+
+use std::ffi::{CStr, c_int};
+use std::ptr::null;
+use std::sync::OnceLock;
+
+use crate::abi::{Audit, AuditEvent, Opaque, Plugin};
+use crate::{Event, Thread, guarded};
+
+const GENERAL: u32 = 0;
+const LOG: u32 = 0;
+const ERROR: u32 = 1;
+const RESULT: u32 = 2;
+const STATUS: u32 = 3;
+
+const CONNECTION: u32 = 1;
+const CONNECT: u32 = 0;
+const DISCONNECT: u32 = 1;
+const CHANGE_USER: u32 = 2;
+
+static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
+
+/// Events are dropped until this is called, as they are in a server that runs without its provider.
+pub(crate) fn listen(listener: fn(&Thread, Event)) {
+    let _ = LISTENER.set(listener);
+}
+
+unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent) {
+    let Some(listener) = LISTENER.get().filter(|_| !thread.is_null()) else { return };
+    guarded(|| {
+        // SAFETY: the server passes an event, and a thread that lives until this returns.
+        let (thread, event) = unsafe { (Thread::new(thread), &*event) };
+        let event = match (class, event.kind) {
+            (GENERAL, LOG) => Event::Began,
+            (GENERAL, ERROR) => Event::Failing(event.error as u32),
+            (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
+            (GENERAL, STATUS) => {
+                // SAFETY: these events name their command with a C string.
+                let command = unsafe { CStr::from_ptr(event.command) }.to_bytes();
+                let failed = event.error != 0;
+                if command == b"Reset connection" {
+                    listener(&thread, Event::Reset);
+                }
+                // A prepared statement that fails is not reported again once it has been answered.
+                let ends_request = thread.has_answered() || (failed && command != b"Query");
+                Event::StatementEnded { failed, ends_request }
+            }
+            (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,
+            (CONNECTION, DISCONNECT) => Event::Disconnected,
+            (CONNECTION, CHANGE_USER) => Event::Reset,
+            _ => return,
+        };
+        listener(&thread, event);
+    });
+}
+
+static AUDIT: Audit =
+    Audit { interface: 0x0302, release: None, notify, classes: 1 << GENERAL | 1 << CONNECTION };
+
+const END: Plugin = Plugin {
+    kind: 0,
+    description: null(),
+    name: null(),
+    author: null(),
+    summary: null(),
+    licence: 0,
+    start_and_stop: [0; 2],
+    version: 0,
+    variables: [0; 2],
+    version_text: null(),
+    maturity: 0,
+};
+
+#[unsafe(export_name = "_maria_plugin_interface_version_")]
+static PLUGIN_INTERFACE: c_int = 0x010f;
+
+#[unsafe(export_name = "_maria_sizeof_struct_st_plugin_")]
+static PLUGIN_SIZE: c_int = size_of::<Plugin>() as c_int;
+
+#[unsafe(export_name = "_maria_plugin_declarations_")]
+static PLUGINS: [Plugin; 2] = [
+    Plugin {
+        kind: 5, // An audit plugin.
+        description: &AUDIT,
+        name: c"synod".as_ptr(),
+        author: c"Synod".as_ptr(),
+        summary: c"Tells Synod's provider about sessions".as_ptr(),
+        licence: 2, // BSD, which is the nearest to MIT.
+        version: 0x0100,
+        version_text: c"1.0".as_ptr(),
+        maturity: 5, // The server refuses to load anything much less mature than itself.
+        ..END
+    },
+    END,
+];

@@ -1,0 +1,52 @@
+//! The boundary between MariaDB and a wsrep provider written in safe Rust. All of the unsafe code of Synod's
+//! MariaDB engine is here, and none of its decisions.
+//!
+//! One library plays three parts in the server:
+//!
+//! - It is the wsrep provider (interface 26), which is asked before each commit, and feeds the appliers.
+//! - It is an audit plugin, which is how it hears that sessions and their requests begin and end.
+//! - It exports SQL functions.
+//!
+//! The first two reach the [`Provider`] that [`export_provider!`] names, and [`export_function!`] makes the
+//! third. In the other direction, [`Server`], [`Applier`], [`Thread`] and [`Sql`] call the server.
+//!
+//! # What safety rests on
+//!
+//! - The structures in `abi` have the layout that the server expects. Its loader checks the versions of both
+//!   interfaces before it uses them.
+//! - A pointer that the server passes is valid during that call. Nothing here keeps one for longer, except
+//!   the callbacks and their context, which live as long as the process.
+//! - The functions in `symbols` have the types given there. They are looked up as the library is loaded, and a
+//!   server that lacks one is refused.
+//! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
+
+mod abi;
+mod audit;
+mod entry;
+mod function;
+mod provider;
+mod server;
+mod sql;
+mod symbols;
+mod thread;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+#[doc(hidden)]
+pub use entry::load;
+pub use function::{Argument, Value};
+#[doc(hidden)]
+pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
+pub use provider::{Event, Flags, Gtid, Provider, Refusal};
+pub use server::{Applier, Server, exit, replace_process};
+pub use sql::{Sql, SqlError};
+pub use thread::Thread;
+
+/// The exit status after a panic.
+pub const EXIT_BUG: i32 = 70;
+
+/// Runs an entry point. After a panic nothing can vouch for the commit order, so the process ends as in a
+/// crash, from which the member knows how to recover.
+fn guarded<T>(entry_point: impl FnOnce() -> T) -> T {
+    catch_unwind(AssertUnwindSafe(entry_point)).unwrap_or_else(|_| exit(EXIT_BUG))
+}

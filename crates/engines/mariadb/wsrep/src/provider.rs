@@ -1,0 +1,152 @@
+//! What the server asks of a provider.
+
+use crate::{Applier, Server, Thread};
+
+/// A transaction's name and place. InnoDB stores both fields in the same atomic write as its rows, and gives
+/// back the pair with the highest `seqno` after a crash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Gtid {
+    /// Any 16 bytes.
+    pub uuid: [u8; 16],
+    /// The place in the commit order.
+    pub seqno: u64,
+}
+
+/// What kind of write set this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flags(pub u32);
+
+impl Flags {
+    const END: u32 = 1;
+    const ROLLBACK: u32 = 1 << 1;
+    const ISOLATED: u32 = 1 << 2;
+    const SERIAL: u32 = 1 << 3;
+    const START: u32 = 1 << 6;
+
+    /// A whole transaction, with nothing unusual about it.
+    pub const PLAIN: Self = Self(Self::START | Self::END);
+    /// A statement that runs while nothing else does.
+    pub const SCHEMA_CHANGE: Self = Self(Self::PLAIN.0 | Self::ISOLATED);
+    /// Applying this changes no row, and only stores its [`Gtid`].
+    pub const NOTHING: Self = Self(Self::START | Self::ROLLBACK);
+
+    /// Whether it is a whole transaction, and not a fragment or the first phase of XA.
+    pub fn is_whole(self) -> bool {
+        self.0 & (Self::PLAIN.0 | Self::ROLLBACK) == Self::PLAIN.0
+    }
+
+    /// Whether its keys do not show all that it conflicts with.
+    pub fn must_be_serial(self) -> bool {
+        self.0 & Self::SERIAL != 0
+    }
+}
+
+/// The request must fail. The provider has told the client why, through [`Thread::raise`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal;
+
+/// A step in the life of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// It has logged in, and its first request has not been read yet.
+    Connected,
+    /// A request, or a statement of a stored program, is about to run.
+    Began,
+    /// The statement is about to fail with this error, unless the provider raises another first.
+    Failing(u32),
+    /// A statement is over. This may be reported twice.
+    StatementEnded {
+        /// Whether it failed.
+        failed: bool,
+        /// Whether the request is over with it.
+        ends_request: bool,
+    },
+    /// The client has asked for a fresh session on the same connection.
+    Reset,
+    /// It is gone. This may be reported on another thread.
+    Disconnected,
+}
+
+/// A wsrep provider. Each method is called on a thread of the server, and may block unless it says otherwise.
+pub trait Provider: Sized + Send + Sync + 'static {
+    /// What is collected about an open transaction.
+    type WriteSet: Default + Send;
+
+    /// The server is starting, with its rows at `recovered`. InnoDB is not open yet. An error stops it.
+    fn load(server: Server, recovered: Option<Gtid>) -> Result<Self, String>;
+
+    /// Replication is to start.
+    fn connect(&self);
+
+    /// Replication is to stop: the appliers must return.
+    fn disconnect(&self);
+
+    /// The whole life of one applier thread.
+    fn run_applier(&self, applier: &Applier);
+
+    /// The last transaction that is committed here.
+    fn last_committed(&self) -> u64;
+
+    /// The transaction has read or written the row or table that these parts name.
+    fn append_key<'a>(write_set: &mut Self::WriteSet, parts: impl Iterator<Item = &'a [u8]>, is_write: bool);
+
+    /// The next piece of the transaction's binlog events.
+    fn append_data(write_set: &mut Self::WriteSet, events: &[u8]);
+
+    /// Decides whether the transaction commits. It holds its locks meanwhile, and is rolled back if refused.
+    fn certify(
+        &self,
+        thread: &Thread,
+        transaction: u64,
+        write_set: &mut Self::WriteSet,
+        flags: Flags,
+    ) -> Result<Gtid, Refusal>;
+
+    /// Returns when it is the turn of `seqno` to commit, or to have its position stored without its rows.
+    fn enter_commit_order(&self, thread: &Thread, seqno: u64);
+
+    /// Readers can now see `seqno`. `error` describes the failure of a schema change that was applied.
+    fn leave_commit_order(&self, seqno: u64, error: &[u8]);
+
+    /// The transaction is over, one way or the other.
+    fn release(&self, thread: &Thread, transaction: u64, has_written: bool);
+
+    /// Asks whether a transaction may be rolled back, for a `KILL` or because it is in the way of an applier or
+    /// a schema change. The server holds locks of the victim's, so this must not block.
+    fn may_abort(&self, transaction: u64) -> bool;
+
+    /// Returns once this server may run the statement in `events`, with nothing beside it.
+    fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal>;
+
+    /// That statement is over, and the server has stored its position.
+    fn end_schema_change(&self, thread: &Thread);
+
+    /// Waits until this server shows every acknowledged commit, and returns their last position. `None` lets the
+    /// statement run without that; the server then asks again for the next one in the request.
+    fn wait_for_latest(&self, thread: &Thread) -> Result<Option<u64>, Refusal>;
+
+    /// Stops all commits, for a backup, and returns the last one.
+    fn pause(&self) -> u64;
+
+    /// Undoes [`pause`](Self::pause).
+    fn resume(&self);
+
+    /// Something has happened to a session.
+    fn observe(&self, thread: &Thread, event: Event);
+}
+
+/// Makes the library a wsrep provider and an audit plugin, with this [`Provider`] behind both.
+#[macro_export]
+macro_rules! export_provider {
+    ($provider:ty) => {
+        /// Fills in the server's table of a provider's functions.
+        ///
+        /// # Safety
+        /// Only the server's loader may call it.
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C" fn wsrep_loader(table: *mut std::ffi::c_void) -> std::ffi::c_int {
+            // SAFETY: the loader passes its table.
+            unsafe { $crate::load::<$provider>(table) }
+        }
+    };
+}

@@ -1,0 +1,139 @@
+//! Calls to the server as a whole, and to its appliers.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::ptr::{null, null_mut};
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::abi::{self, Buffer, Handle, Opaque, Placement, View, ViewMember};
+use crate::symbols::symbols;
+use crate::{Flags, Gtid};
+
+/// The server that has loaded this library.
+#[derive(Clone)]
+pub struct Server(abi::Setup);
+
+// SAFETY: of the setup, only the callbacks and their context are used after `init`. Those are made to be called
+// from any thread.
+unsafe impl Send for Server {}
+// SAFETY: as above.
+unsafe impl Sync for Server {}
+
+impl Server {
+    /// The server's name in its views, and the name of its group. It must never change: when the group's does,
+    /// the server erases its stored position before it writes it again.
+    pub(crate) const ID: [u8; 16] = *b"Synod commit log";
+    /// The origin of all that is applied.
+    const PEER: [u8; 16] = *b"Synod's primary ";
+
+    pub(crate) fn new(setup: abi::Setup) -> Self {
+        Self(setup)
+    }
+
+    pub(crate) fn gtid_at(seqno: u64) -> abi::Gtid {
+        Gtid { uuid: Self::ID, seqno }.into()
+    }
+
+    /// Whether it has opened its tables and run its `init_file`.
+    pub fn has_started(&self) -> bool {
+        symbols().mysqld_server_started.load(SeqCst) != 0
+    }
+
+    /// Sets `@@read_only`. Unlike `SET GLOBAL`, this waits for no statement and no lock.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        symbols().read_only.store(is_read_only.into(), SeqCst);
+        symbols().opt_readonly.store(is_read_only.into(), SeqCst);
+    }
+
+    /// Lets clients read tables, which until now they could not. Call it after [`Applier::join`].
+    pub fn set_ready(&self) {
+        // SAFETY: the callback gets the context that came with it.
+        assert_eq!(unsafe { (self.0.synced)(self.0.context) }, 0, "the server refused to become ready");
+    }
+
+    fn view(&self, seqno: u64, is_member: bool) -> View {
+        View {
+            state: Self::gtid_at(seqno),
+            number: if is_member { 1 } else { -1 },
+            status: (!is_member).into(),
+            capabilities: abi::CAPABILITIES,
+            own_index: if is_member { 0 } else { -1 },
+            members: is_member.into(),
+            protocol: self.0.protocol,
+            first_member: ViewMember { id: Self::ID, name: [0; 32], address: [0; 256] },
+        }
+    }
+}
+
+/// One of the server's applier threads, lent to [`Provider::run_applier`](crate::Provider::run_applier).
+pub struct Applier {
+    server: Server,
+    context: Opaque,
+}
+
+impl Applier {
+    pub(crate) fn new(server: Server, context: Opaque) -> Self {
+        Self { server, context }
+    }
+
+    /// Tells the server that it has joined its group at `seqno`, and returns once it has opened InnoDB. The first
+    /// applier must do so before anything is applied. The first time that a data directory hears of this group,
+    /// the server stores `seqno` under the group's name, in place of the [`Gtid`] that it had.
+    pub fn join(&self, seqno: u64) {
+        let (setup, view) = (&self.server.0, self.server.view(seqno, true));
+        // SAFETY: the callback gets the context that came with it, and a view with one member.
+        assert_eq!(unsafe { (setup.connected)(setup.context, &view) }, 0, "the server refused to connect");
+        self.show(&view);
+    }
+
+    /// Tells the server that it has left its group, which it waits for when it shuts down.
+    pub fn leave(&self, seqno: u64) {
+        self.show(&self.server.view(seqno, false));
+    }
+
+    /// Applies and commits `events`, and returns whether that worked. The server enters and leaves the commit
+    /// order from within this call.
+    #[must_use]
+    pub fn apply(&self, gtid: Gtid, flags: Flags, events: &[u8]) -> bool {
+        let transaction = gtid.seqno;
+        let placement =
+            Placement { gtid: gtid.into(), origin: Server::PEER, transaction, connection: 1, depends_on: -1 };
+        let handle = Handle { transaction, state: null_mut() };
+        let events = Buffer { start: events.as_ptr(), length: events.len() };
+        // The server sets this when it wants fewer appliers. All of them stay until it is restarted.
+        let mut should_exit = false;
+        // SAFETY: this is the thread that the context belongs to, and all arguments outlive the call.
+        unsafe {
+            (self.server.0.apply)(self.context, &handle, flags.0, &events, &placement, &mut should_exit) == 0
+        }
+    }
+
+    fn show(&self, view: &View) {
+        let setup = &self.server.0;
+        // SAFETY: the callback gets its own context and this thread's.
+        let status = unsafe { (setup.view)(setup.context, self.context, view, null(), 0) };
+        assert_eq!(status, 0, "the server refused a view");
+    }
+}
+
+/// Ends the process at once, as a crash would. Running the server's destructors beside its threads is not safe.
+pub fn exit(status: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status) }
+}
+
+/// Runs `command` in place of the server, under the same process ID. To the server's files and clients that is
+/// a crash. It returns only if it fails.
+pub fn replace_process(command: &mut Command) -> io::Error {
+    // SAFETY: these calls only change flags of the process, and the set is initialised before it is read.
+    unsafe {
+        // The new program would otherwise inherit the server's sockets and file locks, and the signals that it
+        // blocks, SIGTERM among them.
+        libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
+        let mut none = std::mem::zeroed();
+        libc::sigemptyset(&mut none);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &none, null_mut());
+    }
+    command.exec()
+}

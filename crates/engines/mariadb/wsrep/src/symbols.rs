@@ -1,0 +1,71 @@
+//! The functions and variables of the server that this library uses. All belong to its interface for plugins,
+//! but for `_current_thd` and the variables.
+//!
+//! They are looked up at run time, so that a missing one gives a clear message, and so that tests can link this
+//! crate without a server.
+
+use std::ffi::{CString, c_char, c_int, c_uint, c_ulong};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI32, AtomicU8};
+
+use crate::abi::{Buffer, Opaque};
+use crate::sql::Service;
+
+macro_rules! symbols {
+    ($($name:ident: $type:ty,)*) => {
+        pub(crate) struct Symbols {
+            $(pub $name: $type,)*
+        }
+
+        /// Looks all of them up.
+        #[expect(clippy::transmute_ptr_to_ref, reason = "one conversion serves functions and variables")]
+        pub(crate) fn find() -> Result<(), String> {
+            // SAFETY: each symbol has the type that is given for it below.
+            let found = unsafe {
+                Symbols { $($name: std::mem::transmute::<Opaque, $type>(address(stringify!($name))?),)* }
+            };
+            let _ = SYMBOLS.set(found);
+            Ok(())
+        }
+    };
+}
+
+symbols! {
+    _current_thd: unsafe extern "C" fn() -> Opaque,
+    thd_get_thread_id: unsafe extern "C" fn(Opaque) -> c_ulong,
+    thd_query_id: unsafe extern "C" fn(Opaque) -> u64,
+    thd_query_string: unsafe extern "C" fn(Opaque) -> *const Buffer,
+    thd_sql_command: unsafe extern "C" fn(Opaque) -> c_int,
+    thd_test_options: unsafe extern "C" fn(Opaque, i64) -> i64,
+    thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,
+    thd_current_status: unsafe extern "C" fn(Opaque) -> c_int,
+    thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
+    thd_client_ip: unsafe extern "C" fn(Opaque) -> *const c_char,
+    wsrep_thd_client_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
+    wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
+    my_printf_error: unsafe extern "C" fn(c_uint, *const c_char, c_ulong, ...),
+    my_thread_init: unsafe extern "C" fn() -> c_char,
+    my_thread_end: unsafe extern "C" fn(),
+    sql_service_handler: &'static Service,
+    // The server reads these without a lock, one whole variable at a time.
+    opt_readonly: &'static AtomicU8,
+    read_only: &'static AtomicU8,
+    mysqld_server_started: &'static AtomicI32,
+}
+
+static SYMBOLS: OnceLock<Symbols> = OnceLock::new();
+
+pub(crate) fn symbols() -> &'static Symbols {
+    SYMBOLS.get().expect("the provider is loaded first")
+}
+
+pub(crate) fn is_loaded() -> bool {
+    SYMBOLS.get().is_some()
+}
+
+fn address(name: &str) -> Result<Opaque, String> {
+    let symbol = CString::new(name).expect("a name has no NUL");
+    // SAFETY: the name is a C string.
+    let found = unsafe { libc::dlsym(libc::RTLD_DEFAULT, symbol.as_ptr()) };
+    if found.is_null() { Err(format!("it does not export `{name}`; use MariaDB 10.11")) } else { Ok(found) }
+}

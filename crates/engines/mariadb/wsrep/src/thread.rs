@@ -1,0 +1,117 @@
+//! The server's state for one connection.
+
+use std::ffi::{CStr, CString, c_char};
+
+use crate::abi::Opaque;
+use crate::symbols::symbols;
+
+const SELECT: i32 = 0;
+const CREATE_TABLE: i32 = 1;
+const AUTOCOMMIT_OFF: i64 = 1 << 19;
+const BEGUN: i64 = 1 << 20;
+
+/// A connection or an applier, lent for the length of one call from the server.
+pub struct Thread(Opaque);
+
+/// Calls one of the server's functions whose first argument is a thread.
+macro_rules! ask {
+    ($thread:expr, $function:ident $(, $argument:expr)*) => {
+        // SAFETY: a `Thread` is alive for as long as it is lent.
+        unsafe { (symbols().$function)($thread.0 $(, $argument)*) }
+    };
+}
+
+impl Thread {
+    /// # Safety
+    /// `thread` must be a thread of the server that outlives the result.
+    pub(crate) unsafe fn new(thread: Opaque) -> Self {
+        Self(thread)
+    }
+
+    /// The one on whose behalf the server has made the current call.
+    pub(crate) fn current() -> Self {
+        // SAFETY: it only reads a thread-local variable.
+        let thread = unsafe { (symbols()._current_thd)() };
+        assert!(!thread.is_null(), "the server called from a thread without a connection");
+        Self(thread)
+    }
+
+    /// What `CONNECTION_ID()` gives. It is 0 for a [`Sql`](crate::Sql) connection.
+    pub fn connection(&self) -> u64 {
+        ask!(self, thd_get_thread_id)
+    }
+
+    /// A number that changes with each statement.
+    pub fn statement(&self) -> u64 {
+        ask!(self, thd_query_id)
+    }
+
+    /// Gives the text of the current statement to `read`.
+    pub fn with_query<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {
+        let query = ask!(self, thd_query_string);
+        // SAFETY: only this thread changes its query, and it is here.
+        read(unsafe { (*query).bytes() })
+    }
+
+    /// Whether the current statement is a `SELECT`.
+    pub fn is_selecting(&self) -> bool {
+        ask!(self, thd_sql_command) == SELECT
+    }
+
+    /// Whether the current statement is a `CREATE TABLE`.
+    pub fn is_creating_table(&self) -> bool {
+        ask!(self, thd_sql_command) == CREATE_TABLE
+    }
+
+    /// Whether a transaction that `BEGIN` opened is still open.
+    pub fn has_begun(&self) -> bool {
+        ask!(self, thd_test_options, BEGUN) != 0
+    }
+
+    /// Whether each statement is a transaction of its own.
+    pub fn is_autocommitting(&self) -> bool {
+        ask!(self, thd_test_options, BEGUN | AUTOCOMMIT_OFF) == 0
+    }
+
+    /// Whether the statement should stop, because of `KILL`, a timeout, an abort or a shutdown.
+    pub fn is_interrupted(&self) -> bool {
+        ask!(self, thd_kill_level) != 0
+    }
+
+    /// Whether the transaction is on its way to a commit, and not to a rollback.
+    pub fn is_committing(&self) -> bool {
+        self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"committing")
+    }
+
+    /// Whether the server has finished running the request.
+    pub(crate) fn has_answered(&self) -> bool {
+        self.text(ask!(self, wsrep_thd_client_state_str)) != Some(c"exec")
+    }
+
+    /// The error with which the current statement has failed, or 0.
+    pub fn error(&self) -> u32 {
+        ask!(self, thd_current_status) as u32
+    }
+
+    /// The name with which the client logged in.
+    pub fn user(&self) -> String {
+        self.text(ask!(self, thd_user_name)).unwrap_or_default().to_string_lossy().into()
+    }
+
+    /// Whether the client came over TCP, and not through the server's socket file.
+    pub fn is_remote(&self) -> bool {
+        !ask!(self, thd_client_ip).is_null()
+    }
+
+    /// Fails the current statement, unless it has failed already. That also stops the rest of its request.
+    pub fn raise(&self, code: u32, message: &str) {
+        let message = CString::new(message.replace('\0', " ")).expect("it has no NUL");
+        // SAFETY: the format takes one C string.
+        unsafe { (symbols().my_printf_error)(code, c"%s".as_ptr(), 0, message.as_ptr()) }
+    }
+
+    fn text(&self, text: *const c_char) -> Option<&CStr> {
+        // SAFETY: each caller passes a C string that is static or belongs to this thread, or else null.
+        (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) })
+    }
+}
