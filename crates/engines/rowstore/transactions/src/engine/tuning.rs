@@ -50,7 +50,11 @@ pub(super) fn buffer_filter_bytes(options: &Options) -> u64 {
 
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     start_compaction_threads();
-    let mut db = common(options.open_files);
+    // The log node may share the disk, and its fsync waits for every write that is queued there. So a flush or
+    // a compaction hands over a MiB at a time, and only once the disk has taken the one before.
+    let paced = common(options.open_files).get_options_from_string("strict_bytes_per_sync=true");
+    let mut db = paced.expect("RocksDB knows the option");
+    db.set_bytes_per_sync(1 << 20);
     db.create_if_missing(true);
     db.set_atomic_flush(true);
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
@@ -75,8 +79,6 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.set_target_file_size_base(FILE_BYTES);
     // The newest files are rewritten soon, so they are not worth compressing.
     db.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
-    // The log node may share the disk. Its fsync must not queue behind a whole file of dirty pages.
-    db.set_bytes_per_sync(1 << 20);
     // A reader that happens to be the last user of a file leaves deleting it to the background.
     db.set_avoid_unnecessary_blocking_io(true);
     db
