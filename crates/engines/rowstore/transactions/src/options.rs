@@ -37,6 +37,15 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Lowers a threshold for flushing by up to a quarter, according to [`stagger`](Self::stagger).
+    pub(crate) fn staggered(&self, threshold: u64) -> u64 {
+        threshold - threshold / 16 * u64::from(self.stagger % 5)
+    }
+
+    pub(crate) fn staggered_flush_every(&self) -> Duration {
+        Duration::from_micros(self.staggered(self.flush_every.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+
     fn sixteenths(&self, count: usize) -> usize {
         self.memory_bytes.max(16 << 20) / 16 * count
     }

@@ -135,7 +135,9 @@ impl Shared {
 
         let mut unflushed = self.unflushed.lock();
         unflushed.log_bytes += bytes as u64;
-        if unflushed.since.is_none() || unflushed.log_bytes >= self.options.flush_log_bytes {
+        if unflushed.since.is_none()
+            || unflushed.log_bytes >= self.options.staggered(self.options.flush_log_bytes)
+        {
             unflushed.since.get_or_insert_with(Instant::now);
             self.dirtied.notify_one();
         }
@@ -147,11 +149,15 @@ impl Shared {
     }
 
     fn wait_until_flush_is_due(&self) -> bool {
+        let interval = self.options.staggered_flush_every();
         let mut unflushed = self.unflushed.lock();
         while !self.is_closed() {
-            match unflushed.since.map(|since| self.options.flush_every.saturating_sub(since.elapsed())) {
+            match unflushed.since.map(|since| interval.saturating_sub(since.elapsed())) {
                 None => self.dirtied.wait(&mut unflushed),
-                Some(left) if left.is_zero() || unflushed.log_bytes >= self.options.flush_log_bytes => {
+                Some(left)
+                    if left.is_zero()
+                        || unflushed.log_bytes >= self.options.staggered(self.options.flush_log_bytes) =>
+                {
                     return true;
                 }
                 Some(left) => _ = self.dirtied.wait_for(&mut unflushed, left),

@@ -41,7 +41,7 @@ fn buffer_bytes(options: &Options) -> usize {
 }
 
 fn staggered_buffer_bytes(options: &Options) -> usize {
-    buffer_bytes(options) / 16 * (16 - usize::from(options.stagger % 5))
+    options.staggered(buffer_bytes(options) as u64) as usize
 }
 
 pub(super) fn buffer_filter_bytes(options: &Options) -> u64 {
