@@ -76,7 +76,7 @@ pub fn remove_dir_all(path: &Path) -> io::Result<()> {
 }
 
 /// The size of the files that this process has deleted, and whose space it has yet to free.
-pub fn backlog_bytes() -> u64 {
+fn backlog_bytes() -> u64 {
     BACKLOG_BYTES.load(Relaxed)
 }
 
