@@ -14,5 +14,6 @@ macro_rules! say {
 
 pub mod commands;
 pub mod layout;
-pub mod remote;
 pub mod system;
+
+pub use synod_remote as remote;

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use synod_config::{AdminConfig, Config, ConfigFile};
+pub use synod_remote::Process;
 use synod_types::MemberId;
 
 pub use self::pid_file::PidFile;
@@ -25,43 +26,6 @@ pub use self::plan::{Host, Plan};
 /// The folder of one cluster.
 #[derive(Clone, Debug)]
 pub struct Folder(PathBuf);
-
-/// One of a cluster's processes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Process {
-    /// A member's log node.
-    Log(MemberId),
-    /// A member's store.
-    Store(MemberId),
-    /// The router.
-    Router,
-}
-
-impl Process {
-    /// Both of a member's processes.
-    pub fn of(member: MemberId) -> [Self; 2] {
-        [Self::Log(member), Self::Store(member)]
-    }
-
-    /// The command that runs it, which also names its files.
-    fn command(self) -> &'static str {
-        match self {
-            Self::Log(_) => "log",
-            Self::Store(_) => "store",
-            Self::Router => "router",
-        }
-    }
-}
-
-impl fmt::Display for Process {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Log(member) => write!(f, "member {member}'s log node"),
-            Self::Store(member) => write!(f, "member {member}'s store"),
-            Self::Router => f.write_str("the router"),
-        }
-    }
-}
 
 impl Folder {
     /// The folder at `path`, which need not exist yet.

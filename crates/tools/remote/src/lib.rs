@@ -8,6 +8,7 @@ mod expiry;
 mod margin;
 mod obstacle;
 mod poll;
+mod process;
 mod quick_report;
 mod report;
 
@@ -25,6 +26,7 @@ pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
 pub use self::obstacle::Obstacle;
 pub use self::poll::{ClusterPoll, PolledMember};
+pub use self::process::Process;
 pub use self::report::{CatchUpProgress, ClusterReport, Health, MemberReport, Role};
 
 /// How long a healthy member may take to say how it is. It includes a TLS handshake under load.

@@ -5,8 +5,7 @@ use std::time::{Duration, SystemTime};
 use synod_client::CertificateStatus;
 use synod_types::MemberId;
 
-use super::ClusterPoll;
-use crate::layout::Process;
+use super::{ClusterPoll, Process};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
