@@ -69,19 +69,23 @@ fn logical(truth: Option<bool>) -> Value<'static> {
 }
 
 impl Expr<'_> {
+    #[inline]
     pub fn evaluate<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
-        let value = self.compute(scope)?;
+        // Most expressions are leaves, which are spared the call.
+        let value = match self {
+            Self::Parameter(index) => scope.parameters.values[*index].borrowed(),
+            Self::Column(index) => (&scope.row[*index]).into(),
+            _ => self.compute(scope)?,
+        };
         // The cost includes whatever is done with the value next, which at worst reads all of it.
         work::spend(work::NODE + value.string_bytes())?;
         Ok(value)
     }
 
-    #[inline]
     fn compute<'v>(&'v self, scope: Scope<'v>) -> Result<Value<'v>> {
         match self {
             Self::Constant(value) => Ok(value.borrowed()),
-            Self::Parameter(index) => Ok(scope.parameters.values[*index].borrowed()),
-            Self::Column(index) => Ok((&scope.row[*index]).into()),
+            Self::Parameter(_) | Self::Column(_) => self.evaluate(scope),
             Self::Register(index) => Ok(scope.registers[*index].borrowed()),
             Self::Unary(operator, operand) => unary(*operator, &operand.evaluate(scope)?, scope.strictness),
             Self::Arithmetic(operator, pair, written) => calculate(

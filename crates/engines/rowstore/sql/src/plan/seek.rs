@@ -1,7 +1,7 @@
 //! Turns a filter into the spans of the primary key that can hold its rows.
 //!
 //! Spans are disjoint and in order, and may cover more than the filter does: whoever reads them
-//! still applies it. Each key column is narrowed on its own to a set of intervals. Where an
+//! still applies it, unless they are exact. Each key column is narrowed on its own to a set of intervals. Where an
 //! interval is a single value, the next column's intervals narrow it further.
 
 use std::ops::Bound;
@@ -39,6 +39,8 @@ pub struct SeekPlan {
     pub direction: Direction,
     /// Whether that is also the order that the statement asked for.
     pub ordered: bool,
+    /// Whether every row in the spans is sure to pass the filter.
+    pub exact: bool,
 }
 
 impl SeekPlan {
@@ -48,6 +50,7 @@ impl SeekPlan {
                 spans: vec![KeySpan::Point(key)],
                 direction: Direction::Forward,
                 ordered: true,
+                exact: true,
             });
         }
         let narrowed = table.key.iter().map(|&index| match &rows.filter {
@@ -66,7 +69,7 @@ impl SeekPlan {
         } else {
             Direction::Forward
         };
-        Ok(Self { spans, direction, ordered: descending.is_some() })
+        Ok(Self { spans, direction, ordered: descending.is_some(), exact: false })
     }
 }
 

@@ -106,7 +106,8 @@ impl Search<'_> {
             match span {
                 KeySpan::Point(key) => {
                     let lock = txn.lock_to_add(self.table, key.clone(), &self.increments).await?;
-                    let is_match = self.is_match(txn.row(lock)).await?;
+                    let row = txn.row(lock);
+                    let is_match = if self.seek.exact { row.is_some() } else { self.is_match(row).await? };
                     if is_match { locked.matching.push(lock) } else { locked.missed.push(lock) }
                 }
                 KeySpan::Range(range) => {

@@ -9,7 +9,16 @@ use super::{Number, Value, whole};
 use crate::error::{Error, Result, quote};
 
 /// `row` counts from 1 within the statement, for the message.
+#[inline]
 pub fn cast(value: &Value<'_>, column: &Column, row: usize) -> Result<Stored> {
+    match (value, column.kind) {
+        (&Value::Int(int), ColumnType::BigInt) => Ok(Stored::Int(int)),
+        (&Value::Int(int), ColumnType::Int) if i32::try_from(int).is_ok() => Ok(Stored::Int(int)),
+        _ => convert(value, column, row),
+    }
+}
+
+fn convert(value: &Value<'_>, column: &Column, row: usize) -> Result<Stored> {
     let stored = match column.kind {
         _ if value.is_null() => Some(Stored::Null),
         ColumnType::Int | ColumnType::BigInt => integer(number(value, "integer", column, row)?),
