@@ -273,7 +273,8 @@ async fn every_way_of_ending_a_session_rolls_back_and_frees_its_locks() {
 
 #[tokio::test]
 async fn hanging_logins_take_nobodys_place() {
-    let (cluster, mut first) = with_table(Cluster::of(1).set("store.max_connections=4")).await;
+    // Four ordinary sessions, and the one that is kept for an administrator.
+    let (cluster, mut first) = with_table(Cluster::of(1).set("store.max_connections=5")).await;
     let mut hanging = Vec::new();
     for options in [cluster.router_options(), cluster.options(1)] {
         for _ in 0..200 {
