@@ -28,10 +28,10 @@ pub const MAX_CACHED_REQUEST_BYTES: usize = 4096;
 const STRIPES: usize = 16;
 
 /// A stripe that would outgrow this is emptied. It holds some hundreds of ordinary statements.
-const STRIPE_BYTES: usize = 1 << 20;
+const STRIPE_BYTES: usize = 2 << 20;
 
-/// The largest template. A session may hold this much without drawing on the memory budget.
-const MAX_TEMPLATE_BYTES: usize = 128 << 10;
+/// The largest template. It fits well within what a session may hold without drawing on the memory budget.
+const MAX_TEMPLATE_BYTES: usize = 64 << 10;
 
 /// What an entry takes beyond its text and its trees.
 const ENTRY_BYTES: usize = 256;
