@@ -12,7 +12,7 @@ mod write;
 pub use find::read_rows;
 pub use lock::{lock_rows, values_of};
 pub use output::Output;
-pub use write::{Ahead, Counts, NewRows, work_ahead, write};
+pub use write::{Counts, known_keys, write};
 
 use synod_transactions::Error as StoreError;
 

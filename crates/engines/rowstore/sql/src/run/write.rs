@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use synod_transactions::{Column, Key, Lock, Row, Table, TableId, Transaction, Value as Stored};
+use synod_transactions::{Column, Key, Lock, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::find::{Cursor, Sorter, matches};
@@ -26,29 +26,26 @@ impl Counts {
     }
 }
 
-/// `built` has the first rows of an `INSERT`, if [`work_ahead`] made them.
 pub async fn write(
     txn: &mut Transaction,
     change: &Change<'_>,
     parameters: &Parameters<'_>,
     registers: &[Value<'static>],
-    built: Option<NewRows>,
 ) -> Result<Counts> {
     let (table, scope) = (&change.table, Scope::new(parameters, registers, Strictness::Strict));
     match &change.write {
         Write::Insert { columns, values, rows } => {
-            // The table may have been replaced since the rows were built.
-            let built = built.filter(|built| built.table == table.id()).map_or(Vec::new(), |it| it.rows);
-            let unbuilt = built.len() + 1..=*rows;
-            for (key, row) in built {
-                insert(txn, table, key, row).await?;
-            }
-            let mut row = if unbuilt.is_empty() { Vec::new() } else { blank_row(table, columns)? };
-            for number in unbuilt {
+            let mut row = blank_row(table, columns)?;
+            for number in 1..=*rows {
                 consume_budget().await;
-                let fill = || fill_row(&mut row, table, columns, values, scope, number);
+                let fill = || {
+                    for (&column, value) in columns.iter().zip(&values[(number - 1) * columns.len()..]) {
+                        row[column] = assigned(value.as_ref(), &table.columns[column], scope, number)?;
+                    }
+                    allocate_row(&row)
+                };
                 let ((), _charge) = work::build(fill).await?;
-                insert(txn, table, table.key_of(&row)?, table.row(&row)?).await?;
+                insert(txn, table, &row).await?;
             }
             Ok(Counts::all(*rows))
         }
@@ -73,54 +70,27 @@ pub async fn write(
     }
 }
 
-/// The work of a change that can be done before its transaction has locked anything.
-pub enum Ahead {
-    /// The rows of an `INSERT`, finished.
-    Rows(NewRows),
-    /// Keys that an `UPDATE` or `DELETE` will lock.
-    Keys(Vec<Key>),
-}
-
-pub struct NewRows {
-    table: TableId,
-    pub rows: Vec<(Key, Row)>,
-}
-
-/// Works ahead on at most `most` rows, as far as that needs neither a stored row nor a function's value.
-pub fn work_ahead(change: &Change<'_>, parameters: &Parameters<'_>, most: usize) -> Result<Ahead> {
+/// Keys that `change` will lock, as far as that is known without reading a row or calling a function.
+pub fn known_keys(change: &Change<'_>, parameters: &Parameters<'_>, most: usize) -> Result<Vec<Key>> {
     let (table, scope) = (&change.table, Scope::new(parameters, &[], Strictness::Strict));
     match &change.write {
-        _ if !change.registers.is_empty() => Ok(Ahead::Keys(Vec::new())),
+        _ if !change.registers.is_empty() => Ok(Vec::new()),
         Write::Insert { columns, values, rows } => {
-            let mut row = blank_row(table, columns)?;
-            let build = |number| {
-                fill_row(&mut row, table, columns, values, scope, number)?;
-                Ok((table.key_of(&row)?, table.row(&row)?))
+            let key = |row: usize| {
+                let part = |&column: &usize| {
+                    let given = columns.iter().position(|&given| given == column);
+                    let value = given.and_then(|at| values[row * columns.len() + at].as_ref());
+                    assigned(value, &table.columns[column], scope, row + 1)
+                };
+                Ok(table.key(&table.key.iter().map(part).collect::<Result<Vec<_>>>()?)?)
             };
-            let rows = (1..=most.min(*rows)).map(build).collect::<Result<_>>()?;
-            Ok(Ahead::Rows(NewRows { table: table.id(), rows }))
+            (0..*rows).take(most).map(key).collect()
         }
         Write::Update { rows, .. } | Write::Delete { rows } => {
             let point = |span| if let KeySpan::Point(key) = span { Some(key) } else { None };
-            let spans = SeekPlan::new(table, rows, scope)?.spans;
-            Ok(Ahead::Keys(spans.into_iter().filter_map(point).take(most).collect()))
+            Ok(SeekPlan::new(table, rows, scope)?.spans.into_iter().filter_map(point).take(most).collect())
         }
     }
-}
-
-/// Sets the given `columns` of `row` to the values of an `INSERT`'s row `number`, which counts from 1.
-fn fill_row(
-    row: &mut [Stored],
-    table: &Table,
-    columns: &[usize],
-    values: &[Option<Expr<'_>>],
-    scope: Scope<'_>,
-    number: usize,
-) -> Result<()> {
-    for (&column, value) in columns.iter().zip(&values[(number - 1) * columns.len()..]) {
-        row[column] = assigned(value.as_ref(), &table.columns[column], scope, number)?;
-    }
-    allocate_row(row)
 }
 
 /// All targets are found before any is changed, so a row whose key moves is not met again.
@@ -193,7 +163,6 @@ fn default(column: &Column) -> Result<Stored> {
         .ok_or_else(|| Error::no_default(&column.name))
 }
 
-#[inline]
 fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: usize) -> Result<Stored> {
     match value {
         Some(expr) => {
@@ -210,15 +179,14 @@ fn allocate_row(values: &[Stored]) -> Result<()> {
     work::allocate(values.iter().map(|value| size_of::<Stored>() + Value::from(value).string_bytes()).sum())
 }
 
-async fn insert(txn: &mut Transaction, table: &Arc<Table>, key: Key, row: Row) -> Result<()> {
-    let lock = txn.lock(table, key).await?;
+async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Stored]) -> Result<()> {
+    let lock = txn.lock(table, table.key_of(values)?).await?;
     if txn.row(lock).is_some() {
-        let values: Vec<_> = row.values().collect();
         let parts: Vec<_> =
             table.key.iter().map(|&column| Value::from(&values[column]).text().into_owned()).collect();
         return Err(Error::duplicate_key(&quote(&parts.join(&b'-'))));
     }
-    Ok(txn.write(lock, Some(row))?)
+    Ok(txn.write(lock, Some(table.row(values)?))?)
 }
 
 /// Returns whether the row changed. As in MySQL, each assignment sees those before it.
@@ -242,14 +210,13 @@ async fn update(
         allocate_row(&values).map(|()| values)
     };
     let (values, _charge) = work::build(assign).await?;
-    let row = table.row(&values)?;
     if let Some(old_key) = old_key
-        && let key = table.key_of(&values)?
-        && key != old_key
+        && table.key_of(&values)? != old_key
     {
         txn.write(lock, None)?;
-        return insert(txn, table, key, row).await.map(|()| true);
+        return insert(txn, table, &values).await.map(|()| true);
     }
+    let row = table.row(&values)?;
     let changed = txn.row(lock) != Some(&row);
     txn.write(lock, Some(row))?;
     Ok(changed)

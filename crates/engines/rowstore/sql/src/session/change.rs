@@ -1,7 +1,5 @@
 //! Statements that change rows or the schema.
 
-use std::collections::VecDeque;
-
 use synod_transactions::{Error as StoreError, SchemaChange};
 use synod_types::Position;
 
@@ -10,7 +8,7 @@ use super::{Session, StatementCall};
 use crate::error::{Error, Result};
 use crate::limits::work;
 use crate::plan::{Binding, Planned};
-use crate::run::{self, Ahead, Counts, NewRows};
+use crate::run::{self, Counts};
 use crate::syntax::Parameters;
 use crate::syntax::ast::{self, Action, Define, Statement, TableName};
 use crate::{Done, Sink, plan};
@@ -18,26 +16,16 @@ use crate::{Done, Sink, plan};
 /// How many statements, and keys of each, are read ahead: more than any payment has.
 const MAX_AHEAD: usize = 16;
 
-/// The most memory that working ahead may take. It fits in what a session holds without drawing on the budget.
-const MAX_BUILT_BYTES: usize = 64 << 10;
-
-/// Rows that were built ahead, with an entry for each of the coming statements in turn.
-#[derive(Default)]
-pub(super) struct Built {
-    pub rows: VecDeque<Option<NewRows>>,
-    bytes: usize,
-}
-
 impl Session {
     /// Runs an `INSERT`, `UPDATE` or `DELETE`. In autocommit mode it also commits it, before it answers.
     pub(super) async fn change(
         &mut self,
         change: &ast::Change<'_>,
-        mut call: StatementCall<'_, impl Sink>,
+        call: StatementCall<'_, impl Sink>,
     ) -> Result<()> {
         self.check_writable()?;
         let mut open = self.enter();
-        let result = self.write(&mut open, change, call.planned, call.parameters, call.built.take()).await;
+        let result = self.write(&mut open, change, call.planned, call.parameters).await;
         let (counts, position) = match result {
             Ok(counts) if !open.lasting => (counts, Some(self.commit_open(open).await?)),
             _ => {
@@ -57,35 +45,25 @@ impl Session {
         Ok(())
     }
 
-    /// Before the open transaction takes any lock, reads the rows that its coming changes name and builds
-    /// those that they insert. This costs a little more in all, so it is only for a client whose rows others
-    /// want. Whatever fails here fails again in its turn, and is reported then.
-    pub(super) async fn work_ahead(&mut self, coming: &[Planned<'_>], parameters: &Parameters<'_>) -> Built {
-        let mut built = Built::default();
+    /// Reads the rows that the coming changes of the open transaction name, before it takes any
+    /// lock. This works out their keys twice, so it is only worth it for a client whose rows others want.
+    /// Whatever fails here fails again in its turn, and is reported then.
+    pub(super) async fn read_ahead(&mut self, coming: &[Planned<'_>], parameters: &Parameters<'_>) {
         for planned in coming.iter().take(MAX_AHEAD) {
-            let Statement::Change(change) = planned.statement else { break };
+            let Statement::Change(change) = planned.statement else { return };
             let context = self.context(&self.catalog, Binding::Values(parameters.values));
-            let ahead = work::build(|| match planned.change(context.catalog.position()) {
-                Some(plan) => run::work_ahead(plan, parameters, MAX_AHEAD),
-                None => run::work_ahead(&plan::change(&context, change)?, parameters, MAX_AHEAD),
+            let keys = work::step(|| match planned.change(context.catalog.position()) {
+                Some(plan) => run::known_keys(plan, parameters, MAX_AHEAD),
+                None => run::known_keys(&plan::change(&context, change)?, parameters, MAX_AHEAD),
             });
-            let (Ok((ahead, charge)), State::Open(open)) = (ahead.await, &mut self.state) else { break };
-            built.bytes += charge.bytes();
-            if built.bytes > MAX_BUILT_BYTES {
-                break;
-            }
-            let (keys, rows) = match ahead {
-                Ahead::Keys(keys) => (keys, None),
-                Ahead::Rows(new) => (new.rows.iter().map(|(key, _)| key.clone()).collect(), Some(new)),
-            };
-            built.rows.push_back(rows);
+            let Ok(keys) = keys.await else { return };
+            let State::Open(open) = &mut self.state else { return };
             for key in keys {
                 if open.txn.read_ahead(key).await.is_err() {
-                    return built;
+                    return;
                 }
             }
         }
-        built
     }
 
     /// Runs the statement whole or not at all, and returns once its answer may be sent.
@@ -95,7 +73,6 @@ impl Session {
         change: &ast::Change<'_>,
         planned: &Planned<'_>,
         parameters: &Parameters<'_>,
-        built: Option<NewRows>,
     ) -> Result<Counts> {
         (open.locked, open.unconfirmed) = (true, true);
         open.txn.start_statement();
@@ -111,7 +88,7 @@ impl Session {
                 }
             };
             let registers = self.call_functions(&plan.registers, parameters, None).await?;
-            run::write(&mut open.txn, plan, parameters, &registers, built).await
+            run::write(&mut open.txn, plan, parameters, &registers).await
         };
         match result.await {
             // This answer can be sent at once. It promises nothing until the commit, which waits until

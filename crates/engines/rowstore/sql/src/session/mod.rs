@@ -27,7 +27,6 @@ use synod_rowstore::{Admission, RowRuntime};
 use synod_transactions::{Catalog, Reservation};
 use synod_types::Position;
 
-use change::Built;
 use failure::{AtRisk, RequestProgress};
 pub use prepared::Prepared;
 use transaction::State;
@@ -36,7 +35,6 @@ use variables::Variables;
 use crate::error::{Error, Result};
 use crate::limits::{Charge, ClientSocket, Control, Interrupt, Registration, Sessions, work};
 use crate::plan::{Binding, Context, MAX_CACHED_REQUEST_BYTES, Planned, Template};
-use crate::run::NewRows;
 use crate::syntax::ast::{Show, Statement};
 use crate::syntax::{Parameters, Parser, lift_literals};
 use crate::{Done, Sink, Status, Value};
@@ -106,8 +104,6 @@ pub struct Session {
 struct StatementCall<'c, S> {
     planned: &'c Planned<'c>,
     parameters: &'c Parameters<'c>,
-    /// Its rows, if it is an `INSERT` and they were built ahead.
-    built: Option<NewRows>,
     sink: &'c mut S,
     /// Whether another statement follows in the same query.
     more_results: bool,
@@ -248,23 +244,16 @@ impl Session {
         more_follow: bool,
         sink: &mut impl Sink,
     ) -> Result<()> {
-        let (mut statements, mut built) = (statements.iter(), Built::default());
+        let mut statements = statements.iter();
         while let Some(planned) = statements.next() {
             let more_results = more_follow || statements.len() > 0;
             if !withheld::may_follow(planned.statement) {
                 self.release_withheld().await?;
             }
-            self.run(StatementCall {
-                planned,
-                parameters,
-                built: built.rows.pop_front().flatten(),
-                sink,
-                more_results,
-            })
-            .await?;
+            self.run(StatementCall { planned, parameters, sink, more_results }).await?;
             self.progress.statements += 1;
             if self.met_contention && matches!(planned.statement, Statement::Begin { .. }) {
-                built = Box::pin(self.work_ahead(statements.as_slice(), parameters)).await;
+                Box::pin(self.read_ahead(statements.as_slice(), parameters)).await;
             }
             if sink.is_full() {
                 Box::pin(self.flush(sink)).await?;

@@ -127,7 +127,7 @@ impl Session {
         let own = Planned::without_plan(prepared.parsed.borrow_dependent());
         let planned = template.as_ref().map_or(&own, |template| &template.statements()[0]);
         let parameters = &Parameters { values, lifted_from: None };
-        self.run(StatementCall { planned, parameters, built: None, sink, more_results: false }).await
+        self.run(StatementCall { planned, parameters, sink, more_results: false }).await
     }
 
     /// Fails an execution whose parameters could not be received, as if the statement itself had failed.

@@ -124,13 +124,7 @@ async fn a_reset_rolls_back_and_forgets_all_but_the_database() {
 async fn reading_ahead_after_a_lock_wait_changes_no_answer() {
     let server = Server::start().await;
     let (mut holder, mut waiter) = (server.client().await, server.client().await);
-    let many = (10..40).map(|id| format!("({id}, {id})")).collect::<Vec<_>>().join(", ");
-    let many = format!(
-        "INSERT INTO accounts VALUES (8, 8); DELETE FROM accounts WHERE id = 9; INSERT INTO accounts VALUES {many}; \
-         INSERT INTO accounts VALUES (9, 9); SELECT COUNT(*), SUM(balance) FROM accounts WHERE id > 7"
-    );
     for (changes, answer) in [
-        (many.as_str(), "32 752"),
         (
             "INSERT INTO accounts (balance, id) VALUES (1, 4), (1, 5); DELETE FROM accounts WHERE id = 4",
             "changed 1",
