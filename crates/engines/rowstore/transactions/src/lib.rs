@@ -33,13 +33,6 @@ pub mod testing;
 mod txn;
 mod watermark;
 
-/// Whether `SYNOD_LOCKS` names this experiment. Two of them give up a promise, so they are only for measuring.
-pub fn experiment(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SYNOD_LOCKS").unwrap_or_default());
-    *CHOSEN == name
-}
-
 pub use chosen::{Digest, Scan, Snapshot, Stats, Store};
 pub use data::{
     BadValue, Catalog, Column, ColumnType, Decimal, Direction, Increment, Key, KeyRange, Row, Schema,

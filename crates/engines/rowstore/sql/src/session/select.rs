@@ -1,6 +1,5 @@
 //! `SELECT`: without a table, from a snapshot, or `FOR UPDATE`.
 
-use synod_transactions::experiment;
 use synod_types::Position;
 
 use super::transaction::Open;
@@ -101,27 +100,13 @@ impl Session {
             _ if plan.aggregated => u64::MAX,
             limit => plan.rows.offset.saturating_add(limit),
         };
-        let again = std::mem::replace(&mut open.locked, true);
-        let arrived = self.admission.primary().map_or(Position(0), |primary| primary.sequenced());
+        open.locked = true;
         open.txn.start_statement();
         let scope = Scope::new(parameters, &registers, Strictness::Lenient);
         let locked = match run::lock_rows(&mut open.txn, table, &plan.rows, wanted, &[], scope).await {
             Err(error) if error.ends_transaction() => return Err(error),
             Ok(locked) if status.more_results && open.lasting => {
                 self.withhold(open, sink);
-                locked
-            }
-            Ok(locked) if experiment("unchosen") && open.lasting => {
-                open.unconfirmed = true;
-                locked
-            }
-            // A commit that was sequenced after this request arrived confirms it, once it is chosen.
-            Ok(locked)
-                if (experiment("proof") || experiment("once")) && open.txn.rests_on() > arrived
-                    || experiment("once") && again =>
-            {
-                open.txn.wait_for_dependencies().await?;
-                open.unconfirmed = true;
                 locked
             }
             locked => self.confirm_locked_rows(open).await.and(locked)?,

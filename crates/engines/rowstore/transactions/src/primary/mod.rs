@@ -83,11 +83,6 @@ impl Primary {
         &self.0.store
     }
 
-    /// The last position given to a transaction.
-    pub fn sequenced(&self) -> Position {
-        self.0.sequencer.lock().position()
-    }
-
     /// Whether it has stopped taking writes.
     pub fn is_deposed(&self) -> bool {
         self.0.chosen.is_closed()

@@ -168,7 +168,7 @@ impl RowTable {
                 return Ok(LockAttempt::Granted { version, spun, shared });
             }
             let now = Instant::now();
-            if !spun && !crate::experiment("no-spin") && count_wait(&mut slot.vain_waits) {
+            if !spun && count_wait(&mut slot.vain_waits) {
                 spin_until = Some(now + SPIN);
             }
             let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {

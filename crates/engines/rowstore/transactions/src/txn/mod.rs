@@ -176,8 +176,7 @@ impl Transaction {
         increments: &[Increment],
     ) -> Result<Lock> {
         // Once there is a snapshot, any other change to the row is a conflict.
-        let increments =
-            if self.snapshot.is_some() || crate::experiment("exclusive") { &[] } else { increments };
+        let increments = if self.snapshot.is_some() { &[] } else { increments };
         let timeout = self.lock_timeout;
         let lock = self.writer()?.lock(table, key, increments, timeout).await?;
         // Both checks must follow the read. Meanwhile the table may have been dropped and its rows
