@@ -277,3 +277,58 @@ async fn every_answer_agrees_with_the_log() {
         run(seed).await;
     }
 }
+
+/// Adds to accounts 1 and 2 until the primary is deposed. Returns the sum of what was acknowledged.
+async fn keep_adding(primary: Primary, accounts: Accounts, mut random: StdRng) -> [i64; 2] {
+    let mut sums = [0; 2];
+    while !primary.is_deposed() {
+        let amounts = [(); 2].map(|()| random.random_range(1..100));
+        let attempt = async {
+            let mut txn = primary.begin();
+            txn.set_lock_timeout(Duration::from_secs(60));
+            txn.set_outcome_timeout(Duration::from_secs(60));
+            let mut kept = amounts;
+            for (id, amount) in (1..).zip(&mut kept) {
+                txn.start_statement();
+                let increment = Increment::add(&accounts.0, 1, (*amount).into()).unwrap();
+                let lock = txn.lock_to_add(&accounts.0, accounts.key(id), &[increment]).await?;
+                let sum = int(txn.row(lock).unwrap(), 1) + *amount;
+                txn.write(lock, Some(accounts.0.row(&[Value::Int(id), Value::Int(sum)])?))?;
+                if random.random_bool(0.1) {
+                    txn.undo_statement();
+                    *amount = 0;
+                }
+                tokio::task::yield_now().await;
+            }
+            if random.random_bool(0.1) {
+                txn.snapshot().await?;
+            }
+            txn.commit(&mut None).await?.chosen().await.map(|()| kept)
+        };
+        match attempt.await {
+            Ok(kept) => sums = [sums[0] + kept[0], sums[1] + kept[1]],
+            Err(error) => assert!(matches!(error, Error::Deadlock | Error::NotPrimary), "{error:?}"),
+        }
+    }
+    sums
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 6)]
+async fn shared_rows_hold_exactly_what_was_acknowledged_after_each_failover() {
+    let mut random = StdRng::seed_from_u64(0);
+    let (bank, dir) = (Bank::open().await, TempDir::new().unwrap());
+    let store = Store::open(dir.path(), Options { meetings_until_hot: 0, ..Options::default() }).unwrap();
+    catch_up(&store, &bank.log).await;
+    let mut balances = bank.balances();
+    for epoch in 2..2 + EPOCHS {
+        let term = store.promote(Epoch(epoch * 10 + 1));
+        let client = |_| keep_adding(term.primary(), bank.accounts.clone(), StdRng::from_rng(&mut random));
+        let clients: Vec<_> = (0..CLIENTS).map(client).map(tokio::spawn).collect();
+        play_log(&term, &mut random).await;
+        for client in clients {
+            balances.iter_mut().zip(client.await.unwrap()).for_each(|((_, balance), sum)| *balance += sum);
+        }
+        assert_eq!(bank.at(&store.snapshot()), balances);
+    }
+    store.close().unwrap();
+}
