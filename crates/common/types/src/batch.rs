@@ -130,6 +130,18 @@ impl Batch {
         Txns::new(self.epoch(), self.after, &self.body)
     }
 
+    /// One batch with the transactions of all these, unless there are none.
+    ///
+    /// # Panics
+    /// Unless they are consecutive, of one epoch, and within [`MAX_BATCH_BYTES`] together.
+    pub fn join(batches: &[Batch]) -> Option<Batch> {
+        let [first, .., last] = batches else { return batches.first().cloned() };
+        assert!(batches.windows(2).all(|pair| pair[0].through == pair[1].after), "batches with a gap");
+        let body = batches.iter().map(|batch| &batch.body[..]).collect::<Vec<_>>().concat();
+        assert!(first.epoch() == last.epoch() && body.len() <= MAX_BATCH_BYTES, "too much for one batch");
+        Some(Batch { after: first.after, through: last.through, body: body.into() })
+    }
+
     /// The transactions up to and including `position`, and those after it.
     pub fn split(&self, position: Position) -> (Option<Batch>, Option<Batch>) {
         if position <= self.after.position {
@@ -303,6 +315,7 @@ mod tests {
         assert_eq!(head, batch_of(&["a", ""]));
         assert_eq!((tail.after(), tail.through()), (head.through(), whole.through()));
         assert!(head.txns().chain(tail.txns()).eq(whole.txns()));
+        assert_eq!(Batch::join(&[head, tail]), Some(whole));
     }
 
     #[test]

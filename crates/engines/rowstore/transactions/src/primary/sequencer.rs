@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use synod_types::{Batch, BatchBuilder, Epoch, Position, Throttle, Timestamp, Tip};
 
 use super::ids::IdAllocator;
@@ -77,16 +78,22 @@ impl Sequencer {
         self.assembled.push((self.position(), record));
     }
 
-    /// The oldest batch that has not been handed out.
-    pub fn take(&mut self) -> Option<Batch> {
+    /// The oldest batches that have not been handed out, as many as make one that is not overfull. There
+    /// are several if [`unchosen`](Self::unchosen) has closed them early.
+    pub fn take(&mut self) -> SmallVec<[Batch; 1]> {
+        self.close_batch();
         let next = self.closed.partition_point(|layer| layer.through() <= self.taken);
-        if next == self.closed.len() {
-            self.close_batch();
-        }
         self.awaited = next == self.closed.len();
-        let layer = self.closed.get(next)?;
-        self.taken = layer.through();
-        Some(layer.batch().clone())
+        let (mut batches, mut bytes) = (SmallVec::new(), 0);
+        for layer in self.closed.range(next..) {
+            bytes += layer.bytes();
+            if bytes > FULL_BATCH_BYTES && !batches.is_empty() {
+                break;
+            }
+            batches.push(layer.batch().clone());
+            self.taken = layer.through();
+        }
+        batches
     }
 
     /// Everything that is not known to be chosen.

@@ -64,7 +64,8 @@ impl PrimaryTerm {
     /// After [`depose`](Self::depose) this still gives what was sequenced before, so that a
     /// planned handover can drain.
     pub fn take_batch(&self) -> Option<Batch> {
-        self.shared().sequencer.lock().take()
+        let batches = self.shared().sequencer.lock().take();
+        Batch::join(&batches)
     }
 
     /// Waits for the next batch. Gives `None` once the primary is deposed and every batch is

@@ -126,3 +126,15 @@ async fn an_id_fenced_before_it_was_handed_out_is_skipped() {
     assert_eq!(primary.fence(TxnId { epoch: Epoch(21), number: 1 }, None), None);
     assert_eq!(bank.sequence(&[(1, 11)]).await.id, Some(id(last + 2)));
 }
+
+#[tokio::test]
+async fn range_writes_do_not_cut_what_goes_to_the_log_into_small_batches() {
+    let mut bank = Bank::open().await;
+    let batches = bank.log.len();
+    for balance in 11..=20 {
+        let _ = bank.sequence(&[(1, balance)]).await;
+        bank.begin().newest(&bank.0).await.unwrap();
+    }
+    bank.choose();
+    assert_eq!((bank.log.len() - batches, bank.balances()[0]), (1, (1, 20)));
+}
