@@ -1,16 +1,15 @@
 //! Sends a long record ahead of its commit, in [`Part`]s, so that other commits pass in between.
 //!
-//! Parts give way to those commits. Only a few are unchosen at a time, which bounds what a commit can find
+//! Parts give way to those commits. Only one is unchosen at a time, which bounds what a commit can find
 //! in front of it on the network and on the disks, and they leave most of the backlog, and half of
 //! what a filling disk allows, to the others.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use synod_types::{MAX_TXN_BYTES, Position, TxnId};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Primary, Reservation, SequencerGuard};
 use crate::record::Part;
@@ -18,7 +17,10 @@ use crate::{Error, Result, Table};
 
 /// A part takes 2 ms on a link of 1 Gbit/s.
 const PART_BYTES: usize = 256 << 10;
-const UNCHOSEN_PARTS: usize = 2;
+
+/// The least time between parts. Unpaced, they would take all the bandwidth of a disk, since each is written
+/// to the log, the binlog and the engine.
+const PART_SPACING: Duration = Duration::from_millis(2);
 
 /// Parts wait while the backlog holds more than its bound divided by this.
 const BACKLOG_SHARE: usize = 4;
@@ -43,15 +45,13 @@ impl SentAhead {
         primary.open_sequencer()?.throttle.require_room(record.len())?;
         let first = primary.sequence_part(Part::Begin { length: record.len() }).await?;
         let sent = Self { primary: primary.clone(), record, first, is_committed: false };
-        let mut unchosen = VecDeque::new();
         for bytes in sent.record.chunks(PART_BYTES) {
-            if unchosen.len() == UNCHOSEN_PARTS
-                && let Some(oldest) = unchosen.pop_front()
-                && !primary.0.chosen.reach(oldest).await
-            {
+            let next = Instant::now() + PART_SPACING;
+            let position = primary.sequence_part(Part::Bytes { first, bytes }).await?;
+            if !primary.0.chosen.reach(position).await {
                 return Err(Error::NotPrimary);
             }
-            unchosen.push_back(primary.sequence_part(Part::Bytes { first, bytes }).await?);
+            sleep_until(next).await;
         }
         Ok(sent)
     }
