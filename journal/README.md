@@ -35,7 +35,9 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [store-locks](store-locks.md): locks, unchosen versions and being deposed
 - [store-snapshots](store-snapshots.md): layers over a frozen engine
-- [change-records](change-records.md): records that can be read without a store
+- [change-records](change-records.md): half the bytes, readable from any position without a store; commit times
+- [large-transactions](large-transactions.md): sent ahead in parts, so that other commits pass
+- [speed-store](speed-store.md): what the store's reads, writes and compactions cost, and what was worth changing
 - [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
 - [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
