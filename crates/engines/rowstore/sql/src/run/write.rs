@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use synod_transactions::{Column, Key, Lock, Table, Transaction, Value as Stored};
+use synod_transactions::{Column, Key, Lock, Row, Table, Transaction, Value as Stored};
 use tokio::task::coop::consume_budget;
 
 use super::find::{Cursor, Sorter, matches};
@@ -176,7 +176,16 @@ fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: us
 
 /// Charges the session for the memory of the row that is about to be made of `values`.
 fn allocate_row(values: &[Stored]) -> Result<()> {
-    work::allocate(values.iter().map(|value| size_of::<Stored>() + Value::from(value).string_bytes()).sum())
+    work::allocate(row_bytes(values))
+}
+
+fn row_bytes(values: &[Stored]) -> usize {
+    values.iter().map(|value| size_of::<Stored>() + Value::from(value).string_bytes()).sum()
+}
+
+/// Checks and copies the values, which for a long row must not happen on a thread that serves others.
+async fn encode(table: &Table, values: &[Stored]) -> Result<Row> {
+    work::step(|| work::spend(row_bytes(values)).and_then(|()| Ok(table.row(values)?))).await
 }
 
 async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Stored]) -> Result<()> {
@@ -186,7 +195,8 @@ async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Stored]) ->
             table.key.iter().map(|&column| Value::from(&values[column]).text().into_owned()).collect();
         return Err(Error::duplicate_key(&quote(&parts.join(&b'-'))));
     }
-    Ok(txn.write(lock, Some(table.row(values)?))?)
+    let row = encode(table, values).await?;
+    Ok(txn.write(lock, Some(row))?)
 }
 
 /// Returns whether the row changed. As in MySQL, each assignment sees those before it.
@@ -202,6 +212,7 @@ async fn update(
     let may_move = assignments.iter().any(|(column, _)| table.key.contains(column));
     let old_key = may_move.then(|| table.key_of(&values_of(txn, lock))).transpose()?;
     let assign = || {
+        work::spend(txn.row(lock).map_or(0, |row| row.as_bytes().len()))?;
         let mut values = values_of(txn, lock);
         for (column, value) in assignments {
             values[*column] =
@@ -216,7 +227,7 @@ async fn update(
         txn.write(lock, None)?;
         return insert(txn, table, &values).await.map(|()| true);
     }
-    let row = table.row(&values)?;
+    let row = encode(table, &values).await?;
     let changed = txn.row(lock) != Some(&row);
     txn.write(lock, Some(row))?;
     Ok(changed)
