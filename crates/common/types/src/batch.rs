@@ -185,7 +185,7 @@ impl<'a> Iterator for Txns<'a> {
         self.last = Txn {
             id: TxnId { number: id.number.wrapping_add_signed(step), ..id },
             position: position.next(),
-            time: Timestamp(time.0.checked_add(elapsed)?),
+            time: time.0.checked_add(elapsed).map(Timestamp).filter(|time| *time <= Timestamp::MAX)?,
             payload,
         };
         self.rest = rest;
@@ -255,7 +255,7 @@ impl BatchBuilder {
     /// Sets the commit time of the transactions that are pushed from now on. While `now` is behind a time
     /// that is in the chain already, as it may be after a failover, they get that time instead.
     pub fn set_time(&mut self, now: Timestamp) {
-        self.time = now.max(self.tip.time);
+        self.time = now.min(Timestamp::MAX).max(self.tip.time);
     }
 
     /// Adds transaction `epoch-number` and returns the new tip.

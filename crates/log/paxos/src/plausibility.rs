@@ -9,7 +9,7 @@
 //! further behind than that must still catch up, so each message refused widens the limit by one
 //! stride. It takes millions of messages, and not one, to use up the range.
 
-use synod_types::{Base, Entry, Epoch, Mark, Membership, Record, Witness};
+use synod_types::{Base, Entry, Epoch, Mark, Membership, Record, Timestamp, Witness};
 
 use crate::witness::MAX_WITNESSES;
 use crate::{Core, Envelope, Event, LogSlice, LogSummary, MatchHint, Message, StoreReport};
@@ -117,6 +117,7 @@ fn is_sound_base(base: &Base) -> bool {
         && base.epochs.is_sorted_by(|a, b| a.epoch < b.epoch && a.slot < b.slot && a.after <= b.after)
         && base.epochs.last().is_none_or(|last| last.slot <= base.slot && last.after <= base.tip.position)
         && base.tip.id.epoch <= base.epoch()
+        && base.tip.time <= Timestamp::MAX
 }
 
 /// Without a voter no later record could be chosen, and a member listed twice would vote twice.
