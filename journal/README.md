@@ -49,7 +49,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 ## SQL and clients
 
-- [sql-parser](sql-parser.md): a hand-written parser, and no plan cache
+- [sql-parser](sql-parser.md): a hand-written parser
 - [sql-answers](sql-answers.md): when a session may answer, and what an ID names
 - [rollback-and-retry](rollback-and-retry.md): what an error does to a transaction, and what it may claim
 - [range-writes](range-writes.md): a hole in snapshot isolation, and the test that hid it
@@ -62,6 +62,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [baseline](baseline.md): the first version that did the main job, measured
 - [benchmark-method](benchmark-method.md): measuring without fooling ourselves
 - [speed-store](speed-store.md): the bottleneck as it moved
+- [sql-cpu](sql-cpu.md): the plan cache, and the designs for threads that lost
 - [hot-rows](hot-rows.md): when locks go, and who runs the transaction
 - [latency-at-peak](latency-at-peak.md): where the tail at 30,000 payments a second came from
 - [beyond-memory](beyond-memory.md): data larger than memory

@@ -1,4 +1,4 @@
-# A hand-written parser, and no plan cache
+# A hand-written parser
 
 **Problem.** The main job arrives as text: five statements a payment, 100,000 payments a second or more, with
 different literals each time. The budget for a whole commit, over six processes, is about 115 µs of CPU. And
@@ -34,6 +34,6 @@ string literals. The price is that 1235 against 1064 is a guess from the token a
 evaluating and even dropping recurse through. Each node carries its height instead (128 at most), and `AND`, `OR`
 and `IN` are flat lists, so that generated queries with thousands of terms still work.
 
-**No plan cache.** A prepared statement keeps its tree and is bound again at each execution, with its parameters as
+**No plan cache, at first.** A prepared statement keeps its tree and is bound again at each execution, with its parameters as
 constants. One path serves text and prepared statements, types follow the parameters, and a schema change
-invalidates nothing. Not measured against a cache.
+invalidates nothing. That was not measured against a cache. When it was, the cache won: see [sql-cpu.md](sql-cpu.md).
