@@ -110,8 +110,13 @@ impl Cluster {
 
     /// Runs SQL on the primary, again and again through any failover. It must be harmless to repeat.
     pub async fn write(&self, sql: &str) -> Reply {
-        let options = Options { database: None, ..self.router_options() };
-        let attempt = async || timeout(ATTEMPT, Connection::open(&options)).await.ok()?.ok();
+        // The database may not exist yet. Once it does, MariaDB does not choose it for a session that names none.
+        let without_database = Options { database: None, ..self.router_options() };
+        let open = async || match Connection::open(&self.router_options()).await {
+            Err(error) if error.code() == Some(1049) => Connection::open(&without_database).await,
+            opened => opened,
+        };
+        let attempt = async || timeout(ATTEMPT, open()).await.ok()?.ok();
         eventually(sql, async || match attempt().await?.query(sql).await {
             Err(error) if matches!(error.code(), None | Some(1040 | 1180 | 1205 | 1290)) => None,
             answer => Some(answer.unwrap_or_else(|error| panic!("{sql}: {error}"))),

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use synod_config::EngineKind;
 use synod_mysql_protocol::client::{Connection, Options};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -101,11 +102,15 @@ impl Ledger {
 
     /// Asserts that a member has every acknowledged payment, no refused one, and balances to match.
     pub async fn check_member(&self, cluster: &Cluster, member: u8) {
-        let sql = format!(
-            "SET synod_read = 'latest'; SET synod_wait_ms = {};
-             BEGIN; SELECT id, balance FROM accounts; SELECT id FROM payments; COMMIT",
-            PATIENCE.as_millis()
-        );
+        // These are the stand-in's own. MariaDB's reads are strong by default.
+        let settings = match cluster.config(member).engine {
+            EngineKind::RowStore => {
+                format!("SET synod_read = 'latest'; SET synod_wait_ms = {}", PATIENCE.as_millis())
+            }
+            EngineKind::MariaDb => "DO 0; DO 0".into(),
+        };
+        let sql =
+            format!("{settings}; BEGIN; SELECT id, balance FROM accounts; SELECT id FROM payments; COMMIT");
         let response = super::eventually(&format!("member {member} to read the books"), async || {
             let response = cluster.connect(member).await.query_all(&sql).await.ok()?;
             match &response.error {
