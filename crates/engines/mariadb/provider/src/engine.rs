@@ -7,9 +7,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use synod_config::Config;
-use synod_runtime::{Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_mariadb_audit::Rows;
+use synod_runtime::{Closed, Engine, Fault, NoBinlog};
 use synod_types::{Batch, Epoch, Position, Tip};
 
+use crate::audit;
 use crate::member::Member;
 use crate::sequencer::{MariaDbTerm, Sequencer};
 
@@ -22,7 +24,7 @@ impl Engine for MariaDb {
 
     type Term = MariaDbTerm;
     type Writer = Arc<Sequencer>;
-    type Snapshot = NoSnapshot;
+    type Snapshot = Rows;
     type Binlog = NoBinlog;
 
     /// The server has its data directory open already, and cannot change to another. So when the runtime has
@@ -92,31 +94,20 @@ impl Engine for MariaDb {
         (MariaDbTerm(sequencer.clone()), sequencer)
     }
 
-    fn checkpoint(&self, _: &Path) -> io::Result<Position> {
-        Err(io::Error::other("a MariaDB member cannot make checkpoints yet"))
+    fn checkpoint(&self, dir: &Path) -> io::Result<Position> {
+        // The backup checks every page that it copies, so damage is one of the reasons for which it fails.
+        let made = synod_mariadb_server::checkpoint(&self.0.config, dir);
+        made.inspect_err(|_| self.0.audits.suspect_damage()).map_err(io::Error::other)
     }
 
     fn snapshot_at(
         &self,
-        _: Position,
-    ) -> impl Future<Output = io::Result<Option<NoSnapshot>>> + Send + use<> {
-        std::future::ready(Err(io::Error::other("a MariaDB member cannot compare its rows yet")))
-    }
-}
-
-#[derive(Clone)]
-pub enum NoSnapshot {}
-
-impl Snapshot for NoSnapshot {
-    fn tables(&self) -> TableList {
-        match *self {}
+        position: Position,
+    ) -> impl Future<Output = io::Result<Option<Rows>>> + Send + use<> {
+        audit::snapshot_at(self.0, position)
     }
 
-    fn digest(&self, _: &RowRange) -> io::Result<RangeDigest> {
-        match *self {}
-    }
-
-    fn first_row(&self, _: &RowRange) -> io::Result<Option<Sample>> {
-        match *self {}
+    fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+        audit::scrub(self.0, pace)
     }
 }

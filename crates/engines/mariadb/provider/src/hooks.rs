@@ -13,7 +13,7 @@ use crate::conflicts::Keys;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::order::Hold;
-use crate::park::block_on;
+use crate::park::{self, block_on};
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
@@ -88,7 +88,8 @@ impl Provider for Hooks {
         }
         apply::run(self.member, applier);
         if is_first {
-            self.member.wait_until_quiet();
+            // After a fault the runtime sets the rows aside and restarts the process, which must live until then.
+            self.member.wait_until_quiet().unwrap_or_else(|_| park::forever());
             applier.leave(self.last_committed());
         }
     }

@@ -16,6 +16,7 @@
 #![forbid(unsafe_code)]
 
 mod apply;
+mod audit;
 mod conflicts;
 mod engine;
 mod failure;

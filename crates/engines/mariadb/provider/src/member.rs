@@ -15,6 +15,7 @@ use synod_types::Tip;
 use tokio::sync::SetOnce;
 use wsrep::{Server, Thread};
 
+use crate::audit::{self, Audits};
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::keeper::Keeper;
@@ -44,6 +45,7 @@ pub struct Member {
     pub sessions: Sessions,
     pub victims: Victims,
     pub keeper: Keeper,
+    pub audits: Audits,
     pub counters: Counters,
     /// Runs the store's ports, and the sessions' questions to the log.
     pub tasks: tokio::runtime::Runtime,
@@ -91,6 +93,7 @@ impl Member {
             sessions: Sessions::default(),
             victims: Victims::default(),
             keeper: Keeper::new(tip.position),
+            audits: Audits::default(),
             counters: Counters {
                 merged: metrics.sizes("synod_mariadb_merged_transactions", "Transactions applied as one"),
                 schema_changes: counter("schema_changes", "Schema changes run"),
@@ -149,6 +152,7 @@ impl Member {
         let _ = self.runtime.set(Some(started.unwrap_or_else(|error| exit(&error))));
         let runtime = self.runtime().expect("it has just been set");
         tokio::spawn(reads::confirm_rounds(self, runtime));
+        tokio::spawn(audit::scrub_on_suspicion(self));
         tokio::spawn(self.follow_roles(runtime));
         exit(&runtime.failed().await)
     }
@@ -188,19 +192,19 @@ impl Member {
             self.tasks.block_on(runtime.shut_down()).unwrap_or_else(|error| exit(&error));
         }
         self.queue.close();
-        self.wait_until_quiet();
+        // The thread that met a fault never returns, and the server would wait for it for ever.
+        self.wait_until_quiet().unwrap_or_else(|fault| exit(fault));
         wait_up_to(WAIT, || self.sessions.matching(Session::is_owed_answer).is_empty());
         self.is_stopped.store(true, SeqCst);
         self.keeper.join();
+        self.audits.join();
         logging::flush();
     }
 
-    pub fn wait_until_quiet(&self) {
+    /// Waits until all that was claimed is committed, which after a fault it never will be.
+    pub fn wait_until_quiet(&self) -> Result<(), &Fault> {
         wait_up_to(Duration::MAX, || self.order.is_quiet() || self.fault.initialized());
-        // The thread that met a fault never returns, and the server would wait for it for ever.
-        if let Some(fault) = self.fault.get() {
-            exit(fault);
-        }
+        self.fault.get().map_or(Ok(()), Err)
     }
 
     /// Reports that the rows cannot be used any more, and keeps the calling thread from making them worse.

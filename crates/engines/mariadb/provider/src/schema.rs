@@ -36,6 +36,8 @@ pub struct Schema {
     running: Mutex<Option<(Tip, Arc<Sequencer>)>>,
     /// The position of a change whose client has no answer unless the log goes beyond it, or 0.
     unacknowledged: AtomicU64,
+    /// The position of the last change that has begun in this process, or 0.
+    last_begun: AtomicU64,
 }
 
 impl Schema {
@@ -44,7 +46,16 @@ impl Schema {
             Some(Marker::Finished(position, errors)) => Some((position, errors)),
             Some(Marker::Started(_)) | None => None,
         };
-        Self { last: Mutex::new(last), running: Mutex::default(), unacknowledged: 0.into() }
+        Self {
+            last: Mutex::new(last),
+            running: Mutex::default(),
+            unacknowledged: 0.into(),
+            last_begun: 0.into(),
+        }
+    }
+
+    pub fn last_begun(&self) -> Position {
+        Position(self.last_begun.load(SeqCst))
     }
 
     pub fn set_unacknowledged(&self, position: Position) {
@@ -164,6 +175,9 @@ fn finish(member: &Member, position: Position, errors: Vec<u32>) {
 }
 
 fn mark(member: &Member, marker: &Marker) {
+    if let Marker::Started(position) = marker {
+        member.schema.last_begun.store(position.0, SeqCst);
+    }
     // The server's working directory is its data directory, even after the runtime has set that aside.
     if let Err(error) = marker.write(".".as_ref()) {
         member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));

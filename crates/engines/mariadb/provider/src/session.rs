@@ -214,6 +214,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         }
         Event::Began => with(thread, |local| local.session.is_busy.store(true, SeqCst)),
         Event::Failing(code) => {
+            member.audits.note_error(code);
             if let Some(failure) = with(thread, |local| local.correct(member, code)) {
                 raise(thread, &failure);
             }

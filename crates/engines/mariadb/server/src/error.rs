@@ -35,6 +35,22 @@ pub enum Error {
         /// The end of its messages.
         output: String,
     },
+    /// `mariadb-backup` ran and failed.
+    #[error("mariadb-backup could not {task}:\n{output}")]
+    Backup {
+        /// What it was to do.
+        task: &'static str,
+        /// What it complained of.
+        output: String,
+    },
+    /// A backup is not fit to found a cluster with.
+    #[error("{} cannot be adopted:\n{why}", backup.display())]
+    CannotAdopt {
+        /// Its folder.
+        backup: PathBuf,
+        /// Each reason, on a line of its own.
+        why: String,
+    },
     /// A file could not be read, written or run.
     #[error("cannot use {}: {error}", path.display())]
     File {

@@ -10,7 +10,7 @@ use synod_runtime::Folder;
 
 use crate::error::at;
 use crate::programs::LIBRARY;
-use crate::{Error, Marker, Programs, Stamp, settings, users};
+use crate::{Error, Founding, Marker, Programs, Stamp, settings, users};
 
 /// The environment variable from which the provider learns the path of the member's configuration.
 pub const CONFIG_VARIABLE: &str = "SYNOD_STORE_CONFIG";
@@ -108,6 +108,12 @@ impl Launcher<'_> {
             }
             marker => marker.map_err(at(dir))?,
         };
+        let founding = match Founding::read(dir) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Ok(Err("the record of the cluster's founding is garbled".into()));
+            }
+            founding => founding.map_err(at(dir))?,
+        };
         let mut server = self.server(programs);
         server.arg(format!("--datadir={}", dir.display()));
         server.args(["--wsrep-recover", "--skip-networking", "--skip-log-error", "--log-warnings=2"]);
@@ -122,7 +128,7 @@ impl Launcher<'_> {
             Some(Stamp { position, .. }) if marker.is_some_and(|it| !it.vouches_for(position)) => {
                 Err("the server stopped in the middle of a schema change".into())
             }
-            Some(stamp) => Ok(stamp),
+            Some(stamp) => Ok(founding.map_or(stamp, |founding| founding.correct(stamp))),
         })
     }
 
@@ -158,7 +164,7 @@ impl Launcher<'_> {
 }
 
 /// The name of the system user who runs this process.
-fn owner() -> String {
+pub(crate) fn owner() -> String {
     let id = rustix::process::geteuid().as_raw().to_string();
     let accounts = fs::read_to_string("/etc/passwd").unwrap_or_default();
     let own = accounts.lines().find(|line| line.split(':').nth(2) == Some(&id));
@@ -194,7 +200,7 @@ fn make_empty(dir: &Path) -> Result<(), Error> {
     }
 }
 
-fn sync_tree(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_tree(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
     }

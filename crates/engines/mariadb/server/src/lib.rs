@@ -1,5 +1,6 @@
 //! What `synod store` does before it becomes `mariadbd`: it writes the server's settings, installs a data
-//! directory if there is none, and recovers the position of one that exists.
+//! directory if there is none, and recovers the position of one that exists. Backups are made here too, for a
+//! peer's rebuild, and turned into the rows that a cluster is founded with.
 //!
 //! ```text
 //! engine/        the data directory, which the runtime replaces in a rebuild
@@ -12,7 +13,10 @@
 
 #![forbid(unsafe_code)]
 
+mod adopt;
+mod backup;
 mod error;
+mod founding;
 mod launch;
 mod marker;
 mod programs;
@@ -20,7 +24,10 @@ pub mod settings;
 mod stamp;
 mod users;
 
+pub use adopt::Adopted;
+pub use backup::checkpoint;
 pub use error::Error;
+pub use founding::Founding;
 pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};
 pub use marker::Marker;
 pub use programs::Programs;

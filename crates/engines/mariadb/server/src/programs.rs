@@ -23,14 +23,9 @@ pub struct Programs {
 impl Programs {
     /// For a member that the `synod` at `binary` runs.
     pub fn find(config: &Config, binary: &Path) -> Result<Self, Error> {
-        let path = std::env::var_os("PATH").unwrap_or_default();
-        // An ordinary user's PATH leaves out the folder that Debian puts the server in.
-        let folders = std::env::split_paths(&path).chain(["/usr/sbin".into()]);
-        let servers = match &config.mariadb.server {
-            Some(server) => vec![server.clone()],
-            None => folders.map(|folder| folder.join("mariadbd")).collect(),
-        };
-        let server = first_of(servers).ok_or(Error::Missing { what: "mariadbd", advice: INSTALL_MARIADB })?;
+        let server = server(config)?;
+        // A member without it would seem healthy until the day that a peer needs its rows.
+        backup_tool(config)?;
         // In a build folder the newest library is in `deps`: `cargo test` does not copy it up.
         let beside = |folder| binary.with_file_name(folder).join(LIBRARY);
         let advice = "put it beside the synod binary, or in ../lib/synod from there; `make build` builds it";
@@ -66,6 +61,33 @@ impl Programs {
     fn installed(&self, path: &str) -> PathBuf {
         self.server.with_file_name("..").join(path)
     }
+}
+
+/// The `mariadbd` that a member runs.
+pub(crate) fn server(config: &Config) -> Result<PathBuf, Error> {
+    let found = match &config.mariadb.server {
+        Some(server) => first_of([server.clone()]),
+        None => on_path("mariadbd"),
+    };
+    found.ok_or(Error::Missing { what: "mariadbd", advice: INSTALL_MARIADB })
+}
+
+/// The `mariadb-backup` that came with that server, or else any.
+pub(crate) fn backup_tool(config: &Config) -> Result<PathBuf, Error> {
+    const NAME: &str = "mariadb-backup";
+    let found = first_of([server(config)?.with_file_name("../bin").join(NAME)]).or_else(|| on_path(NAME));
+    found.ok_or(Error::Missing { what: NAME, advice: "install Debian's mariadb-backup" })
+}
+
+/// The command-line client.
+pub(crate) fn client() -> Result<PathBuf, Error> {
+    on_path("mariadb").ok_or(Error::Missing { what: "mariadb", advice: "install Debian's mariadb-client" })
+}
+
+fn on_path(program: &str) -> Option<PathBuf> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    // An ordinary user's PATH leaves out the folder that Debian puts the server in.
+    first_of(std::env::split_paths(&path).chain(["/usr/sbin".into()]).map(|folder| folder.join(program)))
 }
 
 fn first_of(paths: impl IntoIterator<Item = PathBuf>) -> Option<PathBuf> {

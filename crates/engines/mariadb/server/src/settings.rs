@@ -152,6 +152,8 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
     set("wsrep_slave_threads", &store.thread_count().min(4));
     set("binlog_row_image", &"MINIMAL");
+    // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
+    set("binlog_row_metadata", &"FULL");
     set("log_bin_trust_function_creators", &1);
     set("max_connections", &store.max_connections.min(100_000));
     set("back_log", &4096);

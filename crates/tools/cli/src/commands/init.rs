@@ -27,6 +27,9 @@ pub struct Args {
     /// The first of the 50 ports to use on each machine
     #[arg(long, default_value = "4400", value_parser = parse_ports)]
     port: Ports,
+    /// Start with the database in this `mariadb-backup` copy; `synod check` says beforehand whether it is fit
+    #[arg(long, value_name = "BACKUP", requires = "engine")]
+    adopt: Option<PathBuf>,
     #[command(flatten)]
     options: ClusterOptions,
 }
@@ -34,7 +37,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.hosts.len() <= MemberId::MAX.into(), Usage("give at most 9 --hosts".into()));
     let folder = Folder::new(args.dir);
-    let plan = Plan { hosts: args.hosts, aliases: args.aliases, ..Plan::local(0, args.port) };
+    let plan =
+        Plan { hosts: args.hosts, aliases: args.aliases, adopt: args.adopt, ..Plan::local(0, args.port) };
     let plan = args.options.apply_to(plan);
     folder.lay_out(&plan)?;
     warn_of_shared_hosts(&plan.hosts);

@@ -34,6 +34,9 @@ pub struct Args {
     /// The router's port, and the first of 50; member N's SQL port is PORT + N [default: 4400]
     #[arg(long, value_parser = parse_ports)]
     port: Option<Ports>,
+    /// Start with the database in this `mariadb-backup` copy; `synod check` says beforehand whether it is fit
+    #[arg(long, value_name = "BACKUP", requires = "engine")]
+    adopt: Option<PathBuf>,
     #[command(flatten)]
     options: ClusterOptions,
     /// Make no certificates, and encrypt nothing
@@ -48,11 +51,19 @@ pub async fn run(args: Args) -> Result<()> {
     let folder = Folder::new(&args.dir);
     if folder.exists() {
         check_created(&folder)?;
+        if args.adopt.is_some() {
+            bail!(
+                "{folder} holds a cluster already, so it cannot adopt: leave out --adopt, or choose another --dir"
+            );
+        }
         note_ignored(&args, &folder)?;
         change_settings(&folder, &args.options.settings())?;
     } else {
         let plan = Plan::local(args.members.unwrap_or(DEFAULT_MEMBERS), args.port.unwrap_or(DEFAULT_PORTS));
-        create(&folder, &args.options.apply_to(Plan { tls: !args.no_tls, ..plan }))?;
+        create(
+            &folder,
+            &args.options.apply_to(Plan { tls: !args.no_tls, adopt: args.adopt.clone(), ..plan }),
+        )?;
     }
     if args.no_start {
         say!("The cluster is in {folder}; `synod up --dir {folder}` starts it.");

@@ -7,6 +7,7 @@
 //!
 //! Each `mN` stands alone, so it can be copied to the machine that member N runs on.
 
+mod adoption;
 mod certificates;
 mod pid_file;
 mod plan;

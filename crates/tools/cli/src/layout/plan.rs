@@ -15,6 +15,7 @@ use synod_config::{
 use synod_net::{Authority, CertificateOptions, Identity};
 use synod_types::{ClusterId, MemberId, Serial};
 
+use super::adoption::Adoption;
 use super::certificates::write_secret;
 use super::{Folder, edit};
 
@@ -97,6 +98,8 @@ pub struct Plan {
     pub password: Option<String>,
     /// The default database.
     pub database: String,
+    /// A `mariadb-backup` copy of the database to start with, instead of an empty one.
+    pub adopt: Option<PathBuf>,
     /// Changes to every member's configuration.
     pub settings: Vec<Setting>,
 }
@@ -113,6 +116,7 @@ impl Plan {
             user: "synod".into(),
             password: None,
             database: "synod".into(),
+            adopt: None,
             settings: Vec::new(),
         }
     }
@@ -135,7 +139,8 @@ impl Plan {
 }
 
 impl Folder {
-    /// Writes a new cluster's configuration and certificates. Creates no data and starts nothing.
+    /// Writes a new cluster's configuration and certificates. Starts nothing, and creates no data unless it
+    /// adopts some.
     pub fn lay_out(&self, plan: &Plan) -> Result<()> {
         ensure!(
             !self.exists() && !self.path().join("tls").exists() && self.members().is_empty(),
@@ -146,11 +151,15 @@ impl Folder {
             password: Alphanumeric.sample_string(&mut rand::rng(), 20),
             database: plan.database.clone(),
         };
-        let template = plan.template(&login)?;
+        let mut template = plan.template(&login)?;
+        // This comes first, so that a backup which is refused leaves no part of a cluster behind.
+        let adoption = plan.adopt.as_ref().map(|backup| self.adopt(&template, backup)).transpose()?;
+        template.founded_at = adoption.as_ref().map(Adoption::position);
         let authority = plan.tls.then(|| self.create_authority(template.cluster)).transpose()?;
         for (peer, host) in template.peers.iter().zip(&plan.hosts) {
             self.write_member(template.clone(), peer.id, host, plan, authority.as_ref(), Serial::default())?;
         }
+        adoption.map(|adoption| adoption.finish(self)).transpose()?;
         if plan.password.is_none() {
             write_secret(&self.password_file(), &format!("{}\n", login.password))?;
         }

@@ -22,6 +22,7 @@ mod large_transactions;
 mod limits;
 mod log;
 mod log_disk;
+mod mariadb;
 mod membership;
 mod monitoring;
 mod old_disks;

@@ -50,6 +50,19 @@ impl OrdinaryServer {
         eventually("MariaDB", async || Connection::open(&self.options()).await.ok()).await
     }
 
+    /// Copies it with `mariadb-backup`, into a new folder of that name, and leaves the copy unprepared.
+    pub async fn back_up(&self, name: &str) -> PathBuf {
+        let (dir, port) = (self.home.path().join(name), format!("--port={}", self.home.port()));
+        let target = format!("--target-dir={}", dir.display());
+        run(
+            "mariadb-backup",
+            &["--no-defaults", "--backup", &target, "--host=127.0.0.1", &port, "--user=root"],
+        )
+        .await
+        .ok();
+        dir
+    }
+
     /// Its data directory.
     pub fn datadir(&self) -> PathBuf {
         self.home.path().join("data")

@@ -1,0 +1,133 @@
+//! Looking the server over from the inside: the snapshot for `synod verify`, and the scrub.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use synod_mariadb_audit::{self as audit, QueryError, Row, Rows, Session};
+use synod_runtime::Fault;
+use synod_types::Position;
+use tokio::sync::{Notify, oneshot};
+use wsrep::Sql;
+
+use crate::member::{Member, WAIT};
+use crate::park::block_on_unless;
+
+/// The errors that a statement gets for a damaged or missing file.
+const SIGNS_OF_DAMAGE: [u32; 6] = [1030, 1034, 1712, 1812, 1877, 1932];
+
+/// A scrub on suspicion pauses this long after each MiB, and the next waits this long after it. Any client can
+/// raise those errors at will.
+const URGENT_PAUSE: Duration = Duration::from_millis(4);
+const SUSPICION_REST: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Audits {
+    suspicion: Notify,
+    /// Shared by the threads that have a session open.
+    sessions: RwLock<()>,
+}
+
+impl Audits {
+    /// Something has failed with this error. If that points to damage, the files are scrubbed at once.
+    pub fn note_error(&self, code: u32) {
+        if SIGNS_OF_DAMAGE.contains(&code) {
+            self.suspect_damage();
+        }
+    }
+
+    pub fn suspect_damage(&self) {
+        self.suspicion.notify_one();
+    }
+
+    /// Waits for the open sessions, which end once the runtime has closed the engine.
+    pub fn join(&self) {
+        drop(self.sessions.try_write_for(WAIT));
+    }
+}
+
+struct Local<'a>(&'a mut Sql);
+
+impl Session for Local<'_> {
+    fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
+        self.0.query(statement).map_err(|error| QueryError { code: error.code, message: error.message })
+    }
+}
+
+fn in_session<T: Send + 'static>(
+    member: &'static Member,
+    name: &str,
+    work: impl FnOnce(&mut dyn Session) -> T + Send + 'static,
+) -> io::Result<std::thread::JoinHandle<T>> {
+    if member.closed.initialized() {
+        return Err(io::Error::other(synod_runtime::Closed));
+    }
+    Sql::spawn(&member.server, name, move |sql| {
+        let _open = member.audits.sessions.read();
+        work(&mut Local(sql))
+    })
+}
+
+/// Holds the commit order at `position` just long enough to begin a transaction. A thread of its own does that,
+/// so commits never wait for a caller that is slow to look at the result.
+pub fn snapshot_at(
+    member: &'static Member,
+    position: Position,
+) -> impl Future<Output = io::Result<Option<Rows>>> + use<> {
+    let (deliver, delivered) = oneshot::channel();
+    let started = member.order.hold(Some(position)).map(|hold| {
+        in_session(member, "synod-verify", move |sql| {
+            let is_unwanted = || (deliver.is_closed() || member.closed.initialized()).then_some(());
+            if block_on_unless(member.order.reached(position), is_unwanted).is_err() {
+                return;
+            }
+            let begun = audit::begin_snapshot(sql);
+            drop(hold);
+            let is_undisturbed = || member.schema.last_begun() <= position && !member.closed.initialized();
+            match begun {
+                Ok(()) => audit::serve_snapshot(sql, &is_undisturbed, |rows| drop(deliver.send(rows))),
+                Err(error) => drop(deliver.send(Err(error))),
+            }
+        })
+    });
+    async move {
+        let Some(_thread) = started.transpose()? else { return Ok(None) };
+        delivered.await.map_err(|_| io::Error::other(synod_runtime::Closed))?.map(Some)
+    }
+}
+
+/// Looks for a missing file and then for a damaged page, and reports the first as the member's fault.
+pub fn scrub(member: &'static Member, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
+    // The server's working directory is its data directory, even after the runtime has set that aside.
+    let datadir = Path::new(".");
+    let look = move |sql: &mut dyn Session| {
+        let position = member.order.position();
+        let missing = audit::find_missing_file(sql, datadir);
+        // Files come and go during a schema change. The next scrub will look again.
+        if member.schema.last_begun() <= position { missing } else { Ok(None) }
+    };
+    let damage = match in_session(member, "synod-scrub", look)?.join().expect("a panic ends the process")? {
+        Some(file) => Some(format!("{file} is missing")),
+        None => audit::find_damaged_page(datadir, pace)?.map(|page| format!("{page} has a wrong checksum")),
+    };
+    if let Some(why) = damage {
+        let _ = member.fault.set(Fault::Corrupt(why));
+    }
+    Ok(())
+}
+
+/// Scrubs whenever there is reason to. An error alone proves nothing, so it never sets the rows aside.
+pub async fn scrub_on_suspicion(member: &'static Member) {
+    loop {
+        member.audits.suspicion.notified().await;
+        let mut pace = |_| {
+            std::thread::sleep(URGENT_PAUSE);
+            !member.closed.initialized()
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || scrub(member, &mut pace)).await {
+            tracing::warn!("the scrub stopped early: {error}");
+        }
+        tokio::time::sleep(SUSPICION_REST).await;
+    }
+}

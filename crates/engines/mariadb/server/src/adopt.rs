@@ -1,0 +1,193 @@
+//! Turning a `mariadb-backup` copy of an ordinary server into the rows that a cluster is founded with.
+//!
+//! The backup itself is only read. All work is done on a copy of it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use synod_config::Config;
+use synod_mariadb_audit::{QueryError, Row, Session, check_tables, find_missing_file};
+use synod_types::Position;
+
+use crate::error::at;
+use crate::launch::{owner, sync_tree};
+use crate::{Error, Founding, Stamp, backup, programs};
+
+const POLL: Duration = Duration::from_millis(20);
+
+/// Accounts that may write on a replica, switch replication off, or give themselves the right to.
+const PRIVILEGED: &str = "SELECT DISTINCT grantee FROM information_schema.user_privileges
+    WHERE privilege_type IN ('SUPER', 'BINLOG ADMIN', 'READ_ONLY ADMIN', 'UPDATE', 'INSERT') ORDER BY 1";
+
+/// A data directory that is fit to found a cluster with.
+pub struct Adopted {
+    dir: PathBuf,
+    /// The position to found the cluster at.
+    pub position: Position,
+    /// The accounts in it that could bypass the log.
+    pub privileged: Vec<String>,
+}
+
+impl Adopted {
+    /// Copies `backup` to the new folder `dir`, prepares it, and checks its tables. `config` says which server
+    /// to use, and `tie` makes that die with this process.
+    pub fn from_backup(
+        config: &Config,
+        backup: &Path,
+        dir: &Path,
+        tie: fn(&mut Command),
+    ) -> Result<Self, Error> {
+        let server = programs::server(config)?;
+        check_kind(backup, &server)?;
+        copy_tree(backup, dir)?;
+        let position = backup::prepare(config, dir)?.max(Position(1));
+
+        let mut scratch = ScratchServer::start(&server, dir, tie)?;
+        let mut problems: Vec<_> =
+            check_tables(&mut scratch).map_err(at(dir))?.findings.iter().map(|it| it.to_string()).collect();
+        problems.extend(
+            find_missing_file(&mut scratch, dir).map_err(at(dir))?.map(|file| format!("{file} is missing")),
+        );
+        if !problems.is_empty() {
+            return Err(Error::CannotAdopt { backup: backup.into(), why: problems.join("\n") });
+        }
+        let privileged = scratch.privileged_accounts().map_err(|error| at(dir)(error.into()))?;
+        scratch.stop()?;
+        Ok(Self { dir: dir.into(), position, privileged })
+    }
+
+    /// Gives each of the `founders` its own durable copy. The last takes the original.
+    pub fn give_to(self, founders: &[Config]) -> Result<(), Error> {
+        for (index, config) in founders.iter().enumerate() {
+            let (store, rows) = (&config.store.dir, synod_runtime::engine_folder(config));
+            assert_eq!(config.founded_at, Some(self.position), "a cluster is founded at its rows' position");
+            fs::create_dir_all(store).map_err(at(store))?;
+            if index + 1 < founders.len() || fs::rename(&self.dir, &rows).is_err() {
+                copy_tree(&self.dir, &rows)?;
+            }
+            Founding(Stamp::of(config.founding_tip())).write(&rows).map_err(at(&rows))?;
+            sync_tree(store).map_err(at(store))?;
+        }
+        Ok(())
+    }
+}
+
+/// Refuses what is not a whole backup from the same release series as `server`. A newer server would upgrade
+/// InnoDB's files and leave the system tables as they were.
+fn check_kind(backup: &Path, server: &Path) -> Result<(), Error> {
+    let refuse = |why: String| Err(Error::CannotAdopt { backup: backup.into(), why });
+    let field = |file: &str, name: &str| {
+        let text = fs::read_to_string(backup.join(file)).ok()?;
+        text.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(" = ")?.to_owned()))
+    };
+    let (Some(kind), Some(version)) =
+        (field("xtrabackup_checkpoints", "backup_type"), field("xtrabackup_info", "server_version"))
+    else {
+        return refuse(
+            "it is not a finished backup; make one with `mariadb-backup --backup --target-dir`".into(),
+        );
+    };
+    if kind == "incremental" || field("xtrabackup_info", "partial").as_deref() == Some("Y") {
+        return refuse("it is an incremental or a partial backup; give a full one".into());
+    }
+    let ours = Command::new(server).arg("--version").output().map_err(at(server))?.stdout;
+    let series = version.split('.').take(2).collect::<Vec<_>>().join(".");
+    if !String::from_utf8_lossy(&ours).contains(&format!("Ver {series}.")) {
+        return refuse(format!(
+            "it is from MariaDB {version}; upgrade that to the series of {}",
+            server.display()
+        ));
+    }
+    Ok(())
+}
+
+fn copy_tree(from: &Path, to: &Path) -> Result<(), Error> {
+    if !from.is_dir() {
+        return fs::copy(from, to).map(drop).map_err(at(from));
+    }
+    fs::create_dir(to).map_err(at(to))?;
+    for entry in fs::read_dir(from).map_err(at(from))? {
+        let name = entry.map_err(at(from))?.file_name();
+        copy_tree(&from.join(&name), &to.join(&name))?;
+    }
+    Ok(())
+}
+
+/// An ordinary server on the copy, which checks no passwords. It listens only on a socket in that private folder.
+struct ScratchServer {
+    process: Child,
+    dir: PathBuf,
+    client: PathBuf,
+}
+
+impl ScratchServer {
+    const SOCKET: &str = "--socket=adoption.sock";
+    const LOG: &str = "adoption.log";
+
+    fn start(server: &Path, dir: &Path, tie: fn(&mut Command)) -> Result<Self, Error> {
+        let client = programs::client()?;
+        let mut command = Command::new(server);
+        command.args([
+            "--no-defaults",
+            &format!("--datadir={}", dir.display()),
+            &format!("--user={}", owner()),
+        ]);
+        command.args([Self::SOCKET, "--skip-networking", "--skip-grant-tables", "--skip-slave-start"]);
+        command.args([&format!("--log-error={}", Self::LOG), "--innodb-log-file-size=16M"]);
+        tie(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()));
+        let mut this = Self { process: command.spawn().map_err(at(server))?, dir: dir.into(), client };
+        while this.query("DO 0").is_err() {
+            if this.process.try_wait().map_err(at(server))?.is_some() {
+                return Err(this.failure("start on the backup"));
+            }
+            std::thread::sleep(POLL);
+        }
+        Ok(this)
+    }
+
+    fn privileged_accounts(&mut self) -> Result<Vec<String>, QueryError> {
+        // The server reads the grant tables only when told to, and checks passwords from then on. So this must be
+        // its last session, and stop it too.
+        let rows = self.query(&format!("FLUSH PRIVILEGES; {PRIVILEGED}; SHUTDOWN"))?;
+        Ok(rows.into_iter().flatten().flatten().map(|name| String::from_utf8_lossy(&name).into()).collect())
+    }
+
+    fn stop(mut self) -> Result<(), Error> {
+        if !self.process.wait().map_err(at(&self.dir))?.success() {
+            return Err(self.failure("shut down"));
+        }
+        fs::remove_file(self.dir.join(Self::LOG)).map_err(at(&self.dir))
+    }
+
+    fn failure(&self, task: &'static str) -> Error {
+        let log = fs::read_to_string(self.dir.join(Self::LOG)).unwrap_or_default();
+        let complaints: Vec<_> = log.lines().filter(|line| line.contains("[ERROR]")).take(10).collect();
+        Error::Server { task, output: complaints.join("\n") }
+    }
+}
+
+/// Each statement runs the `mariadb` command, since Synod's own client knows no socket files.
+impl Session for ScratchServer {
+    fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
+        let mut client = Command::new(&self.client);
+        client.args(["--no-defaults", Self::SOCKET, "--protocol=socket", "--default-character-set=utf8mb4"]);
+        client.args(["--batch", "--skip-column-names", "--execute", statement]).current_dir(&self.dir);
+        let output = client.output().map_err(|error| QueryError { code: 0, message: error.to_string() })?;
+        if !output.status.success() {
+            let message = String::from_utf8_lossy(&output.stderr).into_owned();
+            let code =
+                message.lines().find_map(|line| line.strip_prefix("ERROR ")?.split(' ').next()?.parse().ok());
+            return Err(QueryError { code: code.unwrap_or(0), message });
+        }
+        let row = |line: &str| line.split('\t').map(|value| Some(value.into())).collect();
+        Ok(String::from_utf8_lossy(&output.stdout).lines().map(row).collect())
+    }
+}
+
+impl Drop for ScratchServer {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}

@@ -1,0 +1,88 @@
+//! Copying a running server with `mariadb-backup`.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use synod_config::Config;
+use synod_types::Position;
+
+use crate::error::at;
+use crate::launch::{owner, sync_tree};
+use crate::{Error, Founding, Marker, Stamp, programs};
+
+/// Where `--prepare` leaves the position of the rows, if they have one.
+const POSITION_FILE: &str = "xtrabackup_galera_info";
+
+/// Makes `dir` a durable copy of this member's data directory, on which a server can start, and returns its
+/// position. Commits wait only during the last step, while the system tables are copied.
+pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
+    let datadir = synod_runtime::engine_folder(config);
+    // The program outlives a server that is killed. Under a name of its own, it cannot spoil the next copy.
+    let draft = dir.with_extension(format!("{:x}", rand::random::<u64>()));
+    let mut copy = command(config, "--backup", &draft)?;
+    // A socket's path may have only 107 bytes, so it is given relative to the data directory.
+    copy.current_dir(&datadir).args(["--socket=../mariadb.sock", &format!("--user={}", owner())]);
+    let copied = run("copy the rows", copy).and_then(|()| prepare(config, &draft));
+    let mut position = copied.inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
+
+    if let Some(founding) = Founding::read(&datadir).map_err(at(&datadir))? {
+        position = position.max(founding.0.position);
+        founding.write(&draft).map_err(at(&draft))?;
+    }
+    // If the copy ends with a schema change, whoever starts on it must still compare that with its result.
+    if let Some(marker) = Marker::read(&datadir).map_err(at(&datadir))?.filter(|it| it.vouches_for(position))
+    {
+        marker.write(&draft).map_err(at(&draft))?;
+    }
+    sync_tree(&draft).and_then(|()| fs::rename(&draft, dir)).map_err(at(dir))?;
+    Ok(position)
+}
+
+/// Turns the backup in `dir` into a data directory, by replaying the redo log that was copied with it. Returns
+/// the position that InnoDB has stored with the rows.
+pub(crate) fn prepare(config: &Config, dir: &Path) -> Result<Position, Error> {
+    run("prepare the copy", command(config, "--prepare", dir)?)?;
+    let path = dir.join(POSITION_FILE);
+    let stamp = match path.exists().then(|| fs::read_to_string(&path)).transpose().map_err(at(&path))? {
+        None => Stamp::default(),
+        Some(text) => text.split_whitespace().next().unwrap_or_default().parse().map_err(|why: &str| {
+            Error::Backup { task: "give the copy's position", output: format!("`{text}` is {why}") }
+        })?,
+    };
+    for entry in fs::read_dir(dir).map_err(at(dir))? {
+        let path = entry.map_err(at(dir))?.path();
+        // These describe the backup. In a data directory they would pass for those of the next one.
+        if path.is_file()
+            && path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"xtrabackup_"))
+        {
+            fs::remove_file(&path).map_err(at(&path))?;
+        }
+    }
+    Ok(stamp.position)
+}
+
+fn command(config: &Config, action: &str, dir: &Path) -> Result<Command, Error> {
+    let mut command = Command::new(programs::backup_tool(config)?);
+    // It takes its settings from the server, or else from a file in the backup, and never from the machine's.
+    match action {
+        "--backup" => command.arg("--no-defaults"),
+        _ => command.arg(format!("--defaults-file={}", dir.join("backup-my.cnf").display())),
+    };
+    command.args([action, &format!("--target-dir={}", dir.display())]);
+    command.env_remove("MYSQL_PWD").env_remove("MYSQL_HOST").stdin(Stdio::null());
+    Ok(command)
+}
+
+fn run(task: &'static str, mut command: Command) -> Result<(), Error> {
+    let output = command.output().map_err(at(Path::new(&command.get_program().to_owned())))?;
+    let messages = String::from_utf8_lossy(&output.stderr);
+    if output.status.success() && messages.trim_end().ends_with("completed OK!") {
+        return Ok(());
+    }
+    let is_complaint =
+        |line: &&str| ["error", "fail", "corrupt"].iter().any(|it| line.to_lowercase().contains(it));
+    let complaints: Vec<_> =
+        messages.lines().filter(is_complaint).take(5).chain(messages.lines().last()).collect();
+    Err(Error::Backup { task, output: complaints.join("\n") })
+}

@@ -1,0 +1,42 @@
+//! The record that a data directory holds the rows that its cluster was founded with.
+//!
+//! InnoDB's own [`Stamp`] can be written only by a commit. Until the first one it has none, or that of the cluster
+//! which the rows came from. So the founding tip is kept in a file beside it, and stands in for any stamp that is
+//! not beyond it. A cluster is never founded below the position that its rows had before.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use crate::Stamp;
+
+const FILE: &str = "synod-founding";
+
+/// The tip that the cluster was founded at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Founding(pub Stamp);
+
+impl Founding {
+    /// The record in the data directory `dir`, if it has one.
+    pub fn read(dir: &Path) -> io::Result<Option<Self>> {
+        let text = match fs::read_to_string(dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text?,
+        };
+        let stamp = text.strip_suffix('\n').and_then(|line| line.parse().ok());
+        stamp
+            .map(|stamp| Some(Self(stamp)))
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is garbled"))
+    }
+
+    /// Writes the record into a data directory that is not in use yet.
+    pub fn write(self, dir: &Path) -> io::Result<()> {
+        fs::write(dir.join(FILE), format!("{}\n", self.0))?;
+        File::open(dir.join(FILE))?.sync_all()
+    }
+
+    /// Where rows stand for which InnoDB gives `recovered`.
+    pub fn correct(self, recovered: Stamp) -> Stamp {
+        if recovered.position <= self.0.position { self.0 } else { recovered }
+    }
+}

@@ -1,0 +1,264 @@
+//! Getting the rows onto a MariaDB member, from a peer or from a backup, and finding out when they are wrong.
+
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use synod_types::Position;
+
+use crate::support::*;
+
+const PAGE_BYTES: usize = 16 << 10;
+
+/// So little log is kept that a member which loses its rows needs a peer's.
+async fn start() -> Cluster {
+    Cluster::of(3).options(&["--engine", "mariadb"]).trimming().start().await
+}
+
+async fn replica(cluster: &Cluster) -> u8 {
+    cluster.others(cluster.primary().await)[0]
+}
+
+fn datadir(cluster: &Cluster, member: u8) -> PathBuf {
+    cluster.data(store(member)).join("engine")
+}
+
+/// Writes until the log has lost all that it holds now.
+async fn outgrow_the_log(cluster: &Cluster) {
+    let end = cluster.connect_primary().await.scalar("SELECT synod_position()").await.unwrap();
+    cluster.write("CREATE TABLE IF NOT EXISTS filler (id INT PRIMARY KEY, body LONGBLOB)").await;
+    let writing = async {
+        loop {
+            cluster.write("REPLACE INTO filler VALUES (1, REPEAT(RANDOM_BYTES(16), 12500))").await;
+        }
+    };
+    let end = Position(end.to_string().parse().unwrap());
+    tokio::select! { () = writing => {}, () = cluster.wait_until_trimmed(end) => {} }
+}
+
+/// The count is taken from the messages, since a rebuild restarts the server and its counters with it.
+async fn wait_for_rebuilds(cluster: &Cluster, member: u8, count: usize) {
+    let rebuilds = || cluster.output(store(member)).matches("the checkpoint has arrived").count();
+    wait_until("a rebuild", async || rebuilds() >= count).await;
+    cluster.wait_until_settled().await;
+}
+
+/// Runs statements as the machine's owner, and keeps them out of the log.
+async fn behind_the_logs_back(cluster: &Cluster, member: u8, sql: &str) {
+    let socket = cluster.data(store(member)).join("mariadb.sock");
+    let sql = format!("SET wsrep_on = OFF, sql_log_bin = OFF; USE {DATABASE}; {sql}");
+    run("mariadb", &["--no-defaults", "--socket", socket.to_str().unwrap(), "--execute", &sql]).await.ok();
+}
+
+fn damage_page(file: &Path, page: usize) {
+    use std::os::unix::fs::FileExt;
+    let file = std::fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(b"damage", (page * PAGE_BYTES + 9000) as u64).unwrap();
+}
+
+#[tokio::test]
+async fn a_member_that_is_behind_the_trim_point_or_empty_is_rebuilt_under_load_and_can_lead() {
+    let cluster = start().await;
+    let payments = cluster.pay().await;
+    let member = replica(&cluster).await;
+    cluster.kill(store(member));
+    outgrow_the_log(&cluster).await;
+    cluster.restart(store(member)).await;
+    wait_for_rebuilds(&cluster, member, 1).await;
+
+    cluster.kill(store(member));
+    std::fs::remove_dir_all(cluster.data(store(member))).unwrap();
+    cluster.restart(store(member)).await;
+    // A backup must also get along with schema changes, and with writes to the system tables.
+    let changes = async {
+        for round in 0.. {
+            let (table, user) =
+                (format!("t{}", round % 3), format!("CREATE OR REPLACE PROCEDURE p() DO {round}"));
+            cluster.write(&format!("CREATE OR REPLACE TABLE {table} (id INT PRIMARY KEY); {user}")).await;
+            payments.wait_for_more(5).await;
+        }
+    };
+    tokio::select! { () = changes => {}, () = cluster.wait_for_output(store(member), "has arrived") => {} }
+    wait_for_rebuilds(&cluster, member, 2).await;
+
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    payments.wait_for_more(20).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_damaged_page_or_a_missing_file_is_found_and_the_member_is_rebuilt() {
+    let cluster = start().await;
+    let payments = cluster.pay().await;
+    cluster
+        .write("CREATE TABLE cold (id INT PRIMARY KEY); INSERT INTO cold SELECT seq FROM seq_1_to_5000")
+        .await;
+    outgrow_the_log(&cluster).await;
+    let member = replica(&cluster).await;
+    let cold = datadir(&cluster, member).join(DATABASE).join("cold.ibd");
+    let harms: [(&dyn Fn(), &str); 3] = [
+        (&|| damage_page(&cold, 5), "cold.ibd has a wrong checksum"),
+        (&|| std::fs::remove_file(&cold).unwrap(), "cold.ibd is missing"),
+        (
+            &|| std::fs::remove_file(datadir(&cluster, member).join("ibdata1")).unwrap(),
+            "the rows are damaged",
+        ),
+    ];
+    for ((harm, diagnosis), count) in harms.into_iter().zip(1..) {
+        cluster.stop(store(member)).await;
+        harm();
+        cluster.spawn(store(member));
+        wait_for_rebuilds(&cluster, member, count).await;
+        assert!(cluster.output(store(member)).contains(diagnosis), "{diagnosis}");
+    }
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_primary_that_meets_a_damaged_page_hands_over_and_is_rebuilt() {
+    let cluster = start().await;
+    let payments = cluster.pay().await;
+    cluster
+        .write("CREATE TABLE cold (id INT PRIMARY KEY); INSERT INTO cold SELECT seq FROM seq_1_to_5000")
+        .await;
+    outgrow_the_log(&cluster).await;
+    // A restart that loads no pages ahead of need, and a scrub that has passed them as sound.
+    let member = replica(&cluster).await;
+    cluster.stop(store(member)).await;
+    std::fs::remove_file(datadir(&cluster, member).join("ib_buffer_pool")).unwrap();
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    wait_until("a scrub", async || cluster.metric(store(member), "synod_store_scrubs_total").await > 0.0)
+        .await;
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+
+    damage_page(&datadir(&cluster, member).join(DATABASE).join("cold.ibd"), 6);
+    cluster.connect(member).await.query("SELECT SUM(id) FROM cold").await.unwrap_err();
+    wait_for_rebuilds(&cluster, member, 1).await;
+    assert_ne!(cluster.primary().await, member);
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn members_are_added_and_replaced_under_load() {
+    let cluster = start().await;
+    let payments = cluster.pay().await;
+    outgrow_the_log(&cluster).await;
+    cluster.synod("member add").await.ok();
+    let replaced = cluster.primary().await;
+    cluster.synod(&format!("member replace {replaced}")).await.ok();
+    payments.wait_for_more(20).await;
+    assert_eq!(cluster.members().len(), 4);
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn verify_passes_while_writes_go_on_and_names_what_was_done_behind_the_logs_back() {
+    let cluster = start().await;
+    let payments = cluster.pay_with(16, 0).await;
+    cluster
+        .write(
+            "CREATE TABLE vault (name VARCHAR(9) PRIMARY KEY, gold INT, serial SERIAL);
+             INSERT INTO vault (name, gold) VALUES ('a', 1), ('C', 2);
+             BEGIN; INSERT INTO vault (name) VALUES ('undone'); ROLLBACK;
+             CREATE TRIGGER keep BEFORE DELETE ON vault FOR EACH ROW SET @kept = 1; CREATE VIEW rich AS SELECT 1;
+             CREATE PROCEDURE count_gold() DO 1; CREATE EVENT nightly ON SCHEDULE EVERY 1 DAY DO DO 1",
+        )
+        .await;
+    for _ in 0..10 {
+        assert!(cluster.synod("verify").await.ok().contains("3 stores hold the same"));
+        payments.wait_for_more(1).await;
+    }
+    let member = replica(&cluster).await;
+    // Each comes before the last in the order of the comparison, so that it is then the first difference.
+    for (deed, subject) in [
+        ("UPDATE vault SET gold = 3 WHERE name = 'C'", r#"synod.vault, row name = "C""#),
+        ("INSERT INTO vault (name) VALUES ('b')", r#"synod.vault, row name = "b""#),
+        ("DROP TRIGGER keep", "trigger synod.keep"),
+        ("ALTER TABLE vault ADD KEY (gold)", "the definition of synod.vault"),
+        ("CREATE OR REPLACE PROCEDURE count_gold() DO 2", "routine synod.count_gold (PROCEDURE)"),
+        ("GRANT ALL ON mysql.* TO synod", "grant to synod@% on mysql.*"),
+        (
+            "UPDATE mysql.global_priv SET priv = JSON_SET(priv, '$.access', 32768) WHERE user = 'synod'",
+            "account synod@%",
+        ),
+        ("CREATE TABLE stash (id INT) ENGINE = MyISAM", "table synod.stash"),
+    ] {
+        behind_the_logs_back(&cluster, member, deed).await;
+        let said = cluster.synod("verify").await.fails(1, "the stores differ").stdout;
+        assert!(said.contains(&format!("first in {subject}\n")), "{deed}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn tail_prints_rows_by_name_and_schema_changes_as_statements() {
+    let cluster = start().await;
+    let create = "CREATE TABLE t (id INT UNSIGNED PRIMARY KEY, price DECIMAL(5, 2), size ENUM('s', 'm'))";
+    cluster.write(create).await;
+    cluster
+        .write(
+            "BEGIN; INSERT INTO t VALUES (4294967295, 1.5, 'm'); SAVEPOINT s; DELETE FROM t; ROLLBACK TO s;
+             UPDATE t SET price = NULL; COMMIT; DELETE FROM t",
+        )
+        .await;
+    let printed = cluster.synod("tail").await.ok();
+    let lines: Vec<Value> = printed.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let [.., created, result, written, deleted] = &lines[..] else { panic!("{printed}") };
+    assert_eq!(created["schema"], json!({ "op": "statement", "database": DATABASE, "sql": create }));
+    assert_eq!((&result["schema"]["of"], &result["schema"]["error"]), (&created["position"], &json!(0)));
+    let key = json!({ "id": u32::MAX });
+    let change = |op, before: &Value, after| json!({ "op": op, "table": "synod.t", "key": key, "before": before, "after": after });
+    let inserted = change("insert", &Value::Null, json!({ "id": u32::MAX, "price": "1.50", "size": "m" }));
+    assert_eq!(written["changes"], json!([inserted, change("update", &key, json!({ "price": null }))]));
+    assert_eq!(deleted["changes"], json!([change("delete", &key, Value::Null)]));
+}
+
+#[tokio::test]
+async fn an_ordinary_servers_backup_is_adopted_once_its_tables_are_fit() {
+    let script = "CREATE DATABASE shop; USE shop; CREATE USER clerk IDENTIFIED BY 'pen'; GRANT ALL ON shop.* TO clerk;
+        CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, total INT) SELECT seq AS total FROM seq_1_to_1000;
+        CREATE TRIGGER doubled BEFORE INSERT ON orders FOR EACH ROW SET NEW.total = 2 * NEW.total;
+        CREATE TABLE notes (body TEXT)";
+    let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
+    let dir = home.path().join("cluster");
+    let adopt = async |name: &str| {
+        let backup = server.back_up(name).await;
+        let login = format!("--user {USER} --password {PASSWORD} --set store.memory=32MiB");
+        let (dir, port, backup) = (dir.display(), home.port(), backup.display());
+        synod(&format!("up --dir {dir} --port {port} {login} --engine mariadb --adopt {backup} --no-start"))
+            .await
+    };
+    adopt("unfit").await.fails(1, "shop.notes: it has no primary key");
+    assert_eq!(dir.read_dir().unwrap().count(), 0);
+    server.connect().await.query("DROP TABLE shop.notes").await.unwrap();
+    let adopted = adopt("fit").await;
+    assert!(
+        adopted.stderr.contains("'root'@'localhost'") && !adopted.stderr.contains("clerk"),
+        "{adopted:?}"
+    );
+    adopted.ok();
+
+    // Before the first commit, a restart and a rebuild have only the founding record to go by.
+    let cluster = Cluster::laid_out_in(home, "cluster");
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    cluster.wait_until_settled().await;
+    let [restarted, emptied] = cluster.others(cluster.primary().await)[..] else { unreachable!() };
+    cluster.kill(store(restarted));
+    cluster.restart(store(restarted)).await;
+    cluster.kill(store(emptied));
+    std::fs::remove_dir_all(cluster.data(store(emptied))).unwrap();
+    cluster.restart(store(emptied)).await;
+    wait_for_rebuilds(&cluster, emptied, 1).await;
+    assert!(!cluster.output(store(restarted)).contains("checkpoint at position 1 from"));
+
+    cluster.synod(&format!("switchover --to {emptied}")).await.ok();
+    let options =
+        synod_mysql_protocol::client::Options::new(cluster.options(emptied).address, "clerk", "pen");
+    let mut clerk = synod_mysql_protocol::client::Connection::open(&options).await.unwrap();
+    clerk.query("INSERT INTO shop.orders (total) VALUES (250)").await.unwrap();
+    cluster.kill(store(emptied));
+    cluster.restart(store(emptied)).await;
+    let total = cluster.write("SELECT COUNT(*), SUM(total) FROM shop.orders FOR UPDATE").await;
+    assert_eq!(total.text(), [["1001", "501000"]]);
+    cluster.wait_until_settled().await;
+    assert!(cluster.synod("verify").await.ok().contains("the same 1001 rows"));
+}

@@ -1,0 +1,3 @@
+//! Clusters of real MariaDB servers.
+
+mod copies;
