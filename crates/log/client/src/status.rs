@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use synod_net::CertificateStatus;
 use synod_types::{Addresses, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position};
 
+use crate::Failover;
+
 /// How far a store has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -71,4 +73,6 @@ pub struct Status {
     pub history: HistoryStatus,
     /// What its files and its store really hold.
     pub holdings: Holdings,
+    /// The latest failovers that it has seen since it started, the oldest first.
+    pub failovers: Vec<Failover>,
 }

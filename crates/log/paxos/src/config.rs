@@ -56,7 +56,7 @@ impl Config {
 
     /// How long the lease stays valid after a renewal. The rest of the period, about a third, is left
     /// for electing a successor and sending clients to it.
-    pub(crate) fn lease_validity(&self) -> Duration {
+    pub fn lease_validity(&self) -> Duration {
         self.lease * 13 / 20
     }
 

@@ -114,6 +114,11 @@ impl Core {
         self.local.primary(now)
     }
 
+    /// When that lease expires, unless it is renewed.
+    pub fn lease_expires_at(&self) -> Time {
+        self.local.leader_lease.primary_until
+    }
+
     /// Everything about this node that an operator or a test may want to see.
     pub fn status(&self, now: Time) -> Status {
         let (role, peers) = match &self.state {

@@ -18,6 +18,7 @@ use tokio::sync::{SetOnce, watch};
 pub use self::attached_store::AttachedStore;
 pub use self::shared::Shared;
 use crate::disk::Disk;
+use crate::failovers::Failovers;
 use crate::history::History;
 use crate::links::Links;
 use crate::meters::Meters;
@@ -44,6 +45,7 @@ pub struct Node {
     /// The newest ticket answered, and its confirmed position.
     pub confirmed: watch::Sender<(Ticket, Position)>,
     pub view: watch::Sender<View>,
+    pub failovers: Failovers,
     disk: Disk,
     busy_poll: BusyPoll,
     /// The core's outputs. The vector is kept between polls to save allocating it.
@@ -64,6 +66,7 @@ impl Node {
             chosen: watch::Sender::new(core.base().tip.position),
             confirmed: watch::Sender::default(),
             view: watch::Sender::new(view_of(&core, Duration::ZERO)),
+            failovers: Failovers::new(core.config().lease_validity()),
             disk,
             busy_poll: BusyPoll::default(),
             outputs: Vec::new(),
@@ -91,6 +94,7 @@ impl Node {
                 flushed: self.store.as_ref().and_then(AttachedStore::report).unwrap_or_default().flushed,
                 log: context.history.positions(self.core.base().tip.position),
             },
+            failovers: self.failovers.list(),
         }
     }
 

@@ -3,8 +3,9 @@
 
 use std::time::{Duration, Instant};
 
+use synod_client::Cause;
 use synod_paxos::{Event, Halt, Output, Time, WriteId};
-use synod_types::{Headroom, Write};
+use synod_types::{Headroom, Tip, Write};
 use tracing::{info, warn};
 
 use super::{Node, Shared, view_of};
@@ -35,7 +36,8 @@ impl Node {
         }
         self.links.flush();
 
-        let position = self.core.base().tip.position;
+        let tip @ Tip { position, .. } = self.core.base().tip;
+        self.failovers.observe(now, self.core.primary(now), self.core.lease_expires_at(), tip);
         self.chosen.send_if_modified(|known| std::mem::replace(known, position) != position);
         if self.publish_view(now) || now >= self.refresh_at {
             self.refresh(now, shared);
@@ -82,6 +84,7 @@ impl Node {
             }
             Output::LeaseEnded { epoch, reason } => {
                 warn!("the lease of epoch {epoch} has ended: {reason}");
+                self.failovers.lease_ended(now, reason);
                 if let Some(store) = &mut self.store {
                     store.end_lease(epoch);
                 }
@@ -141,6 +144,7 @@ impl Node {
                 && self.core.prefer(now, successor)
             {
                 warn!("a disk here is full: handing the lease over to member {successor}, which has room");
+                self.failovers.handing_over(Cause::DiskFull);
                 store.ask_to_hand_over();
             }
         }

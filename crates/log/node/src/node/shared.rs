@@ -111,6 +111,9 @@ impl Inbox for Shared {
     }
 
     fn peer_down(&self, member: MemberId) {
-        self.update(|node, now| node.core.handle_peer_down(now, member));
+        self.update(|node, now| {
+            node.failovers.peer_down(now, member);
+            node.core.handle_peer_down(now, member);
+        });
     }
 }

@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use synod_client::Cause;
 use synod_client::Client;
 use synod_client::protocol::{Answer, Order, Question, Refusal};
 use synod_paxos::{Change, ChangeRefused};
@@ -129,6 +130,7 @@ fn begin_handover(node: &Shared, epoch: Epoch, to: Option<MemberId>) -> bool {
             return false;
         };
         info!("handing the lease of epoch {epoch} over to member {successor}");
+        node.failovers.handing_over(Cause::Switchover);
         node.store.iter().for_each(|store| store.ask_to_hand_over());
         true
     })
