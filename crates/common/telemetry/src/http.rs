@@ -20,7 +20,8 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::prometheus_text;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::Metrics;
@@ -44,7 +45,7 @@ pub struct Endpoints {
     paths: Vec<&'static str>,
 }
 
-/// [`Endpoints`] with a port.
+/// Routes with a port, and with bounds on what callers can take up.
 pub struct HttpServer {
     listener: TcpListener,
     routes: Router,
@@ -74,14 +75,12 @@ impl Endpoints {
 
     /// Takes the port. Must be called inside a Tokio runtime.
     pub fn bind(self, address: SocketAddr) -> io::Result<HttpServer> {
-        let listener = std::net::TcpListener::bind(address).map_err(|error| {
-            let advice = "free the port, or change `metrics` in the configuration";
-            io::Error::new(error.kind(), format!("cannot serve metrics on {address}: {error}; {advice}"))
-        })?;
-        listener.set_nonblocking(true)?;
         let not_found = (StatusCode::NOT_FOUND, format!("try {}\n", self.paths.join(", ")));
         let routes = self.routes.fallback(not_found).with_state(self.metrics);
-        Ok(HttpServer { listener: TcpListener::from_std(listener)?, routes })
+        HttpServer::bind(address, routes).map_err(|error| {
+            let advice = "free the port, or change `metrics` in the configuration";
+            io::Error::new(error.kind(), format!("cannot serve metrics on {address}: {error}; {advice}"))
+        })
     }
 }
 
@@ -92,6 +91,13 @@ async fn scrape(State(metrics): State<Metrics>) -> Result<impl IntoResponse, Sta
 }
 
 impl HttpServer {
+    /// Takes the port. Must be called inside a Tokio runtime.
+    pub fn bind(address: SocketAddr, routes: Router) -> io::Result<Self> {
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        Ok(Self { listener: TcpListener::from_std(listener)?, routes })
+    }
+
     /// The address it listens on.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.listener.local_addr()
@@ -99,10 +105,23 @@ impl HttpServer {
 
     /// Answers requests until dropped.
     pub async fn serve(self) {
-        self.serve_within(REQUEST_TIME).await
+        self.serve_over(unwrapped).await
     }
 
-    async fn serve_within(self, request_time: Duration) {
+    /// Like [`serve`](Self::serve), but first passes each connection through `handshake`, such as that of TLS.
+    pub async fn serve_over<S, F>(self, handshake: impl Fn(TcpStream) -> F)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        F: Future<Output = io::Result<S>> + Send + 'static,
+    {
+        self.serve_within(REQUEST_TIME, handshake).await
+    }
+
+    async fn serve_within<S, F>(self, request_time: Duration, handshake: impl Fn(TcpStream) -> F)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        F: Future<Output = io::Result<S>> + Send + 'static,
+    {
         let mut http = http1::Builder::new();
         // A script may shut down its sending half as soon as it has written its request.
         http.keep_alive(false).half_close(true).max_buf_size(MAX_REQUEST_BYTES);
@@ -118,17 +137,23 @@ impl HttpServer {
             if by_age.len() == MAX_CONNECTIONS {
                 by_age.pop_front().inspect(AbortHandle::abort);
             }
-            let connection =
-                http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.routes.clone()));
+            let (http, stream, routes) = (http.clone(), handshake(stream), self.routes.clone());
+            let connection = async move {
+                let stream = TokioIo::new(stream.await.ok()?);
+                http.serve_connection(stream, TowerToHyperService::new(routes)).await.ok()
+            };
             by_age.push_back(connections.spawn(tokio::time::timeout(request_time, connection)));
         }
     }
 }
 
+async fn unwrapped(stream: TcpStream) -> io::Result<TcpStream> {
+    Ok(stream)
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpStream;
 
     use super::*;
 
@@ -203,7 +228,7 @@ mod tests {
         let server = Endpoints::new(Metrics::new()).bind(([127, 0, 0, 1], 0).into()).unwrap();
         let mut stream = TcpStream::connect(server.local_addr().unwrap()).await.unwrap();
         stream.write_all(b"GET /metrics HTTP/1.1\r\n").await.unwrap();
-        tokio::spawn(server.serve_within(Duration::from_millis(100)));
+        tokio::spawn(server.serve_within(Duration::from_millis(100), unwrapped));
         // Too few headers for any limit on size to end the request.
         for _ in 0..90 {
             tokio::time::sleep(Duration::from_millis(20)).await;
