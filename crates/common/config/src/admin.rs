@@ -1,5 +1,6 @@
 //! `admin.toml`: what an operator's commands need in order to reach a cluster.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,9 @@ pub struct AdminConfig {
     pub login: Option<Login>,
     /// The members to ask first, and the addresses to dial for them.
     pub peers: Vec<Peer>,
+    /// The zone of each host, spelt as in the peers' addresses.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub zones: BTreeMap<String, String>,
 }
 
 /// The `[login]` section.

@@ -21,7 +21,7 @@ pub use admin::{AdminConfig, Login};
 pub use descriptors::Descriptors;
 pub use engine::{EngineKind, MariaDbConfig};
 pub use file::{ConfigError, ConfigFile, Setting, VERSION};
-pub use member::{Config, LogConfig, Peer, StoreConfig, check_lease};
+pub use member::{Config, LogConfig, Peer, StoreConfig, check_lease, host_of};
 pub use ports::Ports;
 pub use router::RouterConfig;
 pub use security::{Access, PasswordHash, TlsFiles, User};

@@ -305,6 +305,11 @@ impl ConfigFile for Config {
     }
 }
 
+/// The host in `host:port`.
+pub fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}
+
 impl Peer {
     /// A member at the given addresses.
     pub fn new(id: MemberId, Addresses { log, store, sql }: Addresses) -> Self {

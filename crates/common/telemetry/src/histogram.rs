@@ -47,6 +47,18 @@ impl Histogram {
         self.record(duration.as_micros() as u64, times);
     }
 
+    /// Each bucket's upper bound, and how many values it has. The last bound is `u64::MAX`. Durations are in
+    /// microseconds.
+    pub fn buckets(&self) -> Vec<(u64, u64)> {
+        let bounds = self.0.bounds.iter().copied().chain([u64::MAX]);
+        bounds.zip(self.0.counts.iter().map(|count| count.load(Relaxed))).collect()
+    }
+
+    /// The sum of all values.
+    pub fn sum(&self) -> u64 {
+        self.0.sum.load(Relaxed)
+    }
+
     fn record(&self, value: u64, times: u64) {
         let Buckets { bounds, counts, sum, .. } = &*self.0;
         counts[bounds.partition_point(|&bound| bound < value)].fetch_add(times, Relaxed);

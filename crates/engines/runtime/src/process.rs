@@ -46,7 +46,14 @@ impl<E: Engine> Runtime<E> {
         }
         spawn_until_finished(
             &state,
-            port::serve(listener, credentials.clone(), views, state.clone(), donor.clone()),
+            port::serve(
+                listener,
+                credentials.clone(),
+                views,
+                state.clone(),
+                donor.clone(),
+                counters.commit_time.clone(),
+            ),
         );
 
         let replica = Self { member: config.member, state: state.clone(), log: Log::Node(log()) };

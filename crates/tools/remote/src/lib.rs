@@ -6,6 +6,7 @@ mod advice;
 mod disks;
 mod expiry;
 mod margin;
+mod monitor;
 mod obstacle;
 mod poll;
 mod process;
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
+pub use self::monitor::Monitor;
 pub use self::obstacle::Obstacle;
 pub use self::poll::{ClusterPoll, PolledMember};
 pub use self::process::Process;
@@ -42,6 +44,8 @@ pub struct Remote {
     pub login: Option<Login>,
     /// The file's own addresses, which win over the membership's.
     peers: BTreeMap<MemberId, Addresses>,
+    /// Each host's zone, as far as the file says.
+    zones: BTreeMap<String, String>,
 }
 
 impl Remote {
@@ -66,7 +70,8 @@ impl Remote {
             bail!("{} is a router's file: give an admin.toml or a member's synod.toml", file.display());
         }
         let config = AdminConfig::load(file)?;
-        Self::new(config.cluster, Identity::Admin, config.tls, config.login, &config.peers)
+        let remote = Self::new(config.cluster, Identity::Admin, config.tls, config.login, &config.peers)?;
+        Ok(Self { zones: config.zones, ..remote })
     }
 
     fn new(
@@ -80,7 +85,13 @@ impl Remote {
             Some(files) => Credentials::from_files(cluster, identity, &files.ca, &files.cert, &files.key)?,
             None => Credentials::plaintext(cluster, identity),
         };
-        Ok(Self { credentials, login, peers: peers.iter().map(|peer| (peer.id, peer.addresses())).collect() })
+        let peers = peers.iter().map(|peer| (peer.id, peer.addresses())).collect();
+        Ok(Self { credentials, login, peers, zones: BTreeMap::new() })
+    }
+
+    /// The zone of the member at these addresses, if the file says.
+    pub fn zone(&self, addresses: &Addresses) -> Option<&str> {
+        self.zones.get(synod_config::host_of(&addresses.log)).map(String::as_str)
     }
 
     /// A client of one member's log node.

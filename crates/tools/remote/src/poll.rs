@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use synod_client::{Client, Error, Status};
-use synod_runtime::admin::{self, StoreStatus};
+use synod_runtime::admin::{StatusConnection, StoreStatus};
 use synod_types::{Addresses, Epoch, MemberId, Membership, Position, Revocations};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -28,6 +28,10 @@ pub struct PolledMember {
     pub store: Result<StoreStatus, String>,
 }
 
+/// The connections to each member's log node and store, which a poll leaves open for the next one.
+#[derive(Default)]
+pub(crate) struct Connections(BTreeMap<MemberId, (Addresses, Client, StatusConnection)>);
+
 #[allow(clippy::large_enum_variant, reason = "there are two of these for each member")]
 enum PollAnswer {
     Log(Result<Status, String>),
@@ -37,17 +41,21 @@ enum PollAnswer {
 impl Remote {
     /// Asks the members in the file, and any others that they name. Takes at most `limit`.
     pub async fn poll(&self, limit: Duration) -> ClusterPoll {
+        self.poll_over(&mut Connections::default(), limit).await
+    }
+
+    pub(crate) async fn poll_over(&self, connections: &mut Connections, limit: Duration) -> ClusterPoll {
         let deadline = Instant::now() + limit;
         let (mut poll, mut asking) = (ClusterPoll(BTreeMap::new()), JoinSet::new());
         for (&id, addresses) in &self.peers {
-            poll.0.insert(id, self.ask(id, addresses, &mut asking));
+            poll.0.insert(id, self.ask(id, addresses, connections, &mut asking));
         }
         while let Ok(Some(Ok((id, answer)))) = timeout_at(deadline, asking.join_next()).await {
             if let PollAnswer::Log(Ok(status)) = &answer {
                 for member in status.view.membership.members() {
                     poll.0
                         .entry(member.id)
-                        .or_insert_with(|| self.ask(member.id, &member.addresses, &mut asking));
+                        .or_insert_with(|| self.ask(member.id, &member.addresses, connections, &mut asking));
                 }
             }
             poll.0.entry(id).and_modify(|polled| match answer {
@@ -62,16 +70,19 @@ impl Remote {
         &self,
         id: MemberId,
         addresses: &Addresses,
+        connections: &mut Connections,
         asking: &mut JoinSet<(MemberId, PollAnswer)>,
     ) -> PolledMember {
-        let client = self.client(id, addresses);
+        connections.0.retain(|member, (dialled, ..)| *member != id || dialled == addresses);
+        let connect = || (addresses.clone(), self.client(id, addresses), StatusConnection::default());
+        let (_, client, to_store) = connections.0.entry(id).or_insert_with(connect).clone();
         let (log, credentials, store) = (client.clone(), self.credentials.clone(), addresses.store.clone());
         asking.spawn(async move { (id, PollAnswer::Log(log.status().await.map_err(reason))) });
         asking.spawn(async move {
             (
                 id,
                 PollAnswer::Store(
-                    admin::status(&credentials, &store, id).await.map_err(|error| error.to_string()),
+                    to_store.status(&credentials, &store, id).await.map_err(|error| error.to_string()),
                 ),
             )
         });

@@ -129,19 +129,23 @@ impl Remote {
         // the first poll waited for it.
         tokio::time::sleep(SECOND_POLL.saturating_sub(first_took)).await;
         let between = began.elapsed();
-        let poll = self.poll(SECOND_POLL).await;
-        let mut members = ClusterReport::of(&poll).members;
-        for member in &mut members {
-            let before = first.member(member.id).and_then(|member| member.progress.as_ref());
-            if let (Some(before), Some(now)) = (before, &mut member.progress) {
-                now.estimate(before, between);
-            }
-        }
-        ClusterReport::with(&poll, members)
+        ClusterReport::after(&first, between, &self.poll(SECOND_POLL).await)
     }
 }
 
 impl ClusterReport {
+    /// What a poll shows, with the pace of catching up since a report that was made `elapsed` before it.
+    pub(crate) fn after(earlier: &Self, elapsed: Duration, poll: &ClusterPoll) -> Self {
+        let mut members: Vec<_> = poll.members().map(|(id, seen)| MemberReport::of(id, seen, poll)).collect();
+        for member in &mut members {
+            let before = earlier.member(member.id).and_then(|member| member.progress.as_ref());
+            if let (Some(before), Some(now)) = (before, &mut member.progress) {
+                now.estimate(before, elapsed);
+            }
+        }
+        Self::with(poll, members)
+    }
+
     /// What one poll shows.
     pub fn of(poll: &ClusterPoll) -> Self {
         Self::with(poll, poll.members().map(|(id, seen)| MemberReport::of(id, seen, poll)).collect())
@@ -177,6 +181,11 @@ impl ClusterReport {
             survives: best.map(|_| margin),
             members,
         }
+    }
+
+    /// The report on a cluster that cannot be asked, because its files cannot be used.
+    pub fn of_unusable(error: &anyhow::Error) -> Self {
+        Self { advice: vec![format!("{error:#}")], ..Self::of(&ClusterPoll(Default::default())) }
     }
 
     /// One member's part.
@@ -216,6 +225,20 @@ impl MemberReport {
             obstacle,
         };
         Self { copy: margin::holds_a_copy(poll, &report), ..report }
+    }
+
+    /// What is wrong with it, in a word or a few.
+    pub fn trouble(&self) -> Option<String> {
+        Some(match (self.role, &self.progress) {
+            _ if self.is_healthy() => return None,
+            (Role::Down, _) => "down".into(),
+            (_, Some(progress)) => progress.to_string(),
+            (Role::Recovering, _) => "recovering".into(),
+            _ if !self.voter => "without a vote".into(),
+            _ if !self.in_touch => "out of touch".into(),
+            _ if self.disks.is_full() => "out of disk".into(),
+            _ => "holding writes back".into(),
+        })
     }
 
     /// Whether it votes, serves and is up to date.

@@ -1,7 +1,10 @@
 //! Asking a store about itself.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use synod_net::{CertificateStatus, Credentials, Error, dial};
+use synod_net::{CertificateStatus, Connection, Credentials, Error, dial};
 use synod_types::{DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
@@ -38,6 +41,17 @@ pub struct StoreStatus {
     pub throttling: Option<Throttling>,
     /// The certificate that it uses, unless there is no TLS.
     pub certificate: Option<CertificateStatus>,
+    /// How long its commits took to be chosen.
+    pub commit_times: CommitTimes,
+}
+
+/// The histogram `synod_store_commit_seconds` since the store started, in microseconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitTimes {
+    /// Each bucket's upper bound, ascending, and how many commits it has.
+    pub buckets: Vec<(u64, u64)>,
+    /// The sum of their times.
+    pub sum: u64,
 }
 
 /// Asks `member`'s store, at `address`. Give it a timeout: the store may be frozen.
@@ -46,5 +60,34 @@ pub async fn status(
     address: &str,
     member: MemberId,
 ) -> Result<StoreStatus, Error> {
-    dial(credentials, address, Some(member), &Call::Status, None).await?.receiver.recv().await
+    StatusConnection::default().status(credentials, address, member).await
+}
+
+/// Asks one store again and again, over one connection for as long as that lasts. Clones share it.
+#[derive(Clone, Default)]
+pub struct StatusConnection(Arc<Mutex<Option<Connection>>>);
+
+impl StatusConnection {
+    /// Like [`status`]. Cancelling it closes the connection, so a late answer is never taken for the next one.
+    pub async fn status(
+        &self,
+        credentials: &Credentials,
+        address: &str,
+        member: MemberId,
+    ) -> Result<StoreStatus, Error> {
+        let kept = self.0.lock().take();
+        if let Some(connection) = kept {
+            connection.sender.post(&());
+            if let Ok(status) = self.receive(connection).await {
+                return Ok(status);
+            }
+        }
+        self.receive(dial(credentials, address, Some(member), &Call::Status, None).await?).await
+    }
+
+    async fn receive(&self, mut connection: Connection) -> Result<StoreStatus, Error> {
+        let status = connection.receiver.recv().await?;
+        *self.0.lock() = Some(connection);
+        Ok(status)
+    }
 }

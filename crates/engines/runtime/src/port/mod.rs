@@ -9,19 +9,24 @@ use std::time::Duration;
 
 use synod_client::View;
 use synod_net::{Connection, Credentials, Identity, Listener};
+use synod_telemetry::Histogram;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use self::admin::StoreStatus;
+use self::admin::{CommitTimes, StoreStatus};
 use self::protocol::Call;
 use crate::checkpoint::Donor;
 use crate::state::State;
 use crate::{Engine, Role, verify};
 
 /// The most comparisons, and the most transfers, at once: each comparison pins a snapshot, and each transfer
-/// a thread. Further callers are disconnected.
+/// a thread. Further callers are disconnected. As many may keep a connection for the status; further ones get
+/// one answer.
 const MAX_CALLS: usize = 32;
+
+/// A connection for the status is closed once nothing has been asked on it for this long.
+const MONITOR_IDLE: Duration = Duration::from_secs(30);
 
 /// How long a call for rows waits for the store to learn which certificates are revoked.
 const WAIT_FOR_REVOCATIONS: Duration = Duration::from_secs(1);
@@ -36,8 +41,13 @@ pub(crate) async fn serve<E: Engine>(
     mut views: watch::Receiver<Option<View>>,
     state: Arc<State<E>>,
     donor: Arc<Donor>,
+    commit_time: Histogram,
 ) {
-    let (mut verifies, mut transfers) = (JoinSet::new(), JoinSet::new());
+    let (mut verifies, mut transfers, mut monitors) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
+    let status = {
+        let (state, credentials) = (state.clone(), credentials.clone());
+        move || status(&state, &credentials, &commit_time)
+    };
     let knows_revocations = watch::Sender::new(false);
     let mut expiry = tokio::time::interval(EXPIRE_EVERY);
     loop {
@@ -46,7 +56,10 @@ pub(crate) async fn serve<E: Engine>(
                 let connection = caller.into_connection();
                 let calls = match call {
                     Call::Status => {
-                        connection.sender.post(&status(&state, &credentials));
+                        connection.sender.post(&status());
+                        if monitors.len() < MAX_CALLS {
+                            monitors.spawn(repeat_status(connection, status.clone()));
+                        }
                         continue;
                     }
                     Call::Verify => &mut verifies,
@@ -67,8 +80,17 @@ pub(crate) async fn serve<E: Engine>(
             }
             Some(_) = verifies.join_next() => {}
             Some(_) = transfers.join_next() => {}
+            Some(_) = monitors.join_next() => {}
             _ = expiry.tick(), if donor.oldest().is_some() => donor.expire().await,
         }
+    }
+}
+
+async fn repeat_status(mut connection: Connection, status: impl Fn() -> StoreStatus) {
+    while let Ok(Ok(())) = timeout(MONITOR_IDLE, connection.receiver.recv()).await
+        && connection.sender.drain_to(0).await.is_ok()
+    {
+        connection.sender.post(&status());
     }
 }
 
@@ -98,7 +120,7 @@ async fn give_rows<E: Engine>(
     };
 }
 
-fn status<E: Engine>(state: &State<E>, credentials: &Credentials) -> StoreStatus {
+fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &Histogram) -> StoreStatus {
     let (engine, lag, pressure) = (state.engine(), state.lag.lock(), state.pressure.lock());
     let rebuild = state.rebuild.lock();
     StoreStatus {
@@ -116,5 +138,6 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials) -> StoreStatus
         lacks_room: rebuild.as_ref().is_some_and(|rebuild| rebuild.lacks_room),
         disk: pressure.disk,
         throttling: pressure.throttling(),
+        commit_times: CommitTimes { buckets: commit_time.buckets(), sum: commit_time.sum() },
     }
 }

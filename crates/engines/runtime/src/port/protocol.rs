@@ -5,7 +5,7 @@ use synod_net::{Identity, Purpose};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
-    /// The store sends its status.
+    /// The store sends its status, and again for each `()` that the caller sends.
     Status,
     /// A comparison of rows.
     Verify,

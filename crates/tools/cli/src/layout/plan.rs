@@ -1,5 +1,6 @@
 //! Laying out a new cluster, and adding a member to the layout or taking one from it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -34,7 +35,7 @@ impl Host {
 
     /// The host in `host:port`.
     pub fn of(address: &str) -> Self {
-        Self(address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']).into())
+        Self(synod_config::host_of(address).into())
     }
 
     /// Whether only this machine can reach it.
@@ -84,6 +85,8 @@ impl fmt::Display for Host {
 pub struct Plan {
     /// The machine of each founding member, from member 1 on.
     pub hosts: Vec<Host>,
+    /// The zone of each host, if there are zones.
+    pub zones: BTreeMap<String, String>,
     /// More names for the members' certificates: those under which SQL clients reach a router.
     pub aliases: Vec<Host>,
     /// The ports, the same block on every machine.
@@ -109,6 +112,7 @@ impl Plan {
     pub fn local(members: u8, ports: Ports) -> Self {
         Self {
             hosts: vec![Host::loopback(); members.into()],
+            zones: BTreeMap::new(),
             aliases: Vec::new(),
             ports,
             tls: true,
@@ -181,8 +185,15 @@ impl Folder {
         // This file is written last, because its presence says that the layout is complete.
         let (cluster, peers, tls) =
             (template.cluster, template.peers, certificate(Identity::Admin, "tls/admin")?);
-        Ok(AdminConfig { version: VERSION, cluster, tls, login: Some(login), peers }
-            .save(self.admin_file())?)
+        Ok(AdminConfig {
+            version: VERSION,
+            cluster,
+            tls,
+            login: Some(login),
+            peers,
+            zones: plan.zones.clone(),
+        }
+        .save(self.admin_file())?)
     }
 
     /// The block of ports that the cluster was laid out on.

@@ -236,7 +236,7 @@ fn init(shape: &Shape, machines: &[Machine]) -> Result<()> {
     let placed = placement::place(machines, &sizes).map_err(Usage)?;
     let fragile = placed.iter().filter(|cluster| !cluster.survives_a_zone).count();
     for ((folder, plan), placed) in plans.into_iter().zip(placed) {
-        folder.lay_out(&Plan { hosts: placed.hosts, ..plan })?;
+        folder.lay_out(&Plan { hosts: placed.hosts, zones: placement::zones(machines), ..plan })?;
     }
     if fragile > 0 {
         eprintln!(

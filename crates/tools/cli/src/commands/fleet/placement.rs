@@ -25,6 +25,12 @@ impl FromStr for Machine {
     }
 }
 
+/// The zones that were named, by host. All are recorded in every cluster, since a member may move to any machine.
+pub fn zones(machines: &[Machine]) -> BTreeMap<String, String> {
+    let zones = machines.iter().map(|machine| (machine.host.to_string(), machine.zone.clone()));
+    zones.filter(|(host, zone)| host != zone).collect()
+}
+
 /// The machines of one cluster's members, from member 1 on.
 pub struct Placed {
     pub hosts: Vec<Host>,

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::commands::status::{or_dash, word};
 use crate::layout::Folder;
-use crate::remote::{ClusterPoll, ClusterReport, Health, MemberReport, Remote, Role};
+use crate::remote::{ClusterReport, Health, MemberReport, Remote};
 
 /// One limit for all clusters, which leaves time to start and to print within two seconds.
 const ANSWER_WITHIN: Duration = Duration::from_millis(1600);
@@ -48,9 +48,8 @@ pub async fn run(fleet: &Path, json: bool) -> Result<()> {
 impl Line {
     fn row(&self) -> String {
         let Self { cluster, report: ClusterReport { members, primary, health, .. } } = self;
-        let unwell = members.iter().filter(|member| !member.is_healthy());
-        let trouble: Vec<String> =
-            unwell.map(|member| format!("{} is {}", member.id, trouble(member))).collect();
+        let trouble = |member: &MemberReport| Some(format!("{} is {}", member.id, member.trouble()?));
+        let trouble: Vec<String> = members.iter().filter_map(trouble).collect();
         let well = format!("{}/{}", members.len() - trouble.len(), members.len());
         let chosen = or_dash(members.iter().filter_map(|member| member.chosen).max());
         let (health, primary, trouble) = (word(health), or_dash(*primary), trouble.join("; "));
@@ -58,23 +57,11 @@ impl Line {
     }
 }
 
-fn trouble(member: &MemberReport) -> String {
-    match (member.role, &member.progress) {
-        (Role::Down, _) | (Role::Recovering, None) => word(member.role),
-        (_, Some(progress)) => progress.to_string(),
-        _ if !member.voter => "without a vote".into(),
-        _ => "out of touch".into(),
-    }
-}
-
 /// One cluster's unreadable file must not hide the state of all the others.
 async fn look(folder: Folder, deadline: Instant) -> Line {
     let report = match Remote::load(&folder.admin_file()) {
         Ok(remote) => remote.quick_report(deadline.saturating_duration_since(Instant::now())).await,
-        Err(error) => ClusterReport {
-            advice: vec![format!("{error:#}")],
-            ..ClusterReport::of(&ClusterPoll(Default::default()))
-        },
+        Err(error) => ClusterReport::of_unusable(&error),
     };
     Line { cluster: folder.path().file_name().unwrap_or_default().to_string_lossy().into(), report }
 }
