@@ -2,6 +2,7 @@
 
 mod cert;
 mod check;
+mod dashboard;
 mod down;
 mod fleet;
 mod force;
@@ -68,6 +69,10 @@ enum Command {
     ///
     /// Answers within 2 s even if members are frozen. The exit status is 0 whatever it finds.
     Status(status::Args),
+    /// Serve a live, read-only web page for a cluster or a fleet
+    ///
+    /// It listens on loopback, unless it is given a login.
+    Dashboard(dashboard::Args),
     /// Print the outcome of a transaction: committed, aborted, pending or forgotten
     ///
     /// The first two are final, and exit with 0. Asking about a transaction that has not begun to commit
@@ -130,6 +135,7 @@ fn run(command: Command) -> Result<()> {
         Command::Store(args) => serve::store(args),
         Command::Router(args) => serve::router(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Dashboard(args) => block_on(dashboard::run(args)),
         Command::Txn(args) => block_on(txn::run(args)),
         Command::Tail(args) => block_on(tail::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),

@@ -13,6 +13,7 @@ mod catch_up;
 mod clients;
 mod commands;
 mod copies;
+mod dashboard;
 mod failover;
 mod filling_disks;
 mod fleet;

@@ -143,7 +143,7 @@ impl Shape {
 }
 
 /// The clusters whose whole folder is here.
-fn clusters(fleet: &Path) -> Result<Vec<Folder>> {
+pub fn clusters(fleet: &Path) -> Result<Vec<Folder>> {
     folders(fleet, Folder::exists)
 }
 
