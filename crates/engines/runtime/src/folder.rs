@@ -7,6 +7,7 @@
 //! incoming/     a checkpoint being fetched
 //! outgoing/N/   a checkpoint being sent to member N
 //! retired/      rows that were replaced; removed once there are good ones again
+//! divergence    where the rows last diverged, until there are good ones again
 //! diverged-T/   rows that the log contradicts; kept for the operator
 //! ```
 //!
@@ -20,7 +21,7 @@ use std::time::SystemTime;
 
 use synod_config::Config;
 use synod_segments::{Folder as _, FolderLock, RealFolder, reclaim};
-use synod_types::{ClusterId, DiskSpace};
+use synod_types::{ClusterId, DiskSpace, Tip};
 
 use crate::Error;
 
@@ -30,6 +31,14 @@ const ENGINE: &str = "engine";
 /// Where a member's rows lie. Those that a cluster is founded with are put there before its first start.
 pub fn engine_folder(config: &Config) -> PathBuf {
     config.store.dir.join(ENGINE)
+}
+
+/// Where the rows last diverged. It is kept on disk, because an engine may restart its process to change rows.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Divergence {
+    pub tip: Tip,
+    /// Those rows had themselves been made from the log after a divergence, and never caught up.
+    pub is_repeated: bool,
 }
 
 /// The folder, which no other process can take while this lives.
@@ -87,6 +96,19 @@ impl Folder {
 
     pub(crate) fn outgoing(&self) -> PathBuf {
         self.path.join("outgoing")
+    }
+
+    pub(crate) fn divergence(&self) -> io::Result<Option<Divergence>> {
+        load(&self.path.join("divergence"))
+    }
+
+    pub(crate) fn set_divergence(&self, divergence: Divergence) -> io::Result<()> {
+        save(&self.path.join("divergence"), &divergence)
+    }
+
+    /// If this fails, the next divergence only costs a checkpoint that the log could have saved.
+    pub(crate) fn forget_divergence(&self) {
+        let _ = fs::remove_file(self.path.join("divergence"));
     }
 
     /// Moves the rows out of the way. They are not removed yet, in case no peer has any.

@@ -19,13 +19,14 @@ use std::time::Duration;
 
 use synod_client::{Attachment, Client, Credentials};
 use synod_config::Config;
-use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position, Tip};
+use synod_types::{Addresses, DiskSpace, MemberId, Membership, Position};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub(crate) use self::repair::EngineFiles;
 use crate::checkpoint::{Donor, Recipient};
 use crate::error::blocking;
+use crate::folder::Divergence;
 use crate::handle::RETRY_AFTER;
 use crate::metrics::Counters;
 use crate::state::State;
@@ -59,8 +60,6 @@ struct Carryover {
     may_stand: bool,
     /// Set when the log cannot bring the rows to this position, so that the next cycle rebuilds them.
     needs_checkpoint_at: Option<Position>,
-    /// What the rows ended with when they last diverged.
-    diverged_at: Option<Tip>,
     /// The last membership that the log node reported.
     membership: Membership,
     /// The task that scrubs the current rows. It stops when this is dropped.
@@ -115,7 +114,11 @@ impl<E: Engine> Supervisor<E> {
     }
 
     async fn run_cycles(&self) -> Result<(), Error> {
-        let mut carryover = Carryover::default();
+        let position = self.state.engine().position();
+        let stuck =
+            self.files.folder().divergence()?.filter(|it| it.is_repeated && position <= it.tip.position);
+        let needs_checkpoint_at = stuck.map(|divergence| divergence.tip.position.next());
+        let mut carryover = Carryover { needs_checkpoint_at, ..Carryover::default() };
         loop {
             if carryover.scrubber.is_empty() {
                 let (interval, passes) = (self.config.store.scrub_interval, self.counters.scrubs.clone());
@@ -190,20 +193,25 @@ impl<E: Engine> Supervisor<E> {
         }
     }
 
-    /// Replaces failed rows with empty ones. If they diverge just where the last did, then the engine cannot
+    /// Replaces failed rows with empty ones. If those diverge too before they catch up, then the engine cannot
     /// apply what the log has next, and only a checkpoint can take it past that.
     async fn repair(&self, carryover: &mut Carryover, fault: Fault) -> Result<(), Error> {
         self.state.withdraw();
         carryover.forget_engine();
         let failed = self.state.engine();
         let tip = failed.applied();
-        let engine = match fault {
-            Fault::Diverged(why) if carryover.diverged_at.replace(tip) == Some(tip) => {
-                tracing::warn!("the rows have diverged after position {} again ({why})", tip.position);
-                carryover.needs_checkpoint_at = Some(tip.position.next());
-                self.files.discard(failed).await?
-            }
-            fault => self.files.reset(failed, fault).await?,
+        let (folder, is_diverged) = (self.files.folder(), matches!(fault, Fault::Diverged(_)));
+        let earlier = folder.divergence()?.filter(|_| is_diverged);
+        if is_diverged {
+            folder.set_divergence(Divergence { tip, is_repeated: earlier.is_some() })?;
+            carryover.needs_checkpoint_at = earlier.map(|_| tip.position.next());
+        }
+        // An engine that applies several transactions as one need not stop at the same tip each time.
+        let engine = if earlier.is_some_and(|earlier| earlier.tip == tip || earlier.is_repeated) {
+            tracing::warn!("the rows have diverged after position {} again ({fault})", tip.position);
+            self.files.discard(failed).await?
+        } else {
+            self.files.reset(failed, fault).await?
         };
         self.state.replace_engine(engine);
         Ok(())
@@ -250,6 +258,7 @@ impl<E: Engine> Supervisor<E> {
             tracing::info!("caught up at position {}; serving as a replica", self.state.engine().position());
             *self.state.rebuild.lock() = None;
             self.files.remove_retired();
+            self.files.folder().forget_divergence();
         }
     }
 
