@@ -72,13 +72,11 @@ pub fn leave(member: &Member, position: Position, error: &[u8]) {
 pub fn run(member: &Member, applier: &Applier) {
     let is_in_force =
         |epoch| member.runtime().and_then(|it| it.lease_holder()).is_some_and(|(_, it)| it == epoch);
-    while let Some(Job { entries, expected_error }) = member.queue.take(&member.order, is_in_force) {
+    while let Some(Job { entries, ending }) = member.queue.take(&member.order, is_in_force) {
         let tip = entries[0].tip;
         match entries[0].record() {
             Record::WriteSet { flags, .. } => apply_write_sets(member, applier, &entries, Flags(flags)),
-            Record::SchemaChange { events, .. } => {
-                schema::apply_change(member, applier, tip, events, expected_error)
-            }
+            Record::SchemaChange { events, .. } => schema::apply_change(member, applier, tip, events, ending),
             Record::SchemaResult { change, error, .. } => {
                 schema::apply_result(member, applier, tip, change, error)
             }

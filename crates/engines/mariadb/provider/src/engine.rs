@@ -13,6 +13,7 @@ use synod_types::{Batch, Epoch, Position, Tip};
 
 use crate::audit;
 use crate::member::Member;
+use crate::schema::Ending;
 use crate::sequencer::{MariaDbTerm, Sequencer};
 
 /// The server around this library, as an engine.
@@ -89,7 +90,8 @@ impl Engine for MariaDb {
         let sequencer = Sequencer::new(self.0, epoch, tip);
         if let Some(errors) = self.0.schema.errors_at(tip.position) {
             // The log ends with a schema change, whose own primary did not get to say how it ended.
-            sequencer.finish_schema_change(tip.position, errors.last().copied().unwrap_or(0), false);
+            let ending = Ending { error: errors.last().copied().unwrap_or(0), is_void: false };
+            sequencer.finish_schema_change(tip.position, ending, false);
         }
         (MariaDbTerm(sequencer.clone()), sequencer)
     }

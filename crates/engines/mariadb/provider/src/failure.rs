@@ -13,7 +13,7 @@ pub const NOT_SUPPORTED: u32 = 1235;
 pub const NOT_PRIMARY: u32 = 1290;
 pub const INTERRUPTED: u32 = 1317;
 
-/// What the server says of a table before the provider has let it become ready.
+/// What the server says to a statement before it is ready, and once it has begun to shut down.
 pub const NOT_READY: u32 = 1047;
 const WRITE_CONFLICT: u32 = 1020;
 const STATEMENT_TIMEOUT: u32 = 1969;
@@ -26,7 +26,7 @@ pub fn means_not_committed(code: u32) -> bool {
 
 /// Whether it is one of the errors that the server puts in place of the provider's own, after a refusal.
 pub fn stands_for_refusal(code: u32) -> bool {
-    [ABORTED, UNKNOWN_OUTCOME, TIMED_OUT].contains(&code)
+    [ABORTED, UNKNOWN_OUTCOME, TIMED_OUT, STATEMENT_TIMEOUT].contains(&code)
 }
 
 #[derive(Clone, Debug)]

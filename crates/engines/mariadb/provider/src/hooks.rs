@@ -6,18 +6,18 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use synod_mariadb_record::Draft;
 use synod_mariadb_server::Stamp;
-use synod_types::{Position, Tip};
+use synod_types::{MAX_TXN_BYTES, Position, Tip};
 use wsrep::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread};
 
 use crate::conflicts::Keys;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::order::Hold;
-use crate::park::{self, block_on};
+use crate::park::block_on;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, reads, schema};
+use crate::{apply, create_select, reads, schema};
 
 pub struct Hooks {
     member: &'static Member,
@@ -47,10 +47,7 @@ impl Hooks {
             ));
         }
         if thread.is_creating_table() {
-            // The server offers this as rows, so its table would be made without a schema change's safeguards.
-            let advice =
-                "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
-            return Err(Failure::new(failure::NOT_SUPPORTED, advice));
+            return Err(create_select::refusal());
         }
         if flags.must_be_serial() {
             rows.keys.set_serial();
@@ -88,8 +85,7 @@ impl Provider for Hooks {
         }
         apply::run(self.member, applier);
         if is_first {
-            // After a fault the runtime sets the rows aside and restarts the process, which must live until then.
-            self.member.wait_until_quiet().unwrap_or_else(|_| park::forever());
+            self.member.wait_until_stopped();
             applier.leave(self.last_committed());
         }
     }
@@ -103,7 +99,10 @@ impl Provider for Hooks {
     }
 
     fn append_data(rows: &mut WriteSet, events: &[u8]) {
-        rows.draft.append(events);
+        // Once it is too large it will be refused, so the rest need take no memory.
+        if rows.draft.bytes() <= MAX_TXN_BYTES {
+            rows.draft.append(events);
+        }
     }
 
     fn certify(

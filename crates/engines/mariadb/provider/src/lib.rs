@@ -18,6 +18,7 @@
 mod apply;
 mod audit;
 mod conflicts;
+mod create_select;
 mod engine;
 mod failure;
 mod functions;

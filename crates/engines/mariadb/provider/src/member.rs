@@ -57,7 +57,6 @@ pub struct Member {
     metrics: Metrics,
     /// `None` if the server was stopped before the runtime had started.
     runtime: SetOnce<Option<Runtime<MariaDb>>>,
-    is_ready: AtomicBool,
     is_stopped: AtomicBool,
     /// The `synod` binary and the configuration file.
     paths: [PathBuf; 2],
@@ -112,7 +111,6 @@ impl Member {
             closed: SetOnce::new(),
             metrics,
             runtime: SetOnce::new(),
-            is_ready: false.into(),
             is_stopped: false.into(),
             paths,
         };
@@ -127,11 +125,6 @@ impl Member {
     /// The runtime, once it has started.
     pub fn runtime(&self) -> Option<&Runtime<MariaDb>> {
         self.runtime.get()?.as_ref()
-    }
-
-    /// Whether the member has caught up since it started.
-    pub fn is_ready(&self) -> bool {
-        self.is_ready.load(SeqCst)
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -158,12 +151,11 @@ impl Member {
     }
 
     async fn follow_roles(&self, runtime: &Runtime<MariaDb>) {
-        let mut roles = runtime.watch_role();
+        let (mut roles, mut is_ready) = (runtime.watch_role(), false);
         while roles.wait_for(|role| *role != Role::Recovering).await.is_ok() {
             let Ok(admission) = runtime.admit() else { continue };
-            if !self.is_ready() {
+            if !std::mem::replace(&mut is_ready, true) {
                 self.server.set_ready();
-                self.is_ready.store(true, SeqCst);
             }
             admission.ended().await;
             self.keeper.wake();
@@ -201,8 +193,13 @@ impl Member {
         logging::flush();
     }
 
+    /// The appliers also run out of work when the rows are being replaced, and the server must not hear of that.
+    pub fn wait_until_stopped(&self) {
+        wait_up_to(Duration::MAX, || self.is_stopped());
+    }
+
     /// Waits until all that was claimed is committed, which after a fault it never will be.
-    pub fn wait_until_quiet(&self) -> Result<(), &Fault> {
+    fn wait_until_quiet(&self) -> Result<(), &Fault> {
         wait_up_to(Duration::MAX, || self.order.is_quiet() || self.fault.initialized());
         self.fault.get().map_or(Ok(()), Err)
     }

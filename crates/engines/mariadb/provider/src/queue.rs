@@ -12,6 +12,7 @@ use wsrep::Flags;
 
 use crate::order::Order;
 use crate::park::PATIENCE;
+use crate::schema::Ending;
 
 /// The subscription waits while this much is queued. It is a few tenths of a second of payments, which is also what
 /// a server that shuts down still applies.
@@ -45,8 +46,8 @@ impl Entry {
 /// What one applier is to commit next: one record, or consecutive write sets.
 pub struct Job {
     pub entries: Vec<Entry>,
-    /// For a schema change, the error with which it ended on the primary, if that is known.
-    pub expected_error: Option<u32>,
+    /// For a schema change, how it ended on the primary, if that is known.
+    pub ending: Option<Ending>,
 }
 
 pub struct Queue {
@@ -181,13 +182,15 @@ impl State {
     fn pop(&mut self, count: usize) -> Job {
         let entries: Vec<Entry> = self.entries.drain(..count).collect();
         self.bytes -= entries.iter().map(|entry| entry.payload.len()).sum::<usize>();
-        let expected_error = match self.entries.front().map(Entry::record) {
-            Some(Record::SchemaResult { change, error, .. }) if change == entries[0].tip.position => {
-                Some(error)
+        let ending = match self.entries.front().map(Entry::record) {
+            Some(Record::SchemaResult { change, error, is_void, .. })
+                if change == entries[0].tip.position =>
+            {
+                Some(Ending { error, is_void })
             }
             _ => None,
         };
-        Job { entries, expected_error }
+        Job { entries, ending }
     }
 }
 
@@ -206,7 +209,7 @@ mod tests {
             let payload = match kind {
                 'w' => draft.write_set(Position(0), Flags::PLAIN.0),
                 'c' => draft.schema_change(Flags::SCHEMA_CHANGE.0),
-                _ => draft.schema_result(Position(number - 1), 1050),
+                _ => draft.schema_result(Position(number - 1), 1050, false),
             };
             builder.push(number, payload);
         }
@@ -219,8 +222,12 @@ mod tests {
         assert_eq!(queue.add(&batch("wwwc")), Ok(Some(Position(4))));
         assert_eq!(queue.add(&batch("ww")), Ok(None));
         assert_eq!(queue.add(&batch("wwwcrww")), Ok(None));
-        let next =
-            || queue.take(&order, |_| true).map(|job| (job.entries.len(), job.expected_error)).unwrap();
+        let next = || {
+            queue
+                .take(&order, |_| true)
+                .map(|job| (job.entries.len(), job.ending.map(|it| it.error)))
+                .unwrap()
+        };
         assert_eq!([next(), next(), next(), next()], [(3, None), (1, Some(1050)), (1, None), (2, None)]);
     }
 

@@ -29,6 +29,16 @@ use crate::{apply, session};
 /// on the primary, but would succeed in an applier, which has every privilege.
 const DENIED: [u32; 6] = [1044, 1045, 1142, 1143, 1227, 1370];
 
+/// How a schema change ended on the primary.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    /// The server's error number, or 0.
+    pub error: u32,
+    /// It is sure to have changed nothing, so replicas skip it. They might not fail as the primary did: they have
+    /// no `max_statement_time`, for one.
+    pub is_void: bool,
+}
+
 pub struct Schema {
     /// The last change that has finished here, and its errors.
     last: Mutex<Option<(Position, Vec<u32>)>>,
@@ -105,7 +115,8 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let error = thread.error();
     finish(member, tip.position, Vec::from_iter((error != 0).then_some(error)));
     *member.schema.running.lock() = None;
-    let result = sequencer.finish_schema_change(tip.position, error, true);
+    let is_void = error != 0 && (DENIED.contains(&error) || thread.is_altering_table());
+    let result = sequencer.finish_schema_change(tip.position, Ending { error, is_void }, true);
     member.order.advance(tip.position.previous(), tip);
     // Without a chosen result, the next primary's counts, and it may differ.
     result.and_then(|result| sequencer.wait(result).ok()).ok_or(Failure::unknown_outcome(tip.id))?;
@@ -116,23 +127,17 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
 }
 
 /// Step 4.
-pub fn apply_change(
-    member: &Member,
-    applier: &Applier,
-    tip: Tip,
-    events: &[u8],
-    expected_error: Option<u32>,
-) {
+pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8], ending: Option<Ending>) {
     block_on(member.order.reached(tip.position.previous()));
     let _ = member.schema.unacknowledged.compare_exchange(tip.position.0, 0, SeqCst, SeqCst);
-    if expected_error.is_some_and(|error| DENIED.contains(&error)) {
+    if ending.is_some_and(|ending| ending.is_void) {
         return skip(member, applier, tip);
     }
     mark(member, &Marker::Started(tip.position));
     let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
     let errors = errors.map_or(Vec::new(), |description| error_numbers(&description));
-    if let Some(expected) = expected_error {
-        compare(member, tip.position, &errors, expected);
+    if let Some(ending) = ending {
+        compare(member, tip.position, &errors, ending.error);
     }
     finish(member, tip.position, errors);
     member.order.advance(tip.position.previous(), tip);

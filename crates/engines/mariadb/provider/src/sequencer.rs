@@ -21,6 +21,7 @@ use crate::ids::Ids;
 use crate::member::{Member, WAIT};
 use crate::order::Order;
 use crate::park::{PATIENCE, Ticket, block_on_unless};
+use crate::schema::Ending;
 use crate::session::{self, Session};
 use crate::victims::Fate;
 
@@ -215,7 +216,7 @@ impl Sequencer {
 
     /// Logs how the schema change at `change` has ended here, unless the term is over, and lets commits follow it.
     /// If `is_awaited`, the result can be [waited](Self::wait) for.
-    pub fn finish_schema_change(&self, change: Position, error: u32, is_awaited: bool) -> Option<Sent> {
+    pub fn finish_schema_change(&self, change: Position, ending: Ending, is_awaited: bool) -> Option<Sent> {
         let mut state = self.state.lock();
         state.schema_change = None;
         self.gate.notify_all();
@@ -224,7 +225,8 @@ impl Sequencer {
             return None;
         }
         state.conflicts.set_barrier(change.next());
-        let payload = Bytes::copy_from_slice(Draft::default().schema_result(change, error));
+        let payload =
+            Bytes::copy_from_slice(Draft::default().schema_result(change, ending.error, ending.is_void));
         let ticket = is_awaited.then(Ticket::new);
         let tip = self.push(state, None, &payload, ticket.clone(), Some(payload.clone()));
         ticket.map(|ticket| Sent { tip, ticket })

@@ -12,6 +12,7 @@ use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
 use wsrep::{Event, Refusal, Thread};
 
+use crate::create_select;
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::member::Member;
@@ -170,10 +171,15 @@ impl Local {
     }
 
     /// The error to give in place of the server's `code`, if that would mislead.
-    fn correct(&self, member: &Member, code: u32) -> Option<Failure> {
+    fn correct(&self, thread: &Thread, code: u32) -> Option<Failure> {
         match &self.request.refusal {
             Some(refusal) if failure::stands_for_refusal(code) => Some(refusal.clone()),
-            _ if code == failure::NOT_READY && !member.is_ready() => Some(Failure::recovering()),
+            // Without a query, that number has its usual meaning of an unknown command.
+            _ if code == failure::NOT_READY && thread.with_query(|query| !query.is_empty()) => {
+                let why =
+                    "this member is starting, stopping or being copied; try again, or use another member";
+                Some(self.make_truthful(Failure::new(failure::UNAVAILABLE, why)))
+            }
             _ if self.request.committed.is_some() && failure::means_not_committed(code) => {
                 Some(self.make_truthful(Failure::new(code, "run only the rest of it again")))
             }
@@ -212,10 +218,23 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 let _ = session.admission(member);
             }
         }
-        Event::Began => with(thread, |local| local.session.is_busy.store(true, SeqCst)),
+        Event::Began => {
+            let is_refused =
+                thread.with_query(create_select::would_replace_table) && !thread.is_changing_schema();
+            with(thread, |local| {
+                local.session.is_busy.store(true, SeqCst);
+                if is_refused {
+                    local.request.refusal = Some(create_select::refusal());
+                }
+            });
+            if is_refused {
+                thread.interrupt();
+            }
+        }
+        Event::DroppedTable => create_select::check_drop(member, thread),
         Event::Failing(code) => {
             member.audits.note_error(code);
-            if let Some(failure) = with(thread, |local| local.correct(member, code)) {
+            if let Some(failure) = with(thread, |local| local.correct(thread, code)) {
                 raise(thread, &failure);
             }
         }

@@ -7,6 +7,7 @@
 //! write set        wsrep flags    the last conflicting one      binlog events: table maps and rows
 //! schema change    wsrep flags    0                             binlog events: the statement
 //! schema result    error number   that of the schema change     the error's message
+//! void result      the same, for a change that failed without any effect
 //! ```
 //!
 //! Numbers are little-endian. The header has a fixed size, so a primary fills it in under its commit lock
@@ -23,6 +24,7 @@ const HEADER_BYTES: usize = 16;
 const WRITE_SET: u8 = 0;
 const SCHEMA_CHANGE: u8 = 1;
 const SCHEMA_RESULT: u8 = 2;
+const VOID_RESULT: u8 = 3;
 
 /// One transaction of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +52,8 @@ pub enum Record<'a> {
         change: Position,
         /// The server's error number, or 0 if it succeeded.
         error: u32,
+        /// It failed and changed nothing, so a member that has not run it yet does not.
+        is_void: bool,
         /// The error's text, for people.
         message: &'a [u8],
     },
@@ -93,7 +97,12 @@ impl<'a> Record<'a> {
         match kind {
             WRITE_SET => Ok(Self::WriteSet { depends_on: position, flags: word, events: body }),
             SCHEMA_CHANGE => Ok(Self::SchemaChange { flags: word, events: body }),
-            SCHEMA_RESULT => Ok(Self::SchemaResult { change: position, error: word, message: body }),
+            SCHEMA_RESULT | VOID_RESULT => Ok(Self::SchemaResult {
+                change: position,
+                error: word,
+                is_void: kind == VOID_RESULT,
+                message: body,
+            }),
             _ => Err(Error::Unknown { version, kind }),
         }
     }
@@ -135,8 +144,8 @@ impl Draft {
     }
 
     /// Finishes it as a [`Record::SchemaResult`], with the body as its message.
-    pub fn schema_result(&mut self, change: Position, error: u32) -> &[u8] {
-        self.finish(SCHEMA_RESULT, error, change)
+    pub fn schema_result(&mut self, change: Position, error: u32, is_void: bool) -> &[u8] {
+        self.finish(if is_void { VOID_RESULT } else { SCHEMA_RESULT }, error, change)
     }
 
     fn finish(&mut self, kind: u8, word: u32, position: Position) -> &[u8] {
@@ -163,8 +172,10 @@ mod tests {
         assert_eq!(Record::decode(STORED), Ok(READ));
         let change = Record::SchemaChange { flags: 69, events: b"rows" };
         assert_eq!(Record::decode(draft.schema_change(69)), Ok(change));
-        let result = Record::SchemaResult { change: Position(9), error: 1050, message: b"rows" };
-        assert_eq!(Record::decode(draft.schema_result(Position(9), 1050)), Ok(result));
+        for is_void in [false, true] {
+            let result = Record::SchemaResult { change: Position(9), error: 1050, is_void, message: b"rows" };
+            assert_eq!(Record::decode(draft.schema_result(Position(9), 1050, is_void)), Ok(result));
+        }
     }
 
     #[test]
@@ -186,7 +197,7 @@ mod tests {
         };
         assert_eq!(with(0, 1), Some(Error::Foreign));
         assert_eq!(with(1, 2), Some(Error::Unknown { version: 2, kind: 0 }));
-        assert_eq!(with(2, 3), Some(Error::Unknown { version: 1, kind: 3 }));
+        assert_eq!(with(2, 4), Some(Error::Unknown { version: 1, kind: 4 }));
         assert_eq!(with(3, 15), Some(Error::Foreign));
     }
 }

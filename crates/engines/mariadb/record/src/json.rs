@@ -20,7 +20,7 @@ pub fn to_json(txn: Txn<'_>) -> Result<Json, Error> {
     let mut json = json!({ "position": txn.position, "id": txn.id.to_string(), "time": txn.time.to_string(), "changes": [] });
     let events = match Record::decode(txn.payload)? {
         Record::WriteSet { events, .. } | Record::SchemaChange { events, .. } => events,
-        Record::SchemaResult { change, error, message } => {
+        Record::SchemaResult { change, error, message, .. } => {
             let message = String::from_utf8_lossy(message);
             json["schema"] = json!({ "op": "result", "of": change, "error": error, "message": message });
             return Ok(json);

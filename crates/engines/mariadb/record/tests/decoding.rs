@@ -33,7 +33,7 @@ fn every_column_type_is_printed_as_it_was_written() {
 fn the_result_of_a_schema_change_names_it() {
     let mut draft = Draft::default();
     draft.append(b"it exists");
-    let printed = describe(draft.schema_result(Position(6), 1050)).unwrap();
+    let printed = describe(draft.schema_result(Position(6), 1050, false)).unwrap();
     assert_eq!(printed["schema"], json!({ "op": "result", "of": 6, "error": 1050, "message": "it exists" }));
 }
 

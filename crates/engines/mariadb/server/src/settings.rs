@@ -29,7 +29,7 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 }
 
 /// The server starts with these, and the provider puts back any that changes.
-pub const REQUIRED: [Required; 15] = [
+pub const REQUIRED: [Required; 14] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,REQUIRED_PRIMARY_KEY,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
@@ -41,8 +41,6 @@ pub const REQUIRED: [Required; 15] = [
     required("wsrep_auto_increment_control", "0", OWN),
     required("wsrep_certify_nonpk", "1", DIVERGE),
     required("wsrep_slave_fk_checks", "1", DIVERGE),
-    // This is the log's limit. The provider checks it again, with the record's header counted.
-    required("wsrep_max_ws_size", "150994944", "the log takes no larger transaction"),
     required("binlog_format", "ROW", DIVERGE),
     required("slave_exec_mode", "STRICT", DIVERGE),
     required("slave_run_triggers_for_rbr", "NO", DIVERGE),
@@ -201,11 +199,5 @@ mod tests {
         ] {
             assert_eq!(objection(option), None, "{option}");
         }
-    }
-
-    #[test]
-    fn the_server_takes_transactions_as_large_as_the_log_does() {
-        let limit = REQUIRED.iter().find(|it| it.name == "wsrep_max_ws_size").unwrap();
-        assert_eq!(limit.value.parse(), Ok(synod_types::MAX_TXN_BYTES));
     }
 }

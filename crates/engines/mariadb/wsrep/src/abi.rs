@@ -140,7 +140,8 @@ pub struct Audit {
     pub classes: u64,
 }
 
-/// How general events start. Connection events share the first two fields, and are at least as long.
+/// How general events start. Connection events share the first two fields, and table events the first. Both
+/// are at least as long.
 #[repr(C)]
 pub struct AuditEvent {
     pub kind: u32,

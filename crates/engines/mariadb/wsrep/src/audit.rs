@@ -19,6 +19,9 @@ const CONNECT: u32 = 0;
 const DISCONNECT: u32 = 1;
 const CHANGE_USER: u32 = 2;
 
+const TABLE: u32 = 15;
+const DROP: u32 = 2;
+
 static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
 
 /// Events are dropped until this is called, as they are in a server that runs without its provider.
@@ -49,6 +52,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,
             (CONNECTION, DISCONNECT) => Event::Disconnected,
             (CONNECTION, CHANGE_USER) => Event::Reset,
+            (TABLE, DROP) => Event::DroppedTable,
             _ => return,
         };
         listener(&thread, event);
@@ -56,7 +60,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
 }
 
 static AUDIT: Audit =
-    Audit { interface: 0x0302, release: None, notify, classes: 1 << GENERAL | 1 << CONNECTION };
+    Audit { interface: 0x0302, release: None, notify, classes: 1 << GENERAL | 1 << CONNECTION | 1 << TABLE };
 
 const END: Plugin = Plugin {
     kind: 0,

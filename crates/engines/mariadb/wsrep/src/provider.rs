@@ -61,6 +61,8 @@ pub enum Event {
         /// Whether the request is over with it.
         ends_request: bool,
     },
+    /// The statement has dropped a table.
+    DroppedTable,
     /// The client has asked for a fresh session on the same connection.
     Reset,
     /// It is gone. This may be reported on another thread.

@@ -113,7 +113,10 @@ impl Applier {
         let setup = &self.server.0;
         // SAFETY: the callback gets its own context and this thread's.
         let status = unsafe { (setup.view)(setup.context, self.context, view, null(), 0) };
-        assert_eq!(status, 0, "the server refused a view");
+        if status != 0 {
+            // Its start has failed meanwhile, for a wrong setting perhaps, and it has said why.
+            exit(1);
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! The functions and variables of the server that this library uses. All belong to its interface for plugins,
-//! but for `_current_thd` and the variables.
+//! but for `_current_thd`, `thd_kill_timeout` and the variables.
 //!
 //! They are looked up at run time, so that a missing one gives a clear message, and so that tests can link this
 //! crate without a server.
@@ -41,6 +41,8 @@ symbols! {
     thd_current_status: unsafe extern "C" fn(Opaque) -> c_int,
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_client_ip: unsafe extern "C" fn(Opaque) -> *const c_char,
+    thd_kill_timeout: unsafe extern "C" fn(Opaque),
+    wsrep_thd_is_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_client_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     my_printf_error: unsafe extern "C" fn(c_uint, *const c_char, c_ulong, ...),

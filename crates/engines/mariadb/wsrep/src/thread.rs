@@ -7,6 +7,8 @@ use crate::symbols::symbols;
 
 const SELECT: i32 = 0;
 const CREATE_TABLE: i32 = 1;
+const CREATE_INDEX: i32 = 2;
+const ALTER_TABLE: i32 = 3;
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
 
@@ -61,6 +63,21 @@ impl Thread {
     /// Whether the current statement is a `CREATE TABLE`.
     pub fn is_creating_table(&self) -> bool {
         ask!(self, thd_sql_command) == CREATE_TABLE
+    }
+
+    /// Whether the current statement is an `ALTER TABLE` or a `CREATE INDEX`. Those take effect wholly or not at all.
+    pub fn is_altering_table(&self) -> bool {
+        [CREATE_INDEX, ALTER_TABLE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether it runs a statement that every member runs, as a session or as an applier.
+    pub fn is_changing_schema(&self) -> bool {
+        ask!(self, wsrep_thd_is_toi) != 0
+    }
+
+    /// Stops the current request as `max_statement_time` would, before it opens a table.
+    pub fn interrupt(&self) {
+        ask!(self, thd_kill_timeout)
     }
 
     /// Whether a transaction that `BEGIN` opened is still open.
