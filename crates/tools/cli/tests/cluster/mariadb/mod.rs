@@ -1,3 +1,32 @@
 //! Clusters of real MariaDB servers.
 
+mod commits;
 mod copies;
+mod schema;
+mod sessions;
+mod settings;
+
+use synod_mysql_protocol::client::Connection;
+
+use crate::support::{Cluster, Run, Setup, run};
+
+fn mariadb(members: u8) -> Setup {
+    Cluster::of(members).options(&["--engine", "mariadb"])
+}
+
+/// The first cell of the last result, as text.
+async fn ask(session: &mut Connection, sql: &str) -> String {
+    session.query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}")).text().remove(0).remove(0)
+}
+
+/// The number of the error in which `sql` ends.
+async fn error_of(session: &mut Connection, sql: &str) -> Option<u16> {
+    session.query(sql).await.err().unwrap_or_else(|| panic!("{sql} succeeds")).code()
+}
+
+/// Runs `sql` on a member as the machine's owner, who has every privilege.
+async fn as_owner(cluster: &Cluster, member: u8, sql: &str) -> Run {
+    let dir = cluster.config(member).store.dir;
+    let script = r#"cd "$0" && exec mariadb --no-defaults --socket=mariadb.sock -N -e "$1" synod"#;
+    run("sh", &["-c", script, dir.to_str().unwrap(), sql]).await
+}

@@ -1,0 +1,110 @@
+//! Schema changes: under load, failing, slow, and cut short by a crash.
+
+use std::time::Duration;
+
+use super::{as_owner, ask, error_of, mariadb};
+use crate::support::{Cluster, run, store, wait_until};
+
+async fn assert_no_rows_were_replaced(cluster: &Cluster, members: &[u8]) {
+    cluster.wait_until_settled().await;
+    for &member in members {
+        assert!(!cluster.output(store(member)).contains("rebuilding them"), "member {member} lost its rows");
+    }
+}
+
+#[tokio::test]
+async fn schema_changes_under_load_split_no_payment() {
+    let cluster = mariadb(3).start().await;
+    let payments = cluster.pay_with(8, 0).await;
+    for round in 0..30 {
+        let table = ["accounts", "payments"][round % 2];
+        cluster.write(&format!("ALTER TABLE {table} COMMENT 'round {round}', FORCE")).await;
+        payments.wait_for_more(5).await;
+    }
+    let ledger = payments.finish().await;
+    assert!(!ledger.refused.is_empty(), "no schema change met a payment");
+    for member in cluster.members() {
+        ledger.check_member(&cluster, member).await;
+    }
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
+
+#[tokio::test]
+async fn a_statement_that_fails_leaves_all_members_the_same() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let tables = "CREATE TABLE t (id INT PRIMARY KEY, v INT); CREATE TABLE u (id INT PRIMARY KEY)";
+    session.query(format!("{tables}; INSERT INTO t SELECT seq, seq FROM seq_1_to_100000")).await.unwrap();
+    for (statement, error) in [
+        ("CREATE TABLE t (id INT PRIMARY KEY)", 1050),
+        ("DROP TABLE u, missing", 1051),
+        ("SET STATEMENT max_statement_time = 0.005 FOR ALTER TABLE t ADD INDEX (v), ALGORITHM = COPY", 1969),
+        ("CREATE DEFINER = root@localhost TRIGGER r BEFORE INSERT ON t FOR EACH ROW SET NEW.v = 0", 1227),
+        ("CREATE TABLE w (PRIMARY KEY (id)) SELECT 1 AS id", 1235),
+        ("DO 0; CREATE OR REPLACE TABLE t (PRIMARY KEY (id)) SELECT 1 AS id", 1235),
+    ] {
+        assert_eq!(error_of(&mut session, statement).await, Some(error), "{statement}");
+    }
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    let indexes = "SELECT GROUP_CONCAT(TABLE_NAME, '.', INDEX_NAME) FROM information_schema.STATISTICS \
+                   WHERE TABLE_SCHEMA = 'synod'";
+    for member in cluster.members() {
+        let mut session = cluster.connect(member).await;
+        assert_eq!(ask(&mut session, indexes).await, "t.PRIMARY");
+        assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM information_schema.TRIGGERS").await, "0");
+    }
+
+    // This one cannot be seen coming, so the primary pays for it with its rows.
+    let primary = cluster.primary().await;
+    let hidden = "CONCAT('CREATE OR REPLACE', ' TABLE t (PRIMARY KEY (id)) SELECT 1 AS id')";
+    assert!(session.query(format!("EXECUTE IMMEDIATE {hidden}")).await.is_err());
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(primary).await, "SELECT COUNT(*) FROM t").await, "100000");
+}
+
+#[tokio::test]
+async fn a_member_on_which_a_change_ends_otherwise_is_rebuilt() {
+    let cluster = mariadb(3).start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let stray = "SET wsrep_on = OFF, sql_log_bin = OFF; CREATE TABLE t (stray INT PRIMARY KEY)";
+    as_owner(&cluster, replica, stray).await.ok();
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    cluster.wait_for_output(store(replica), "ended with errors [1050] here").await;
+    cluster.wait_until_settled().await;
+    assert_eq!(ask(&mut cluster.connect(replica).await, "SELECT id FROM t").await, "1");
+}
+
+/// A named pipe stands in for a table that takes long to copy: the primary waits at it, to read a table's triggers.
+#[tokio::test]
+async fn a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u (id INT PRIMARY KEY)").await;
+    cluster.write("REPLACE INTO t VALUES (1); REPLACE INTO u VALUES (2)").await;
+    cluster.write("CREATE TABLE other (id INT PRIMARY KEY)").await;
+    let before = cluster.wait_until_settled().await;
+    let primary = before.primary.unwrap().get();
+    let pipe = cluster.data(store(primary)).join("engine/synod/u.TRG");
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    let mut session = cluster.connect(primary).await;
+    session.send("RENAME TABLE t TO swap, u TO t, swap TO u");
+    session.flush().await.unwrap();
+    let is_running =
+        async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await == 1.0;
+    wait_until("the change to begin", is_running).await;
+    // The watchdog's limit is five seconds.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert!(is_running().await);
+    assert_eq!(cluster.status().await.epoch, before.epoch);
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT COUNT(*) FROM other").await, "0");
+    }
+    cluster.kill(store(primary));
+
+    cluster.primary_other_than(primary).await;
+    cluster.restart(store(primary)).await;
+    assert!(cluster.output(store(primary)).contains("in the middle of a schema change"));
+    assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT id FROM t").await, "2");
+    }
+}

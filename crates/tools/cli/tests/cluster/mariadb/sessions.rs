@@ -1,0 +1,89 @@
+//! What a session is told: Synod's functions, its errors, and its end.
+
+use super::{ask, error_of, mariadb};
+use crate::support::wait_until;
+
+#[tokio::test]
+async fn ids_positions_and_roles_are_as_on_the_stand_in() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let primary = cluster.primary().await;
+    let mut session = cluster.connect(primary).await;
+    let mut replica = cluster.connect(cluster.others(primary)[0]).await;
+    let role = "SELECT CONCAT(synod_role(), @@read_only + 0)";
+    assert_eq!([ask(&mut session, role).await, ask(&mut replica, role).await], ["primary0", "replica1"]);
+    for write in ["INSERT INTO t VALUES (9)", "DROP TABLE t", "SELECT synod_txn_id()"] {
+        assert_eq!(error_of(&mut replica, write).await, Some(1290), "{write}");
+    }
+
+    let committed = ask(&mut session, "SELECT synod_txn_id()").await;
+    assert_eq!(ask(&mut session, "ROLLBACK; BEGIN; SELECT synod_txn_id()").await, committed);
+    let position = ask(&mut session, "INSERT INTO t VALUES (1); COMMIT; SELECT synod_last_commit()").await;
+    assert_eq!(ask(&mut replica, &format!("SELECT synod_wait({position}, 60000)")).await, position);
+    assert_eq!(ask(&mut replica, "SELECT synod_position()").await, position);
+    assert_eq!(error_of(&mut replica, &format!("SELECT synod_wait({position} + 1, 10)")).await, Some(1205));
+
+    // Each way of ending a transaction spends its ID, so the commit after it goes under another.
+    let mut spent = Vec::new();
+    for (row, ending) in (10..).zip([
+        "BEGIN; INSERT INTO t VALUES (2); ROLLBACK",
+        "BEGIN; COMMIT",
+        "INSERT INTO t VALUES (1)",
+        "",
+    ]) {
+        spent.push(ask(&mut session, "SELECT synod_txn_id()").await);
+        match ending {
+            "" => session.reset().await.unwrap(),
+            ending => drop(session.query(ending).await),
+        }
+        session.query(format!("INSERT INTO t VALUES ({row})")).await.unwrap();
+    }
+    let fenced = ask(&mut session, "BEGIN; INSERT INTO t VALUES (3); SELECT synod_txn_id()").await;
+    let status = |id| format!("SELECT synod_txn_status('{id}')");
+    assert_eq!(ask(&mut replica, &status(&committed)).await, "committed");
+    for id in spent.iter().chain([&fenced]) {
+        assert_eq!(ask(&mut replica, &status(id)).await, "aborted", "{id} of {spent:?}");
+    }
+    assert!(session.query("COMMIT").await.is_err());
+    session.closed().await;
+    assert_eq!(ask(&mut replica, "SELECT GROUP_CONCAT(id ORDER BY id) FROM t").await, "1,10,11,12,13");
+}
+
+#[tokio::test]
+async fn a_request_that_has_committed_never_ends_in_an_error_that_denies_it() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let old = cluster.primary().await;
+    let mut sessions = Vec::new();
+    for _ in 0..4 {
+        sessions.push(cluster.connect(old).await);
+    }
+    let [gate, split, whole, idle] = &mut sessions[..] else { unreachable!() };
+
+    // An earlier request's commit has no bearing on a later one's error, however that request ended.
+    let late = "SELECT synod_wait(1 << 40, 0)";
+    assert_eq!(error_of(whole, &format!("INSERT INTO t VALUES (1); {late}")).await, Some(1180));
+    assert_eq!(error_of(whole, late).await, Some(1205));
+    let insert = whole.prepare("INSERT INTO t VALUES (2)").await.unwrap();
+    whole.execute(insert, &[]).await.unwrap();
+    assert_eq!(error_of(whole, late).await, Some(1205));
+
+    // Both requests wait at a lock, which is freed when its idle holder is closed at the switchover.
+    let id = ask(split, "SELECT synod_txn_id()").await;
+    gate.query("DO GET_LOCK('a', 0), GET_LOCK('b', 0)").await.unwrap();
+    split.send("INSERT INTO t VALUES (3); DO GET_LOCK('a', 60); INSERT INTO t VALUES (4)");
+    whole.send("BEGIN; INSERT INTO t VALUES (5); DO GET_LOCK('b', 60); COMMIT; INSERT INTO t VALUES (6)");
+    tokio::try_join!(split.flush(), whole.flush()).unwrap();
+    let waiting = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE STATE = 'User lock'";
+    wait_until("both to wait", async || ask(idle, waiting).await == "2").await;
+    cluster.synod("switchover").await.ok();
+
+    let error = split.receive().await.unwrap().error.unwrap();
+    assert!(error.code == 1180 && error.message.contains(&id), "{error}");
+    assert_eq!(whole.receive().await.unwrap().error.unwrap().code, 1290);
+    for session in &mut sessions {
+        session.closed().await;
+    }
+    let mut session = cluster.connect(old).await;
+    assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id ORDER BY id) FROM t").await, "1,2,3");
+}

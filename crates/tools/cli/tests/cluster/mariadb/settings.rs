@@ -1,0 +1,74 @@
+//! Settings and privileges that would break a promise.
+
+use synod_config::{Access, User};
+use synod_mysql_protocol::client::{Connection, Options, Tls};
+
+use super::{as_owner, ask, error_of, mariadb};
+use crate::support::{store, wait_until};
+
+#[tokio::test]
+async fn an_operators_settings_count_unless_they_would_break_a_promise() {
+    let cluster = mariadb(1).start().await;
+    let file = cluster.folder.path().join("own.cnf");
+    cluster.edit(1, |config| config.mariadb.options_file = Some(file.clone()));
+    cluster.stop(store(1)).await;
+    for (option, complaint) in [("skip-wsrep-on", "could then bypass the log"), ("no_such = 1", "no_such")] {
+        std::fs::write(&file, format!("[mysqld]\n{option}\n")).unwrap();
+        cluster.spawn(store(1));
+        assert!(!cluster.exit_status(store(1)).await.success());
+        assert!(cluster.output(store(1)).contains(complaint), "{option}");
+    }
+    std::fs::write(&file, "[mysqld]\nmax_heap_table_size = 1M\n").unwrap();
+    cluster.restart(store(1)).await;
+    assert!(!cluster.output(store(1)).contains("rebuilding them"), "a typing mistake has cost the rows");
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(ask(&mut session, "SELECT @@max_heap_table_size").await, "1048576");
+
+    as_owner(&cluster, 1, "SET GLOBAL wsrep_mode = '', GLOBAL wsrep_sync_wait = 0").await.ok();
+    let restored = async || cluster.metric(store(1), "synod_mariadb_restored_settings_total").await;
+    wait_until("both to be put back", async || restored().await >= 2.0).await;
+    wait_until("strong reads", async || ask(&mut session, "SELECT @@global.wsrep_sync_wait").await == "7")
+        .await;
+    assert_eq!(restored().await, 2.0);
+}
+
+#[tokio::test]
+async fn users_follow_the_configuration_and_none_can_bypass_the_log() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let user = |name, access| User { access, ..User::new(name, "secret") };
+    cluster.edit(1, |config| {
+        config.users.extend([user("o'reader", Access::ReadOnly), user("boss", Access::Admin)])
+    });
+    cluster.restart(store(1)).await;
+    cluster.connect_primary().await;
+    let trust = Tls::trusting(&std::fs::read(cluster.config(1).tls.unwrap().ca).unwrap()).unwrap();
+    let login = |name: &str| Options { user: name.into(), password: "secret".into(), ..cluster.options(1) };
+
+    let mut reader = Connection::open(&login("o'reader").tls(trust)).await.unwrap();
+    assert_eq!(ask(&mut reader, "SELECT COUNT(*) FROM t").await, "0");
+    assert_eq!(error_of(&mut reader, "INSERT INTO t VALUES (1)").await, Some(1142));
+    let mut boss = Connection::open(&login("boss")).await.unwrap();
+    boss.query("CREATE DATABASE another; KILL USER 'o''reader'").await.unwrap();
+    reader.closed().await;
+    for bypass in [
+        "SET sql_log_bin = 0",
+        "SET GLOBAL read_only = 0",
+        "SET GLOBAL wsrep_on = 0",
+        "SET wsrep_on = 0; INSERT INTO t VALUES (1)",
+        "SET wsrep_osu_method = RSU; DROP TABLE t",
+        "UPDATE mysql.global_priv SET Priv = '{}'",
+        "DROP FUNCTION synod_role",
+        "DROP DATABASE mysql",
+        "CREATE TABLE m (id INT PRIMARY KEY) ENGINE = MyISAM",
+    ] {
+        let mut boss = Connection::open(&login("boss")).await.unwrap();
+        assert!(boss.query(bypass).await.is_err(), "{bypass}");
+    }
+
+    cluster.edit(1, |config| config.users.retain(|user| user.name != "boss"));
+    cluster.restart(store(1)).await;
+    cluster.connect_primary().await;
+    // The server hides that a name is unknown by answering as it would for some other account.
+    assert!(matches!(Connection::open(&login("boss")).await.err().unwrap().code(), Some(1045 | 1698)));
+}
