@@ -43,3 +43,4 @@ file lists those changes.
 | the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were over, but one run refunded 1,588. Old records of a seed cannot be replayed |
 | `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
 | simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
+| simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | pending |

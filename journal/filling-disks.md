@@ -89,6 +89,8 @@ store that starts on such a disk, or that loses its last room in the middle of a
 |---|---|
 | the epoch table | [1,024 rows](epoch-table.md). It had none |
 | `log.out`, `store.out`, `router.out` | 16 MiB and one older file. They had none; under systemd the journal bounds them |
+| [spare segments](deleting-files.md) | four, within the retention budget |
+| deleted files that are still being freed | 32 for each process, and an eighth of the free space |
 | the binlog | two files of 16 MiB, and what is not yet chosen |
 | outcomes | `outcome_retention` |
 | checkpoints on loan | one for each member, dropped after ten idle minutes |

@@ -40,8 +40,8 @@ The noise is as large as the differences in the last two rows.
 through the page cache, need a copy into aligned memory, and leave nothing cached for a member that is catching up.
 
 Zeros are written at most 1 MiB ahead, and never more than a quarter of what the file holds, so an idle member stays
-small. They double the bytes written, so a sync of over 256 KiB goes without. Reusing trimmed segments would avoid the
-doubling; we did not build it, since recovery needs [zeros after the last record](torn-or-damaged.md).
+small. They double the bytes written, so a sync of over 256 KiB goes without. A log that is being trimmed now
+[reuses its files](deleting-files.md), and writes their zeros in the background.
 
 What remains is the disk's own time for an overwrite and a flush, and the 1 MiB of zeros that one sync in many waits for.
 
