@@ -15,6 +15,7 @@ inserted leave as soon as they may, or a ledger's stream of payments would push 
 
 **Deadlocks** are found by following one chain before each wait, under one mutex that uncontended locks never touch.
 Getting a lock cannot close a cycle, since the new holder waits for nothing. Who gets it is in [hot-rows.md](hot-rows.md).
+(Since rows can be [shared](sharing-hot-rows.md), the chain can branch.)
 
 **The victim** was at first whoever closed the cycle, which needs nobody to be woken. But that is nearly always the
 transaction that takes most locks. Since 1790133 it is the one that has locked and written fewest rows; a sleeper leaves
