@@ -41,6 +41,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [speed-store](speed-store.md): what the store's reads, writes and compactions cost, and what was worth changing
 - [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
 - [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
+- [mariadb](mariadb.md): a wsrep provider: the tip in InnoDB, schema changes, truthful errors, the commit order
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress

@@ -34,7 +34,8 @@ now refuses a position that the engine has passed, and the example checks the co
 
 ## How MariaDB would map
 
-This is reasoning from a prototype of a wsrep provider, in which the runtime would live inside the server. None of it is built.
+This is reasoning from a prototype of a wsrep provider, in which the runtime would live inside the server. It has since been
+built, and [mariadb](mariadb.md) says what came out differently.
 
 | method | MariaDB |
 |---|---|
