@@ -1,44 +1,52 @@
-# Speed of the store: the bottleneck as it moved
+# The store's own CPU
 
-Figures are `transfer.lua` in one round trip, with three members and sysbench on one machine: either a heavily shared
-32-core one, or 8-core virtual machines. Both were noisy. The same binary, measured twice by mistake, once gave 11,700 and
-17,200 a second. So only alternating runs count here, and a difference under 10% means little.
+**Problem.** The primary should spend half of what it did on a double-entry payment. How much of that is in the
+store, below SQL? All figures are from an idle 8-core virtual machine unless they say otherwise.
 
-1. **Misses went to another thread while a lock was held.** A row that was not in RocksDB's cache was read on the blocking
-   pool, though the page cache had it. Now reads stay in place while their moving average is under 60 µs, and move
-   to the pool when a real disk shows (16e0815). Statements are also parsed before the first one locks (7b4b027). Together, on
-   three VMs, the hot account went from 7.8, 16.7 and 12.4 thousand a second to 15.0, 24.8 and 19.0, and Zipf gained 8 to 12%.
-2. **Cold memory.** On one thread with everything in cache, SQL and store take 11 µs for a payment. In a cluster the same
-   code takes three times that, and its top entries are cache misses. Slots of the row table shrank, the sweep stopped touching
-   them, sessions keep their catalog, and statements are freed while still warm (d9b8b8d, db08cf4). With step 3, Zipf gained
-   in all six pairs, by 2 to 20%.
-3. **Reads under the hot lock.** A session whose last transaction had to wait now reads the rows that its query names
-   before it locks any (eadbcf7). With data in memory this alone is within the noise. It is there for data beyond memory,
-   where one disk read under the lock would cap the row at a few thousand a second; that case is reasoned, not measured.
-4. **The handover of a hot lock**: see [hot-rows.md](hot-rows.md).
+At 40,000 payments a second, before these changes, the primary's store took 71 µs a payment:
 
-## Tried and left out
+| | µs | what the profile showed |
+|---|--:|---|
+| SQL threads | 57.3 | about 3 in RocksDB's lookups, and 6 in the row table |
+| `store-write` | 5.1 | two fifths of it in searching the skip list |
+| compaction, flush | 3.8, 0.9 | |
+| supervisor | 3.5 | over a third of it in being woken, and in waking others |
+| binlog | 0.8 | it stays as it is |
 
-| | result |
-|---|---|
-| Whole-program optimization | Better in 8 of 12 pairs, so no clear gain, for a build of five minutes on the busy machine. |
-| Huge pages for the heap | One run: 7% less CPU on Zipf. But a first touch took up to 7.6 ms here, and idle members would grow. |
-| 4 or 16 SQL threads instead of 8 | No clear difference; 4 was worse on uniform keys. |
-| Keeping inserted rows while the row table has room | 18% less CPU on the primary in the first seconds after loading, and no clear change in rate. Every primary would fill its table with payments that nobody reads again. |
+## Wrong guesses
 
-**A wrong guess.** The first seconds of each run had a p99 of 80 to 400 ms. We blamed RocksDB's flush, then the growth of the
-row table. Most of it was sysbench's compiler ([benchmark-method.md](benchmark-method.md)).
+- *Copies and checksums under the sequencer's lock.* Checksums were 0.15% of the profile. For a payment there is nothing to gain.
+  It mattered only for [large transactions](large-transactions.md).
+- *Compaction rewrites the appended tables*, because every flushed file spans all tables. A base level of 128 MiB in place
+  of 512 should then have helped. It took 3.4 µs against 3.1 on the primary, and 2.8 against 2.5 on a replica, in one
+  run of 25 s each. It was left alone.
 
-## What is left
+## Changed
 
-At 3278434, `bench/run` on the 32 cores (one run of 5 s, load about 100, with priority) gave 49,400/s on Zipf at a p99 of
-7.2 ms, 32,800/s on the hot account at 8.0 ms, and 73,600/s on uniform keys at 7.4 ms, for 134 to 270 µs of CPU a commit.
-A trial of Zipf with 256 clients made 56,900/s, but at 13.5 ms.
+- **Inserts above a table's highest key skip RocksDB** (575381c). Four of a payment's seven lookups are for keys that do not
+  exist yet. The engine keeps a ceiling for each table, found by one seek at its first write and raised before each later one.
+  It helps wherever keys rise, even out of order, since the engine is some 40 ms behind. With random keys it costs a hash
+  lookup. The gain was not measured by itself; the profile puts it below 2 µs.
+- **Range writes no longer make small batches** (13c634b). Each closes the open batch, to scan it, and each piece then took a
+  place in the pipeline. The pieces are now joined on their way to the log, outside the lock.
+- **Records are half as long** ([change-records](change-records.md)), for everything that copies, checks or sends them.
 
-Without sockets or a log, SQL and store do 150,000 to 320,000 Zipf payments a second on seven threads of a VM. So they are
-not the limit of the main number. In a cluster the primary's time goes 43% to the kernel (mostly sending the reply and waking
-the client), 13% to SQL, 11% to the store, 14% to RocksDB and the rest to copying, allocation and the runtime. With a fixed
-number of clients the rate is their number over the time of a round, so the log's fsync and the scheduler come next.
+## Does the engine keep up?
 
-One hot row is limited by the store: by its best rate, its lock is held for about 20 µs, through planning and running the rest of the payment.
-Next would be to keep the plans that reading ahead makes, and then to run only contended transactions on one thread.
+`examples/payments.rs` runs the store without SQL or a log, on four threads, and then applies the same log to a replica.
+
+| run | primary, payments/s | slowest | replica, payments/s | replica's µs: write, flush, compact |
+|---|--:|--:|--:|---|
+| 25 s, 5 million payments | 209,500 | 12 ms | 415,800 | 2.3, 0.9, 2.5 |
+| 120 s, 13 million, while the host was taking CPU from the machine | 107,500 | 40 ms | 213,800 | 4.6, 1.7, 5.8 |
+
+In the second run everything cost twice as much, even flushes, whose work does not depend on the length of the run. So
+compaction's share hardly grew. That a primary holds 200,000 a second for minutes has not been shown, and nor has level
+memory at that rate, since the example keeps its log in memory.
+
+## Not built
+
+A column family for each table would let appended files move down without being rewritten. It could save part of
+compaction's 3 µs, which run at a low priority beside the commits. It would split the write buffers between up to 10,000 tables,
+and commits arrive far enough out of key order that neighbouring files would overlap anyway. Writing files directly would
+save the skip list, but needs a searchable buffer of our own for the seconds between files, which is a skip list again.
