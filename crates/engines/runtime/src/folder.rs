@@ -6,6 +6,7 @@
 //! binlog/       what this store sequenced as primary
 //! incoming/     a checkpoint being fetched
 //! outgoing/N/   a checkpoint being sent to member N
+//! repairs       how often this process has found damage, and rebuilt
 //! retired/      rows that were replaced; removed once there are good ones again
 //! divergence    where the rows last diverged, until there are good ones again
 //! diverged-T/   rows that the log contradicts; kept for the operator
@@ -46,6 +47,16 @@ pub struct Folder {
     path: PathBuf,
     handle: RealFolder,
     _lock: FolderLock,
+}
+
+/// How often the rows have been repaired. An engine that starts over in order to change its folder, under the same
+/// process ID, would lose these counts just when they matter. So they are kept on disk, until the process ends.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub struct Repairs {
+    /// Times they were found damaged or diverged.
+    pub damage: u64,
+    /// Checkpoints installed.
+    pub rebuilds: u64,
 }
 
 impl Folder {
@@ -111,6 +122,19 @@ impl Folder {
         let _ = fs::remove_file(self.path.join("divergence"));
     }
 
+    /// The repairs by this process.
+    pub(crate) fn repairs(&self) -> Repairs {
+        let stored = load::<(String, Repairs)>(&self.path.join("repairs")).ok().flatten();
+        stored.filter(|(process, _)| *process == this_process()).unwrap_or_default().1
+    }
+
+    /// Counts a repair. The counts are only for metrics, so a failure to store them is no reason to stop.
+    pub fn count_repair(&self, count: fn(&mut Repairs)) {
+        let mut repairs = self.repairs();
+        count(&mut repairs);
+        let _ = save(&self.path.join("repairs"), &(this_process(), repairs));
+    }
+
     /// Moves the rows out of the way. They are not removed yet, in case no peer has any.
     pub fn retire_engine(&self) -> io::Result<()> {
         self.retire(&self.engine()).map(drop)
@@ -156,6 +180,13 @@ impl Folder {
         }
         Ok(moved)
     }
+}
+
+/// The process's ID and the time at which it started, since in a container the ID is always the same.
+fn this_process() -> String {
+    let status = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let started = status.rsplit_once(") ").and_then(|(_name, fields)| fields.split(' ').nth(19));
+    format!("{} {}", std::process::id(), started.unwrap_or_default())
 }
 
 fn timestamp() -> String {

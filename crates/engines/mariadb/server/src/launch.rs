@@ -95,6 +95,7 @@ impl Launcher<'_> {
             // A wrong setting or a full disk fails a recovery too. The rows are blamed only if new ones do better.
             self.recover(programs, &fresh)?.map_err(|output| Error::Server { task: "start", output })?;
             tracing::warn!("the rows are damaged; rebuilding them from the log or a peer:\n{doubt}");
+            folder.count_repair(|repairs| repairs.damage += 1);
         }
         folder.install(&fresh).map_err(at(&dir))?;
         Ok(Stamp::default())

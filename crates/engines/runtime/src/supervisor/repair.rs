@@ -19,6 +19,9 @@ pub(crate) struct EngineFiles {
 
 impl EngineFiles {
     pub fn new(folder: Arc<Folder>, config: Arc<Config>, counters: Counters) -> Self {
+        let earlier = folder.repairs();
+        counters.damage.add(earlier.damage);
+        counters.rebuilds.add(earlier.rebuilds);
         Self { folder, config, counters }
     }
 
@@ -73,6 +76,7 @@ impl EngineFiles {
         blocking(move || {
             let _ = old.close();
             this.folder.install(&checkpoint)?;
+            this.folder.count_repair(|repairs| repairs.rebuilds += 1);
             let engine: E = this.open_now()?;
             tracing::info!("rebuilt from a checkpoint at position {}", engine.position());
             this.counters.rebuilds.inc();
@@ -118,6 +122,7 @@ impl EngineFiles {
             Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
         }
         self.counters.damage.inc();
+        self.folder.count_repair(|repairs| repairs.damage += 1);
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Getting the rows onto a MariaDB member, from a peer or from a backup, and finding out when they are wrong.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use synod_types::Position;
@@ -35,7 +36,7 @@ async fn outgrow_the_log(cluster: &Cluster) {
     tokio::select! { () = writing => {}, () = cluster.wait_until_trimmed(end) => {} }
 }
 
-/// The count is taken from the messages, since a rebuild restarts the server and its counters with it.
+/// The count is taken from the messages, since the tests restart the store and its counters with it.
 async fn wait_for_rebuilds(cluster: &Cluster, member: u8, count: usize) {
     let rebuilds = || cluster.output(store(member)).matches("the checkpoint has arrived").count();
     wait_until("a rebuild", async || rebuilds() >= count).await;
@@ -109,6 +110,9 @@ async fn a_damaged_page_or_a_missing_file_is_found_and_the_member_is_rebuilt() {
         cluster.spawn(store(member));
         wait_for_rebuilds(&cluster, member, count).await;
         assert!(cluster.output(store(member)).contains(diagnosis), "{diagnosis}");
+        for counter in ["synod_store_damage_total", "synod_store_rebuilds_total"] {
+            assert_eq!(cluster.metric(store(member), counter).await, 1.0, "{counter} after {diagnosis}");
+        }
     }
     payments.finish().await.check(&cluster).await;
 }
@@ -190,6 +194,38 @@ async fn verify_passes_while_writes_go_on_and_names_what_was_done_behind_the_log
 }
 
 #[tokio::test]
+async fn a_schema_change_ends_a_comparison_and_is_not_held_up_by_it() {
+    let cluster = start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT seq FROM seq_1_to_100000").await;
+    let changing = async {
+        for round in 0.. {
+            cluster.write(&format!("ALTER TABLE t COMMENT '{round}'")).await;
+            tokio::time::sleep(Duration::from_millis(round * 37 % 300)).await;
+        }
+    };
+    let comparing = async {
+        let mut ended = 0;
+        while ended < 10 {
+            let run = cluster.synod("verify").await;
+            if run.code != Some(0) {
+                run.fails(1, "a schema change or a shutdown ended the comparison");
+                ended += 1;
+            }
+        }
+    };
+    tokio::select! { () = changing => {}, () = comparing => {} }
+    cluster.write("ALTER TABLE t COMMENT 'last'").await;
+    cluster.synod("verify").await.ok();
+    for member in cluster.members() {
+        assert_eq!(
+            cluster.output(store(member)).matches("ready for connections.").count(),
+            1,
+            "it restarted"
+        );
+    }
+}
+
+#[tokio::test]
 async fn tail_prints_rows_by_name_and_schema_changes_as_statements() {
     let cluster = start().await;
     let create = "CREATE TABLE t (id INT UNSIGNED PRIMARY KEY, price DECIMAL(5, 2), size ENUM('s', 'm'))";
@@ -261,4 +297,26 @@ async fn an_ordinary_servers_backup_is_adopted_once_its_tables_are_fit() {
     assert_eq!(total.text(), [["1001", "501000"]]);
     cluster.wait_until_settled().await;
     assert!(cluster.synod("verify").await.ok().contains("the same 1001 rows"));
+}
+
+#[tokio::test]
+async fn init_gives_each_founder_the_adopted_rows_and_one_without_them_is_refused() {
+    let (server, home) = (OrdinaryServer::start("CREATE DATABASE shop").await, Home::new(1));
+    let (backup, dir) = (server.back_up("backup").await, home.path().join("ledger"));
+    let init = async |engine: &str, backup: &Path| {
+        let (dir, backup) = (dir.display(), backup.display());
+        synod(&format!("init --dir {dir} --hosts a,b,c --engine {engine} --adopt {backup}")).await
+    };
+    init("rowstore", &backup).await.fails(1, "--adopt needs --engine mariadb");
+    init("mariadb", &server.datadir()).await.fails(1, "it is not a finished backup");
+    init("mariadb", &backup).await.ok();
+
+    std::fs::remove_dir_all(dir.join("m3/store")).unwrap();
+    let create =
+        async |member| synod(&format!("log --config {}/m{member}/synod.toml --create", dir.display())).await;
+    for member in [1, 2] {
+        assert!(dir.join(format!("m{member}/store/engine/shop")).is_dir());
+        create(member).await.ok();
+    }
+    create(3).await.fails(1, "every founder needs them");
 }
