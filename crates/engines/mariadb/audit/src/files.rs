@@ -32,15 +32,29 @@ const REREAD_AFTER: Duration = Duration::from_millis(100);
 /// `ALTER TABLE ... DISCARD TABLESPACE` has removed the table's file on purpose.
 const TABLESPACE_DISCARDED: u32 = 1814;
 
-/// Names a file that InnoDB's own list of tables calls for, and that is not in `datadir`. The answer means
+/// Names a file that InnoDB's own list of tables calls for, and that is empty or not in `datadir`. The answer means
 /// nothing if a schema change ran meanwhile.
 pub fn find_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
+    let Some(missing) = first_missing_file(sql, datadir)? else { return Ok(None) };
+    // `OPTIMIZE LOCAL TABLE` renames files too, for a moment, and is no schema change.
+    for _ in 0..REREADS {
+        std::thread::sleep(REREAD_AFTER);
+        if first_missing_file(sql, datadir)?.as_ref() != Some(&missing) {
+            return Ok(None);
+        }
+    }
+    Ok(Some(missing))
+}
+
+fn first_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
     // Names are in the form of paths. InnoDB's own tables, and those of an unfinished ALTER, are left out.
     let tables = "SELECT name, space FROM information_schema.innodb_sys_tables
                   WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'";
     for [name, space] in texts(sql, tables)? {
-        let exists = |file: &str| datadir.join(file).try_exists();
-        let table = name.split_once('#').map_or(&*name, |(table, _partition)| table);
+        let exists = |file: &str| {
+            unless_dropped(datadir.join(file).metadata()).map(|found| found.is_some_and(|it| it.len() > 0))
+        };
+        let table = name.split_once("#P#").map_or(&*name, |(table, _partition)| table);
         let (definition, rows) = (format!("{table}.frm"), format!("{name}.ibd"));
         if !exists(&definition)? {
             return Ok(Some(definition));

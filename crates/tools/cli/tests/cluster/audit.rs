@@ -132,10 +132,16 @@ async fn the_scrub_passes_every_kind_of_sound_table_and_names_what_is_damaged() 
     let server = OrdinaryServer::start(script).await;
     let check = move || {
         let (mut client, datadir) = (Client::open(&server.options()).unwrap(), server.datadir());
+        // This prefix asks for a name to be used as a file's, unencoded. The server may refuse it.
+        for name in ["`#mysql50#a#P#b`", "`#mysql50#a#b`", "`a#P#b`", "nul"] {
+            let _ = client.query(&format!("CREATE TABLE `a-b`.{name} (id INT PRIMARY KEY)"));
+        }
         assert_eq!(find_missing_file(&mut client, &datadir).unwrap(), None);
         assert_eq!(find_damaged_page(&datadir, &mut |_| true).unwrap(), None);
         for name in ["a@002db/parted#P#p1.ibd", "a@002db/plain.frm"] {
             std::fs::rename(datadir.join(name), datadir.join("aside")).unwrap();
+            assert_eq!(find_missing_file(&mut client, &datadir).unwrap().as_deref(), Some(name));
+            std::fs::write(datadir.join(name), "").unwrap();
             assert_eq!(find_missing_file(&mut client, &datadir).unwrap().as_deref(), Some(name));
             std::fs::rename(datadir.join("aside"), datadir.join(name)).unwrap();
         }
