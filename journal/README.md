@@ -42,6 +42,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
 - [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
 - [mariadb](mariadb.md): a wsrep provider: the tip in InnoDB, schema changes, truthful errors, the commit order
+- [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress

@@ -6,13 +6,14 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use synod_types::Position;
 
+use super::{as_owner, mariadb};
 use crate::support::*;
 
 const PAGE_BYTES: usize = 16 << 10;
 
 /// So little log is kept that a member which loses its rows needs a peer's.
 async fn start() -> Cluster {
-    Cluster::of(3).options(&["--engine", "mariadb"]).trimming().start().await
+    mariadb(3).trimming().start().await
 }
 
 async fn replica(cluster: &Cluster) -> u8 {
@@ -45,9 +46,7 @@ async fn wait_for_rebuilds(cluster: &Cluster, member: u8, count: usize) {
 
 /// Runs statements as the machine's owner, and keeps them out of the log.
 async fn behind_the_logs_back(cluster: &Cluster, member: u8, sql: &str) {
-    let socket = cluster.data(store(member)).join("mariadb.sock");
-    let sql = format!("SET wsrep_on = OFF, sql_log_bin = OFF; USE {DATABASE}; {sql}");
-    run("mariadb", &["--no-defaults", "--socket", socket.to_str().unwrap(), "--execute", &sql]).await.ok();
+    as_owner(cluster, member, &format!("SET wsrep_on = OFF, sql_log_bin = OFF; {sql}")).await.ok();
 }
 
 fn damage_page(file: &Path, page: usize) {
@@ -72,9 +71,8 @@ async fn a_member_that_is_behind_the_trim_point_or_empty_is_rebuilt_under_load_a
     // A backup must also get along with schema changes, and with writes to the system tables.
     let changes = async {
         for round in 0.. {
-            let (table, user) =
-                (format!("t{}", round % 3), format!("CREATE OR REPLACE PROCEDURE p() DO {round}"));
-            cluster.write(&format!("CREATE OR REPLACE TABLE {table} (id INT PRIMARY KEY); {user}")).await;
+            let table = format!("CREATE OR REPLACE TABLE t{} (id INT PRIMARY KEY)", round % 3);
+            cluster.write(&format!("{table}; CREATE OR REPLACE PROCEDURE p() DO {round}")).await;
             payments.wait_for_more(5).await;
         }
     };

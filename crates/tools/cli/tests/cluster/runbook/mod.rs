@@ -2,6 +2,7 @@
 //!
 //! The commands are read from the document, so that the two cannot drift apart.
 
+mod adoption;
 mod document;
 mod incidents;
 mod outages;
