@@ -44,3 +44,4 @@ file lists those changes.
 | `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
 | simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
 | simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | pending |
+| `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | pending |
