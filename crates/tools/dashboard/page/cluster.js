@@ -26,13 +26,13 @@ export function clusterPage(cluster, now, hasWayBack) {
 
 function figures({ status, rate, samples }) {
   const margin = (label, left) =>
-    figure(`more failures survived ${label}`, count(left), left == null ? "unavailable" : left ? "" : "degraded");
+    figure(label, count(left), left == null ? "unavailable" : left ? "" : "degraded");
   return h("div", { class: "figures" },
     status.primary == null ? figure("primary", "none", "unavailable") : figure("primary", `member ${status.primary}`),
     figure("commits a second", count(rate)),
     figure("mean time to a majority", millis(samples.at(-1)?.mean_ms)),
-    margin("with writes", status.survives?.votes),
-    margin("with all data", status.survives?.data));
+    margin("more can fail, and writes go on", status.survives?.votes),
+    margin("more can fail, and no data is lost", status.survives?.data));
 }
 
 const advice = (cluster) => cluster.advice.length > 0 &&

@@ -32,7 +32,8 @@ export const short = orDash((value) =>
 export const millis = orDash((ms) =>
   ms >= 120e3 ? `${count(ms / 60e3)} min` : ms >= 1e3 ? `${round(ms / 1e3)} s` : `${round(ms)} ms`);
 export const bytes = orDash((value) =>
-  value >= 2 ** 30 ? `${round(value / 2 ** 30)} GiB` : `${round(Math.floor(value / 2 ** 20))} MiB`);
+  value >= 2 ** 30 ? `${round(value / 2 ** 30)} GiB`
+  : value >= 2 ** 20 ? `${round(value / 2 ** 20)} MiB` : `${Math.round(value / 2 ** 10)} KiB`);
 
 // Times are microseconds since 1970.
 const iso = (time) => new Date(Math.min(time / 1e3, 8e15)).toISOString();
