@@ -27,6 +27,11 @@ up: build ## Start a three-member cluster and print how to connect (DIR=run/clus
 down: ## Stop that cluster and keep its data
 	$(SYNOD) down --dir $(DIR)
 
+.PHONY: package
+package: build ## Build a Debian package in dist/
+	@scripts/packages package
+	scripts/package $(SYNOD) target/release/libsynod_wsrep.so dist
+
 .PHONY: demo
 demo: build ## Pay, kill the primary, freeze the next one, and show that nothing was lost
 	@scripts/demo

@@ -6,6 +6,7 @@ mod dashboard;
 mod down;
 mod fleet;
 mod force;
+mod help;
 mod init;
 mod load;
 mod load_log;
@@ -101,6 +102,10 @@ enum Command {
     Fleet(fleet::Command),
     /// Read a password from standard input, and print its hash for [[users]]
     HashPassword,
+    /// Print a script that completes these commands in a shell
+    Completions(help::CompletionsArgs),
+    /// Write a manual page for each command
+    Manual(help::ManualArgs),
 }
 
 /// A mistake in the arguments that their parser could not see.
@@ -146,6 +151,8 @@ fn run(command: Command) -> Result<()> {
         Command::LoadLog(args) => system::run(4, load_log::run(args)),
         Command::Fleet(command) => system::run(16, fleet::run(command)),
         Command::HashPassword => init::hash_password(),
+        Command::Completions(args) => help::completions(args),
+        Command::Manual(args) => help::manual(args),
     }
 }
 

@@ -27,6 +27,7 @@ mod mariadb;
 mod membership;
 mod monitoring;
 mod old_disks;
+mod package;
 mod protocol;
 mod reads;
 mod rebuild;
