@@ -138,6 +138,11 @@ async fn failovers_from_before_the_dashboard_started_have_their_cause_and_gap() 
     cluster.freeze_member(frozen);
     cluster.primary_other_than(frozen).await;
     cluster.wake_member(frozen);
+
+    let frozen = epoch_and_primary("its store stopped renewing").await;
+    cluster.freeze(store(frozen));
+    cluster.primary_other_than(frozen).await;
+    cluster.wake(store(frozen));
     cluster.wait_until_settled().await;
 
     let dashboard = Dashboard::of(&cluster.folder).await;
