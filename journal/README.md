@@ -73,6 +73,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [idle-cost](idle-cost.md): what an idle member costs
 - [fleet-across-zones](fleet-across-zones.md): two hundred clusters
 - [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry
+- [dashboard](dashboard.md): where a failover's cause and gap come from, and what polling costs
+- [packaging](packaging.md): the Debian package
 - [libraries](libraries.md): HTTP, metrics, logs and plots, by hand or not
 
 ## Checking

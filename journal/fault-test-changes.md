@@ -45,3 +45,4 @@ file lists those changes.
 | simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
 | simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | pending |
 | `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | pending |
+| `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap` | It goes on to a third failover, of a frozen store. The first two and their checks are the same | pending |

@@ -41,7 +41,7 @@ both before and after.
 
 Two of `hyper`'s defaults differ from what we had: it buffers far more than 8 KiB, and drops a request whose sender has shut
 down its own half. Each has a test now, as has the time limit, and each test fails without its setting. What is not HTTP gets
-400, where it got 405. The 10 s cover a whole connection, so live updates will need an exception for those who have logged in.
+400, where it got 405. The 10 s cover a whole connection, so [the dashboard](dashboard.md) asks once a second, and does not stream.
 
 ## Metrics
 
