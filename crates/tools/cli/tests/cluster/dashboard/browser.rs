@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -17,7 +18,7 @@ const START: &str = "exec chromium --headless --no-sandbox --disable-gpu --disab
     3<&0 4>&1 >/dev/null 2>&1";
 
 pub struct Browser {
-    _process: Child,
+    process: Child,
     _profile: TempDir,
     input: ChildStdin,
     output: BufReader<ChildStdout>,
@@ -34,11 +35,11 @@ impl Browser {
         let (profile, mut command) = (TempDir::new().unwrap(), Command::new("sh"));
         command.args(["-c", START]).env("HOME", profile.path()).env("TMPDIR", profile.path());
         let mut process =
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
         let mut browser = Self {
             input: process.stdin.take().unwrap(),
             output: BufReader::new(process.stdout.take().unwrap()),
-            _process: process,
+            process,
             _profile: profile,
             session: None,
             calls: 0,
@@ -104,5 +105,14 @@ impl Browser {
         let shot = self.call("Page.captureScreenshot", json!({})).await;
         let png = BASE64_STANDARD.decode(shot["data"].as_str().unwrap()).unwrap();
         std::fs::write(Path::new(&folder).join(name).with_extension("png"), png).unwrap();
+    }
+}
+
+/// Ends all of Chromium's processes. Any that were left would write the profile again after it is deleted.
+impl Drop for Browser {
+    fn drop(&mut self) {
+        if let Some(group) = self.process.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process_group(group, Signal::KILL).ok();
+        }
     }
 }
