@@ -26,6 +26,11 @@ pub(super) const COMPACTION_BYTES: u64 = (BACKGROUND_JOBS as u64 - 1) * 11 * FIL
 /// next to nothing, and flushes are left alone: writes soon wait for those.
 const COMPACTION_NICENESS: i32 = 15;
 
+/// The log node may share the disk, and its fsync waits for all that is queued there. So a flush or a
+/// compaction hands over `bytes_per_sync` at a time, once the disk has taken the last. It allocates nothing
+/// ahead, because what it did not use would be discarded all at once. The Rust crate has no setters for these.
+const GENTLE_WRITES: &str = "strict_bytes_per_sync=true;allow_fallocate=false";
+
 /// Starts the process's compaction threads, which inherit the priority of the thread that does so.
 /// If that fails, RocksDB starts them later at the usual priority.
 fn start_compaction_threads() {
@@ -50,10 +55,7 @@ pub(super) fn buffer_filter_bytes(options: &Options) -> u64 {
 
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     start_compaction_threads();
-    // The log node may share the disk, and its fsync waits for every write that is queued there. So a flush or
-    // a compaction hands over a MiB at a time, and only once the disk has taken the one before.
-    let paced = common(options.open_files).get_options_from_string("strict_bytes_per_sync=true");
-    let mut db = paced.expect("RocksDB knows the option");
+    let mut db = common(options.open_files).get_options_from_string(GENTLE_WRITES).expect("valid options");
     db.set_bytes_per_sync(1 << 20);
     db.create_if_missing(true);
     db.set_atomic_flush(true);
