@@ -119,3 +119,24 @@ alternated, and then the last three.
 Reuse was our first idea, and is the most code, but it is among the smallest gains: about half a millisecond of p99. The binlog's change
 is within the noise at this rate. It stays because a tenth of a second of binlog grows with the rate, and the first table shows
 what a larger sync costs.
+
+### Ten minutes
+
+The aim is p99.9 within 10 ms for ten minutes at 60,000 payments a second. **These runs do not show it.** Three members and the
+client do not fit in 8 cores at that rate, so we ran lower ones, once each, with memos of 100 bytes.
+
+| offered | p50 ms | p99 ms | p99.9 ms | slowest ms | cores busy | slowest log sync | log syncs over 8 ms |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 25,000/s | 1.8 | 7.7 | 13.0 | 52 | 76% | 12.5 ms | 23 |
+| 40,000/s | 6.6 | 1,538 | 1,752 | 1,853 | 85% | 23 ms | 234 |
+
+Every payment was there afterwards. The three logs together stayed at 1,153 MiB, and the rows grew with the payments. The disk no
+longer explains the tail: at 25,000/s, 255 of the seconds had a payment over 10 ms, and only 23 syncs took over 8. The likely
+cause is a shortage of CPU, as compaction grew from a third of a core to a whole one, but we did not trace it. The scrubbers
+were left at one pass a day, and were not measured.
+
+The longer runs found one more discard. RocksDB allocates each file ahead and cuts off the rest when it closes it, which freed up
+to 270 MB at once and stopped the disk for 7 to 10 ms. It now allocates nothing ahead. That came after these two runs.
+
+The machine itself had also become slower. Just after these runs, the binary of the bold row above gave a p50 of 2.1 ms instead of
+1.1, and a p99 of 6.5 instead of 2.5 to 2.9. Without allocating ahead, two runs beside it gave a p99 of 6.1 and 6.3.
