@@ -3,7 +3,8 @@
 //! `synod up` lays the cluster out. The harness then runs the processes itself, so that it sees each exit. Every
 //! fault is undone when the value that its method returns is dropped, so faults can overlap freely.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::io::Write;
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -144,6 +145,13 @@ impl Cluster {
     /// The file that `--config` takes.
     pub fn admin_config(&self) -> PathBuf {
         self.folder.admin_file()
+    }
+
+    /// The metrics of a member's log node, with the HTTP headers before them.
+    pub fn log_metrics(&self, member: Member) -> Result<String> {
+        let mut stream = TcpStream::connect(self.block.ports.log_metrics(member))?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        Ok(std::io::read_to_string(stream)?)
     }
 
     /// A member's disk.

@@ -28,6 +28,11 @@ impl Ports {
         self.at(member)
     }
 
+    /// Where a member's log node serves its metrics and health checks.
+    pub fn log_metrics(self, member: Member) -> SocketAddr {
+        self.at(30 + member)
+    }
+
     /// Where a member's store serves its metrics and health checks.
     pub fn store_metrics(self, member: Member) -> SocketAddr {
         self.at(40 + member)

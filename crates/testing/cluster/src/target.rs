@@ -61,6 +61,8 @@ pub struct MemberStatus {
     pub sql: String,
     /// How far its store is.
     pub applied: Option<Position>,
+    /// What makes it much slower than the others, if anything does.
+    pub sick: Option<String>,
 }
 
 impl Target {

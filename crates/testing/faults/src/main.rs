@@ -6,11 +6,11 @@ use std::process::{Command, ExitCode};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, Parser, Subcommand, ValueEnum};
 use synod_cluster::target::Target;
 use synod_cluster::{Knob, Rig, Setup, enter_namespaces};
 use synod_faults::report::Summary;
-use synod_faults::scenario::{self, Failure, Stage};
+use synod_faults::scenario::{self, Control, Failure, Sickness, Stage};
 use synod_faults::schedule::{self, Plan};
 use synod_faults::soak::soak;
 use synod_faults::stories::{self, Programme, RACES, STORIES};
@@ -59,7 +59,7 @@ enum Task {
         /// How many members
         #[arg(long, global = true, default_value_t = 3)]
         members: u8,
-        /// Payments a second, in the first four scenarios
+        /// Payments a second, in the scenarios at full size
         #[arg(long, global = true, default_value_t = 30_000)]
         rate: u64,
         #[command(subcommand)]
@@ -110,6 +110,25 @@ enum Scenario {
         #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
         duration: Duration,
     },
+    /// A primary that is alive but slow must be replaced within three lease periods
+    SickPrimary {
+        /// What is wrong with it [default: each in turn]
+        #[arg(long, value_delimiter = ',')]
+        sicknesses: Vec<Sickness>,
+    },
+    /// Sickness must cause no failover while no other primary would do better
+    NoBetterPrimary {
+        /// Who is sick
+        #[arg(long, value_delimiter = ',', default_value = "everybody,follower,no-healthy-majority")]
+        controls: Vec<Control>,
+        /// What is wrong with them
+        #[arg(long, value_delimiter = ',', default_value = "delay200,thin-link,starved-store,slow-log-disk")]
+        sicknesses: Vec<Sickness>,
+    },
+    /// More load than the cluster can take must cause no failover
+    Overload,
+    /// A follower with a slow disk must not hold up a failover
+    SlowFollower,
     /// The cluster shrinks to three members of which one has the data, and then loses that one
     Shrink,
     /// Disks are rolled back beneath their file systems, while every member that knows better is down
@@ -223,6 +242,15 @@ fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
         Scenario::ReturningPrimary => scenario::returning_primary(&stage),
         Scenario::Failover { failures, trials } => scenario::failover(&stage, &failures, trials),
         Scenario::Steady { duration } => scenario::steady(&stage, duration),
+        Scenario::SickPrimary { sicknesses } if sicknesses.is_empty() => {
+            scenario::sick_primary(&stage, Sickness::value_variants())
+        }
+        Scenario::SickPrimary { sicknesses } => scenario::sick_primary(&stage, &sicknesses),
+        Scenario::NoBetterPrimary { controls, sicknesses } => {
+            scenario::no_better_primary(&stage, &controls, &sicknesses)
+        }
+        Scenario::Overload => scenario::overload(&stage),
+        Scenario::SlowFollower => scenario::slow_follower(&stage),
         Scenario::Shrink => scenario::shrink(stage),
         Scenario::UnseenRollback => scenario::unseen_rollback(stage),
         Scenario::FullDisks => scenario::full_disks(stage),

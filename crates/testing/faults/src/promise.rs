@@ -22,6 +22,7 @@ pub enum Promise {
     NoCrash,
     Failover,
     Steady,
+    Handover,
 }
 
 impl Promise {
@@ -43,7 +44,8 @@ impl Promise {
             Promise::Recovers => "a majority takes writes, and healed members catch up by themselves",
             Promise::NoCrash => "no process panics, or exits while its disk is sound",
             Promise::Failover => "a failover stops writes for at most one lease period",
-            Promise::Steady => "short stalls and light packet loss cause no failover",
+            Promise::Steady => "short stalls, overload and trouble that all members share cause no failover",
+            Promise::Handover => "a sick primary is named, and replaced within three lease periods",
         }
     }
 }

@@ -18,7 +18,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
 
 pub use self::links::{Link, Links};
@@ -37,6 +37,13 @@ pub enum Condition {
     Delay(Duration),
     /// This percentage of packets is lost. The relay stalls as a retransmission would.
     Loss(u8),
+    /// Every byte is late by exactly this much, and none holds up the next. Only the relay can do this.
+    Latency(Duration),
+    /// Packets beyond a rate are dropped. Only the packet filter can do this.
+    Bandwidth {
+        /// The rate, which the connections that the senders have dialled share.
+        kbit_s: u32,
+    },
 }
 
 /// A condition for all that some processes send to some others.
@@ -111,6 +118,11 @@ impl Network {
                 Condition::Reset => "tcp flags & rst == 0 reject with tcp reset".into(),
                 Condition::Delay(_) => drop_some(5),
                 Condition::Loss(percent) => drop_some(percent),
+                Condition::Latency(_) => bail!("the packet filter cannot delay"),
+                // The burst lets the largest packet of the loopback device through.
+                Condition::Bandwidth { kbit_s } => {
+                    format!("limit rate over {} bytes/second burst 66000 bytes drop", kbit_s * 125)
+                }
             };
             // A connection's dialling end is known by its address, and its listening end by its port.
             let (from, to) = (&rule.from, &rule.to);

@@ -3,9 +3,9 @@
 
 use std::io::{Read, Write};
 use std::net::{IpAddr, Ipv4Addr, Shutdown, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{sleep, spawn};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{Condition, Rules};
 use crate::Process;
@@ -37,21 +37,45 @@ fn relay(caller: &TcpStream, first_port: u16, rules: &Rules) -> Option<()> {
     Some(())
 }
 
-fn pump(mut source: &TcpStream, mut sink: &TcpStream, travel: impl Fn() -> Option<()>) {
+fn pump(mut source: &TcpStream, mut sink: &TcpStream, travel: impl Fn() -> Option<Duration>) {
     let mut buffer = vec![0; 256 << 10];
+    let mut line = None;
     loop {
         let read = source.read(&mut buffer);
         // The news that a connection has closed is held back by a cut too.
-        match travel().and(read.ok()) {
-            Some(0) => return drop(sink.shutdown(Shutdown::Write)),
-            Some(length) if sink.write_all(&buffer[..length]).is_ok() => {}
+        match travel().zip(read.ok()) {
+            // Once a connection has a delay line, everything takes it, so that nothing is overtaken.
+            Some((latency, length)) if line.is_some() || !latency.is_zero() => {
+                let line = line.get_or_insert_with(|| delay_line(sink));
+                if line.send((Instant::now() + latency, buffer[..length].to_vec())).is_err() || length == 0 {
+                    return;
+                }
+            }
+            Some((_, 0)) => return drop(sink.shutdown(Shutdown::Write)),
+            Some((_, length)) if sink.write_all(&buffer[..length]).is_ok() => {}
             _ => return drop((source.shutdown(Shutdown::Both), sink.shutdown(Shutdown::Both))),
         }
     }
 }
 
-/// Takes as long as the link would, or returns none if the link breaks the connection.
-fn travel(rules: &Rules, from: Process, to: Process) -> Option<()> {
+/// Writes each piece to `sink` when its time has come, and closes that after the last.
+fn delay_line(sink: &TcpStream) -> mpsc::Sender<(Instant, Vec<u8>)> {
+    let (line, pieces) = mpsc::channel::<(Instant, Vec<u8>)>();
+    let mut sink = sink.try_clone().expect("there is a file descriptor to spare");
+    spawn(move || {
+        let written = pieces.into_iter().try_for_each(|(due, piece)| {
+            sleep(due.saturating_duration_since(Instant::now()));
+            sink.write_all(&piece)
+        });
+        sink.shutdown(if written.is_ok() { Shutdown::Write } else { Shutdown::Both })
+    });
+    line
+}
+
+/// Takes as long as the link would be busy, and returns the latency that comes on top. Returns none if the link
+/// breaks the connection.
+fn travel(rules: &Rules, from: Process, to: Process) -> Option<Duration> {
+    let mut latency = Duration::ZERO;
     let mut conditions = rules.between(from, to);
     while conditions.contains(&Condition::Cut) && !conditions.contains(&Condition::Reset) {
         sleep(Duration::from_millis(5));
@@ -62,8 +86,10 @@ fn travel(rules: &Rules, from: Process, to: Process) -> Option<()> {
             Condition::Reset => return None,
             Condition::Delay(delay) => sleep(delay),
             Condition::Loss(percent) if rand::random_ratio(percent.into(), 100) => sleep(RETRANSMISSION),
+            Condition::Latency(added) => latency += added,
             Condition::Loss(_) | Condition::Cut => {}
+            Condition::Bandwidth { .. } => unimplemented!("only the packet filter limits a rate"),
         }
     }
-    Some(())
+    Some(latency)
 }

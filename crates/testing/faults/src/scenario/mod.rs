@@ -8,6 +8,7 @@ mod pipeline;
 mod returning;
 mod rollback;
 mod shrink;
+mod sick;
 mod stale;
 mod steady;
 
@@ -28,6 +29,7 @@ pub use self::full::full_disks;
 pub use self::returning::returning_primary;
 pub use self::rollback::unseen_rollback;
 pub use self::shrink::shrink;
+pub use self::sick::{Control, Sickness, no_better_primary, overload, sick_primary, slow_follower};
 pub use self::stale::stale_primary;
 pub use self::steady::steady;
 
@@ -35,6 +37,7 @@ pub use self::steady::steady;
 const LEASE: Duration = Duration::from_secs(1);
 
 /// What all scenarios have in common.
+#[derive(Clone)]
 pub struct Stage {
     /// The cluster.
     pub rig: Rig,
