@@ -3,6 +3,7 @@
 
 use std::io::{Read, Write};
 use std::net::{IpAddr, Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, mpsc};
 use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
@@ -15,6 +16,9 @@ const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 /// Relays until the harness exits.
 pub fn serve(listener: TcpListener, first_port: u16, rules: Arc<Rules>) {
+    // The standard backlog is 128. When a thousand clients reconnect at once, the rest would wait for seconds.
+    // SAFETY: a plain system call.
+    unsafe { libc::listen(listener.as_raw_fd(), libc::SOMAXCONN) };
     spawn(move || {
         for caller in listener.incoming().flatten() {
             let rules = rules.clone();
