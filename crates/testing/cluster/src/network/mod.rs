@@ -18,7 +18,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 
 pub use self::links::{Link, Links};
@@ -91,6 +91,8 @@ pub struct Network {
 impl Network {
     /// Puts rules in force, and returns the handle that lifts them.
     pub fn impose(&self, rules: Vec<Rule>) -> Result<u64> {
+        let limits_rate = rules.iter().any(|rule| matches!(rule.condition, Condition::Bandwidth { .. }));
+        ensure!(!limits_rate || self.filtered_from.is_some(), "the relay cannot limit a rate");
         let mut all = self.rules.0.lock();
         let handle = all.last_key_value().map_or(0, |(handle, _)| handle + 1);
         all.insert(handle, rules);

@@ -91,8 +91,7 @@ fn travel(rules: &Rules, from: Process, to: Process) -> Option<Duration> {
             Condition::Delay(delay) => sleep(delay),
             Condition::Loss(percent) if rand::random_ratio(percent.into(), 100) => sleep(RETRANSMISSION),
             Condition::Latency(added) => latency += added,
-            Condition::Loss(_) | Condition::Cut => {}
-            Condition::Bandwidth { .. } => unimplemented!("only the packet filter limits a rate"),
+            Condition::Loss(_) | Condition::Cut | Condition::Bandwidth { .. } => {}
         }
     }
     Some(latency)
