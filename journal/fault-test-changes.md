@@ -46,3 +46,7 @@ file lists those changes.
 | simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | pending |
 | `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | pending |
 | `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap` | It goes on to a third failover, of a frozen store. The first two and their checks are the same | pending |
+| `a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full` | A leader with a stuck disk now hands over after about a period, on purpose. The followers' stores no longer stand in this script, so that it still shows what happens when nobody can take over. Steps, times and assertions are the same | pending |
+| `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | pending |
+| the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | pending |
+| simulator, seeds from 2 x 10^12 on | They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before | pending |

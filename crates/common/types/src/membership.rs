@@ -1,4 +1,6 @@
-//! Who belongs to a cluster, and who votes.
+//! Who belongs to a cluster, who votes, and who should be its primary.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +28,47 @@ pub struct Member {
     pub addresses: Addresses,
 }
 
+/// How much an operator wants a member as the primary, from least to most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Preference {
+    /// It is the primary only while no other healthy member can be.
+    Barred,
+    /// It keeps the lease if it has it.
+    #[default]
+    Normal,
+    /// It is handed the lease whenever it is fit to take it.
+    Preferred,
+}
+
+/// An operator's wishes for one member. They order the candidates, and never keep one from voting or standing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Candidacy {
+    /// What is wanted of it in the long run.
+    pub preference: Preference,
+    /// Its machine is being worked on. That bars it, and leaves its preference for afterwards.
+    pub is_drained: bool,
+}
+
+impl Candidacy {
+    /// The preference that applies now.
+    pub fn in_effect(self) -> Preference {
+        if self.is_drained { Preference::Barred } else { self.preference }
+    }
+
+    /// Whether it is barred now, for either reason.
+    pub fn is_barred(self) -> bool {
+        self.in_effect() == Preference::Barred
+    }
+}
+
 /// The members of a cluster, in order of number, and the certificates that it no longer accepts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     members: Vec<Member>,
     revoked: Revocations,
+    /// Only those that differ from the default.
+    candidacies: BTreeMap<MemberId, Candidacy>,
 }
 
 impl Membership {
@@ -72,7 +110,7 @@ impl Membership {
     /// This membership without that member.
     pub fn without(&self, id: MemberId) -> Self {
         let members = self.members.iter().filter(|member| member.id != id).cloned().collect();
-        Self { members, revoked: self.revoked.clone() }
+        Self { members, revoked: self.revoked.clone(), candidacies: self.candidacies.clone() }
     }
 
     /// This membership after that member's removal, which revokes its certificates for good.
@@ -80,6 +118,7 @@ impl Membership {
         let mut changed = self.without(id);
         if self.get(id).is_some() {
             changed.revoked.revoke_generation(id);
+            changed.candidacies.remove(&id);
         }
         changed
     }
@@ -88,6 +127,19 @@ impl Membership {
     pub fn revoking_before(&self, holder: Identity, serial: Serial) -> Self {
         let mut changed = self.clone();
         changed.revoked.revoke_before(holder, serial);
+        changed
+    }
+
+    /// What the operator wishes for that member.
+    pub fn candidacy(&self, id: MemberId) -> Candidacy {
+        self.candidacies.get(&id).copied().unwrap_or_default()
+    }
+
+    /// This membership with other wishes for that member.
+    pub fn with_candidacy(&self, id: MemberId, candidacy: Candidacy) -> Self {
+        let mut changed = self.clone();
+        changed.candidacies.insert(id, candidacy);
+        changed.candidacies.retain(|_, candidacy| *candidacy != Candidacy::default());
         changed
     }
 

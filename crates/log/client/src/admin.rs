@@ -2,7 +2,7 @@
 //!
 //! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
-use synod_types::{Addresses, Identity, MemberId, Serial, Survivor};
+use synod_types::{Addresses, Identity, MemberId, Preference, Serial, Survivor};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
@@ -42,6 +42,18 @@ impl Client {
     /// already. Returns once the change is chosen. Harmless to repeat.
     pub async fn revoke(&self, holder: Identity, keep: Serial) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Revoke(holder, keep))).await
+    }
+
+    /// Says how much a member is wanted as the primary. Returns once the change is chosen; the lease moves a
+    /// few periods later, if it should. Harmless to repeat.
+    pub async fn prefer(&self, id: MemberId, preference: Preference) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Prefer(id, preference))).await
+    }
+
+    /// Bars a member for the time being, or ends that, and leaves its preference as it is. Otherwise it is
+    /// like [`prefer`](Self::prefer).
+    pub async fn drain(&self, id: MemberId, is_drained: bool) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Drain(id, is_drained))).await
     }
 
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].

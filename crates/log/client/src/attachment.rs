@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use synod_net::{BusyPoll, Receiver, Sender};
-use synod_types::{Epoch, Headroom, Position, TurnedAway, TxnId};
+use synod_types::{Epoch, Headroom, Position, Symptom, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
 use crate::{Client, Error, Lease, Report};
@@ -250,6 +250,13 @@ impl Reporter {
     /// Tells the log node how far this database has got. One that falls silent is not elected.
     pub fn report(&self, report: Report) {
         self.tell_if_heard(FromStore::Report(report));
+    }
+
+    /// Says that this database has waited so long for its [CPU](Symptom::Cpu) or its
+    /// [disk](Symptom::StoreDisk), whether or not the wait is over. A primary that does so most of the time is
+    /// asked to hand over, if its peers do not. So report only waits that a replica would have too.
+    pub fn waited(&self, symptom: Symptom, time: Duration) {
+        self.tell_if_heard(FromStore::Waited(symptom, time));
     }
 
     /// Offers this database as the next primary, or withdraws the offer. A grant uses the offer up, so

@@ -7,7 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::{
-    Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Serial, Survivor, Tip, TurnedAway, TxnId,
+    Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Preference, Serial, Survivor, Symptom,
+    Tip, TurnedAway, TxnId,
 };
 
 use crate::{Report, Status, View};
@@ -72,6 +73,7 @@ pub enum FromStore {
     Renew(Epoch),
     Release(Epoch),
     Fenced { question: u64, sequenced_by: Position },
+    Waited(Symptom, Duration),
 }
 
 /// A message from a log node to its store. Most stand for the [`Event`](crate::Event) of the same name.
@@ -160,6 +162,10 @@ pub enum Order {
     Remove(MemberId),
     /// Revoke that holder's certificates that are older than this one.
     Revoke(Identity, Serial),
+    /// Say how much a member is wanted as the primary.
+    Prefer(MemberId, Preference),
+    /// Bar a member while its machine is worked on, or (`false`) end that.
+    Drain(MemberId, bool),
 }
 
 /// The answer to a [`Question`].

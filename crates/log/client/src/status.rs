@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_net::CertificateStatus;
-use synod_types::{Addresses, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position};
+use synod_types::{
+    Addresses, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position, Symptom,
+};
 
 use crate::Failover;
 
@@ -67,6 +69,8 @@ pub struct Status {
     pub followers: Vec<MemberId>,
     /// If it leads: the other members that could take over now, and how far their stores have applied.
     pub standbys: Vec<(MemberId, Position)>,
+    /// The members that are alive but much slower than a majority, as its leader last said.
+    pub sick: Vec<(MemberId, Symptom)>,
     /// The certificate that it uses, unless there is no TLS.
     pub certificate: Option<CertificateStatus>,
     /// The state of its log files and their disk.

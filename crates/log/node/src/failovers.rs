@@ -89,10 +89,12 @@ impl Failovers {
     pub fn lease_ended(&mut self, now: Time, reason: Reason) {
         let Some(term) = &mut self.term else { return };
         term.ended = Some(match reason {
+            // A sick leader may well have stalled too, and has said why already.
+            _ if term.asked == Some(Cause::Sick) => Cause::Sick,
             // A leader polls at every heartbeat. One that has not done so for this long was itself the trouble,
             // whatever it found when it woke.
             _ if now - self.observed_at > self.validity / 2 => Cause::LogNodeStalled,
-            Reason::Released => term.asked.unwrap_or(Cause::Released),
+            Reason::Released | Reason::NotHandedOver => term.asked.unwrap_or(Cause::Released),
             Reason::NotRenewed => Cause::StoreSilent,
             Reason::StoreGone => Cause::StoreGone,
             Reason::NoMajority => Cause::NoMajority,

@@ -123,6 +123,7 @@ fn entry_bytes(message: &Message) -> usize {
         Message::Accept(Accept { slice, .. }) | Message::Fetched { slice, .. } => {
             slice.entries.iter().map(Entry::bytes).sum()
         }
+        Message::Ping { padding, .. } => padding.len(),
         _ => 0,
     }
 }

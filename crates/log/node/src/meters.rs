@@ -1,7 +1,8 @@
 //! The log node's metrics, and its health, which is read off them.
 
+use synod_paxos::HandoverCause;
 use synod_telemetry::{Counter, Gauge, Health, Histogram, Metrics};
-use synod_types::TurnedAway;
+use synod_types::{MemberId, Symptom, TurnedAway};
 
 const REASONS: [&str; 5] = ["not_primary", "lease_lapsed", "out_of_order", "broken_chain", "overloaded"];
 
@@ -18,6 +19,10 @@ pub struct Meters {
     pub surveying: Gauge,
     pub has_primary: Gauge,
     refusals: [Counter; REASONS.len()],
+    /// For sickness, and for a preference.
+    handovers: [Counter; 2],
+    /// One for each number that a member can have.
+    sick: Vec<Gauge>,
 }
 
 impl Meters {
@@ -25,6 +30,14 @@ impl Meters {
         let refusals = |reason| {
             let help = "Transactions whose append was turned away, or held back by overload";
             metrics.labelled("reason", reason).counter("synod_log_refusals_total", help)
+        };
+        let handovers = |cause| {
+            let help = "Times that this node began to hand the lease over without an order to";
+            metrics.labelled("cause", cause).counter("synod_log_handovers_total", help)
+        };
+        let sick = |member: u8| {
+            let help = "1 if that member is alive but much slower than a majority, as the leader last said";
+            metrics.labelled("peer", &member.to_string()).gauge("synod_log_peer_sick", help)
         };
         Self {
             fsync: metrics.durations("synod_log_fsync_seconds", "Time to write and sync what was queued"),
@@ -40,6 +53,18 @@ impl Meters {
                 .gauge("synod_log_surveying", "1 while this node checks its disk against its peers"),
             has_primary: metrics.gauge("synod_log_has_primary", "1 if this node knows of a live lease"),
             refusals: REASONS.map(refusals),
+            handovers: ["sick", "preference"].map(handovers),
+            sick: (1..=MemberId::MAX).map(sick).collect(),
+        }
+    }
+
+    pub fn count_handover(&self, cause: HandoverCause) {
+        self.handovers[usize::from(cause == HandoverCause::Preference)].inc();
+    }
+
+    pub fn show_sick(&self, sick: &[(MemberId, Symptom)]) {
+        for (number, gauge) in (1..).zip(&self.sick) {
+            gauge.set(sick.iter().any(|(member, _)| member.get() == number).into());
         }
     }
 

@@ -93,6 +93,17 @@ impl Config {
         (self.lease / 500).min(Duration::from_millis(2))
     }
 
+    /// The shortest usual wait that can make a member sick. A short lease does not lower it further, because
+    /// a busy machine that is otherwise well can make a process wait nearly as long.
+    pub(crate) fn sick_delay(&self) -> Duration {
+        (self.lease / 25).max(Duration::from_millis(40))
+    }
+
+    /// Whether one wait is so much shorter than another that neither noise nor a primary's load explains it.
+    pub(crate) fn is_clearly_quicker(&self, wait: Duration, than: Duration) -> bool {
+        wait <= than / 4
+    }
+
     /// How long a message of this size may take on a poor link (40 MB/s).
     pub(crate) fn transfer_time(bytes: usize) -> Duration {
         Duration::from_nanos(25 * bytes as u64)

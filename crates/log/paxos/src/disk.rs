@@ -5,6 +5,7 @@
 //! completes after a newer leader replaced the entries acknowledges none of the new ones.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use synod_types::planted::{self, Bug};
 use synod_types::{Entry, Mark, Write};
@@ -20,6 +21,8 @@ struct Unsynced {
     id: WriteId,
     mark: Mark,
     bytes: usize,
+    /// When it was output, if it has been.
+    began: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -73,10 +76,15 @@ impl Disk {
         self.moved_at
     }
 
+    /// How long the oldest unsynced write has been under way.
+    pub fn waited(&self, now: Time) -> Duration {
+        self.unsynced.front().and_then(|write| write.began).map_or(Duration::ZERO, |began| now - began)
+    }
+
     pub fn write(&mut self, write: Write) -> WriteId {
         self.issued.0 += 1;
         let mark = self.unsynced.back().map_or(self.durable, |last| last.mark);
-        self.unsynced.push_back(Unsynced { id: self.issued, mark, bytes: 0 });
+        self.unsynced.push_back(Unsynced { id: self.issued, mark, bytes: 0, began: None });
         self.queued.push((self.issued, write));
         self.issued
     }
@@ -117,6 +125,7 @@ impl Disk {
         if self.unsynced.len() == self.queued.len() {
             self.moved_at = now;
         }
+        self.unsynced.iter_mut().rev().take(self.queued.len()).for_each(|write| write.began = Some(now));
         out.extend(self.queued.drain(..).map(|(id, write)| Output::Write { id, write }));
     }
 }

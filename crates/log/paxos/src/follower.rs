@@ -7,9 +7,10 @@
 use synod_types::planted::{self, Bug};
 use synod_types::{Base, Entry, Epoch, Mark, MemberId, Slot, Write};
 
+use crate::health::Rehearsal;
 use crate::log::Log;
 use crate::state::State;
-use crate::{Accept, Ack, Core, Event, Heartbeat, LogSlice, Message, Output, Reason, Time};
+use crate::{Accept, Ack, Core, Event, Heartbeat, LogSlice, Message, Output, Reason, Time, Vitals};
 
 /// How far this node has followed the leader of the promised epoch. A new promise resets it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,6 +25,7 @@ pub(crate) struct FollowerState {
     /// The accepted slot that the leader was last told of.
     acked: Slot,
     owes_ack: bool,
+    pub rehearsal: Option<Rehearsal>,
 }
 
 /// Why a slice was not taken.
@@ -68,6 +70,9 @@ impl Core {
         self.follower.owes_ack = true;
         self.local.leader_lease.observe(now, &self.local.config, leader, heartbeat.lease);
         self.local.leader_lease.successor = heartbeat.successor;
+        self.local.health.sick = heartbeat.sick;
+        self.follower.rehearsal =
+            Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
         self.learn(heartbeat.chosen);
         self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
         if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.local.leader_lease))
@@ -181,19 +186,15 @@ impl Core {
         Ok(())
     }
 
-    /// Sends the promise or the acknowledgement that has become durable, and answers a heartbeat.
+    /// Sends the acknowledgement of what has become durable, answers a heartbeat, and goes on with any rehearsal.
     pub(crate) fn poll_follower(&mut self, now: Time) {
         let durable = self.local.disk.durable();
         let promise_is_durable = durable.promised == self.local.promised;
-        if promise_is_durable && let Some((candidate, nonce)) = self.owed_promise.take() {
-            let summary = self.local.log.summary();
-            self.local.send_with_witnesses(
-                candidate,
-                Message::Promise { epoch: self.local.promised, nonce, summary },
-            );
-            self.election_timer.back_off(now, &self.local.config);
-        }
         let Some(leader) = self.follower.leader else { return };
+        self.follower.rehearsal.take_if(|rehearsal| rehearsal.is_over(now));
+        if let Some(rehearsal) = &mut self.follower.rehearsal {
+            rehearsal.poll(&mut self.local, now, leader);
+        }
         let accepted = if promise_is_durable { durable.slot } else { Slot(0) };
         if std::mem::take(&mut self.follower.owes_ack) || accepted > self.follower.acked {
             assert!(self.verified, "a disk that may be old acknowledges nothing");
@@ -202,6 +203,8 @@ impl Core {
                 "only entries that match the leader's are acknowledged"
             );
             self.follower.acked = accepted;
+            let rehearsed =
+                self.follower.rehearsal.as_ref().and_then(|it| it.result(now, &self.local.config));
             let ack = Ack {
                 epoch: self.local.promised,
                 round: self.follower.round,
@@ -210,6 +213,7 @@ impl Core {
                 kept_after: self.local.retained.kept_after(),
                 headroom: self.local.headroom,
                 store: self.local.store.progress(now),
+                vitals: Vitals { rehearsed, ..self.local.health.vitals(now, &self.local.config) },
             };
             // The witnesses go along, so that the leader discards any vote that an old disk has
             // forgotten.

@@ -84,6 +84,9 @@
 //! clock. In particular a strong read is not served on the strength of the lease: the leader first
 //! [confirms](Core::confirm) with a majority that it still leads, which Raft calls ReadIndex \[6\].
 //!
+//! A lease shows that the primary is alive, not that it is well. So members also time their disks, their
+//! scheduling and their messages, and a leader that is much slower than a majority would be hands over.
+//!
 //! # Falling behind
 //!
 //! The core never reads the disk. It keeps every unchosen entry in memory, and a window of chosen
@@ -128,6 +131,7 @@
 //! | elections | `election` |
 //! | committing | `leader::append`, `leader::replication`, `follower`, `disk`, `log` |
 //! | the lease, and strong reads | `leader::lease`, `leader_lease`, `confirm` |
+//! | sick members, and who takes over | `health`, `leader::diagnosis`, `leader::succession` |
 //! | members, copies and trimming | `leader::membership`, `leader::copies`, `retention` |
 //! | old disks | `witness`, `election::survey` |
 //! | going on without a majority, which is outside Paxos | `election::force` |
@@ -150,6 +154,7 @@ mod confirm;
 mod disk;
 mod election;
 mod follower;
+mod health;
 mod leader;
 mod leader_lease;
 mod local;
@@ -167,11 +172,12 @@ mod witness;
 pub use config::{Config, Time};
 pub use confirm::Ticket;
 pub use disk::WriteId;
+pub use health::{Delay, Vitals};
 pub use leader::{Change, ChangeRefused};
 pub use message::{
     Accept, Ack, Envelope, Fork, Heartbeat, LeaseState, LogSlice, LogSummary, MatchHint, Message,
 };
-pub use output::{Event, Halt, Output, Reason};
+pub use output::{Event, Halt, HandoverCause, Output, Reason};
 pub use retention::{Coverage, Retention};
 pub use state::Core;
 pub use status::{PeerStatus, Role, Status};

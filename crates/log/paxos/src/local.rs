@@ -6,10 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use synod_types::{Durable, Epoch, Headroom, MemberId, Slot, Witness, Write};
+use synod_types::{Durable, Epoch, Headroom, MemberId, Slot, Symptom, Witness, Write};
 
 use crate::confirm::PendingReads;
 use crate::disk::Disk;
+use crate::health::{Frequency, Health};
 use crate::leader_lease::LeaderLease;
 use crate::log::Log;
 use crate::retention::Retained;
@@ -33,6 +34,7 @@ pub(crate) struct Local {
     pub reads: PendingReads,
     pub retained: Retained,
     pub headroom: Headroom,
+    pub health: Health,
     pub out: Vec<Output>,
 }
 
@@ -97,11 +99,13 @@ impl Local {
     /// Returns the state to be saved, and notes it as saved. The caller must issue the write.
     pub fn state_to_save(&mut self, now: Time) -> Box<Durable> {
         let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
+        // A save takes two syncs. On a slow disk one in every period would keep entries waiting most of the time.
+        let sync = self.health.wait_for(Symptom::LogDisk, now, &self.config, Frequency::Occasionally);
         self.saved = Saved {
             chosen: base.slot,
             witnesses: witnesses.clone(),
             bytes_since: 0,
-            due: now + self.config.lease,
+            due: now + (10 * sync).clamp(self.config.lease, 10 * self.config.lease),
         };
         Box::new(Durable {
             node: self.me.node,

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use synod_types::{Base, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Witness};
+use synod_types::{Base, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Symptom, Witness};
 
-use crate::{Retention, StoreProgress, Ticket};
+use crate::{Retention, StoreProgress, Ticket, Vitals};
 
 /// A message and its sender.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,13 +57,19 @@ pub enum Message {
     Confirmed { nonce: u64, ticket: Ticket, position: Position },
     /// Carries only the envelope's witnesses, to show a node that its disk seems to have gone back.
     Testimony,
+    /// One follower times its way to another, with as many bytes as the leader has in flight.
+    Ping { round: u64, padding: Bytes },
+    /// Answers a `Ping`.
+    Pong { round: u64 },
+    /// The sender has promised `epoch`, but its disk is slow to save that. It is not a vote.
+    Promising { epoch: Epoch },
 }
 
 impl Message {
     /// Whether it may be large. Such messages get a connection of their own, so that heartbeats never
     /// wait behind them.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Accept(_) | Self::Fetched { .. })
+        matches!(self, Self::Accept(_) | Self::Fetched { .. } | Self::Ping { .. })
     }
 }
 
@@ -168,6 +175,10 @@ pub struct Heartbeat {
     pub successor: Option<MemberId>,
     /// How far the log may be trimmed.
     pub retention: Retention,
+    /// The members that are much slower than a majority. They stand last.
+    pub sick: Vec<(MemberId, Symptom)>,
+    /// Set while the leader is slow. It asks the followers to time rounds of this many bytes among themselves.
+    pub rehearse: Option<u32>,
 }
 
 /// A follower's progress in one epoch. Sending it also says that the follower has promised no higher
@@ -189,4 +200,6 @@ pub struct Ack {
     pub headroom: Headroom,
     /// How its store is doing.
     pub store: StoreProgress,
+    /// How healthy it is.
+    pub vitals: Vitals,
 }

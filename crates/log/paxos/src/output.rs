@@ -4,7 +4,7 @@ use std::fmt;
 
 use synod_types::{Entry, Epoch, MemberId, NodeId, Position, Slot, Tip, Write};
 
-use crate::{Envelope, Ticket, WriteId};
+use crate::{Delay, Envelope, Ticket, WriteId};
 
 /// One thing to do or to know, from [`Core::poll`](crate::Core::poll). Handle them in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -22,6 +22,8 @@ pub enum Output {
     Granted { epoch: Epoch, tip: Tip },
     /// The local store's lease is over, for good. What it sequenced may still be chosen.
     LeaseEnded { epoch: Epoch, reason: Reason },
+    /// Ask the local store to finish its commits and release the lease, which soon ends in any case.
+    HandOver { epoch: Epoch, to: MemberId, cause: HandoverCause },
     /// `position` covers every commit acknowledged before tickets up to `through` were drawn.
     Confirmed { through: Ticket, position: Position },
     /// Something worth a line in the log.
@@ -38,6 +40,8 @@ pub enum Reason {
     Released,
     #[error("the store stopped renewing")]
     NotRenewed,
+    #[error("the store did not hand over in time")]
+    NotHandedOver,
     #[error("the store went away")]
     StoreGone,
     #[error("no majority answers")]
@@ -50,6 +54,16 @@ pub enum Reason {
     OldDisk,
     #[error("this node stands for a new epoch")]
     NewElection,
+}
+
+/// Why a leader hands over without an order to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum HandoverCause {
+    #[error("this member is sick, and a majority is not: {}", .0.symptom)]
+    Sick(Delay),
+    #[error("an operator prefers that member to this one")]
+    Preference,
 }
 
 /// A change of role or membership that is worth logging. `Display` gives the line.

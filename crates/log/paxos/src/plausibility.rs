@@ -56,8 +56,12 @@ fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
     let in_hint = |hint: &MatchHint| max([hint.agreed.0, hint.end.0, count(hint.last_epoch)]);
     let in_message = match message {
         Message::Probe { .. } | Message::Survey | Message::Testimony | Message::Confirm { .. } => 0,
+        // These rounds are only echoed and compared.
+        Message::Ping { .. } | Message::Pong { .. } => 0,
         Message::ProbeGranted { summary } => in_summary(summary),
-        Message::Prepare { epoch, .. } | Message::Preempted { promised: epoch } => count(*epoch),
+        Message::Prepare { epoch, .. }
+        | Message::Promising { epoch }
+        | Message::Preempted { promised: epoch } => count(*epoch),
         Message::Promise { epoch, summary, .. } | Message::Surveyed { promised: epoch, summary, .. } => {
             count(*epoch).max(in_summary(summary))
         }

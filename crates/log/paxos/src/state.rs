@@ -9,8 +9,9 @@ use synod_types::{Epoch, Headroom, Mark, MemberId, Recovered, Slot, Witness};
 
 use crate::confirm::PendingReads;
 use crate::disk::Disk;
-use crate::election::{Candidate, ElectionTimer, Survey};
+use crate::election::{Candidate, ElectionTimer, OwedPromise, Survey};
 use crate::follower::FollowerState;
+use crate::health::Health;
 use crate::leader::Leader;
 use crate::leader_lease::LeaderLease;
 use crate::local::{Local, Saved};
@@ -45,8 +46,7 @@ pub struct Core {
     pub(crate) verified: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
-    /// The candidate, and its nonce, that gets a `Promise` once `promised` is durable.
-    pub(crate) owed_promise: Option<(MemberId, u64)>,
+    pub(crate) owed_promise: Option<OwedPromise>,
     /// The members, with their nonces, whose surveys are answered once the given write is synced.
     pub(crate) owed_surveys: Vec<((MemberId, u64), WriteId)>,
     pub(crate) state: State,
@@ -90,6 +90,7 @@ impl Core {
                 reads: PendingReads::default(),
                 retained: Retained::default(),
                 headroom: Headroom::UNLIMITED,
+                health: Health::default(),
                 out: Vec::new(),
             },
         };
@@ -144,6 +145,13 @@ impl Core {
             Message::Confirmed { nonce, ticket, position } if nonce == my_nonce => {
                 self.local.handle_confirmed(ticket, position);
             }
+            Message::Promising { epoch } => {
+                self.if_candidate(|candidate, local| candidate.handle_promising(local, now, epoch));
+            }
+            Message::Ping { round, .. } => self.local.send(peer, Message::Pong { round }),
+            Message::Pong { round } => {
+                self.follower.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.handle_pong(peer, round));
+            }
             // These answer an earlier boot, or carry only witnesses, which were recorded above.
             Message::Surveyed { .. }
             | Message::Fetched { .. }
@@ -155,6 +163,7 @@ impl Core {
 
     /// Reports that the write `id` and all before it are durable.
     pub fn handle_synced(&mut self, now: Time, id: WriteId) {
+        self.local.measure_disk(now);
         self.local.disk.handle_synced(now, id);
     }
 
@@ -169,6 +178,7 @@ impl Core {
     /// Acts on the calls since the last poll and on the passing of time, and adds the results to `out`.
     pub fn poll(&mut self, now: Time, out: &mut Vec<Output>) {
         if self.local.disk.has_synced(self.identity_saved) {
+            self.local.measure_disk(now);
             self.poll_survey(now);
             self.poll_election(now);
             self.poll_reads(now);
@@ -176,6 +186,7 @@ impl Core {
             // A leader that has just resigned, or a candidate that deferred to others, may be due to
             // stand.
             self.poll_election_timer(now);
+            self.poll_owed_promise(now);
             self.poll_follower(now);
             self.local.poll_saved(now);
         }
@@ -195,7 +206,12 @@ impl Core {
             State::Candidate(candidate) => Some(candidate.deadline()),
             State::Leader(leader) => Some(leader.deadline()),
         };
-        [state, self.local.reads.deadline()].into_iter().flatten().fold(self.local.saved.due, Time::min)
+        let promise = self.owed_promise.map(|owed| owed.notice_at);
+        let rehearsal = self.follower.rehearsal.as_ref().map(|rehearsal| rehearsal.deadline());
+        [state, promise, rehearsal, self.local.reads.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.local.saved.due, Time::min)
     }
 
     /// The leader's state, if this node leads.

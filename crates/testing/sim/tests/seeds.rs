@@ -1,7 +1,7 @@
 //! The simulator and the model checker, at a size that every change can afford.
 
 use synod_sim::model::{self, Bounds};
-use synod_sim::simulation::{self, Counts, INHERITING_SEEDS};
+use synod_sim::simulation::{self, Counts, INHERITING_SEEDS, SICK_SEEDS};
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -26,6 +26,13 @@ fn a_thousand_clusters_that_are_founded_with_rows_are_safe_and_make_progress() {
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     let reached = [counts.disks_lost, counts.trims, counts.rebuilds, counts.votes_given, counts.forces];
     assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
+}
+
+#[test]
+fn a_thousand_seeds_with_sick_members_are_safe_and_make_progress() {
+    let counts = simulation::run_many(SICK_SEEDS..SICK_SEEDS + 1000, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    assert!(counts.handovers >= 100, "primaries hardly hand over any more: {counts:?}");
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod rejoin;
 mod repair;
 mod report;
 mod space;
+mod vitals;
 mod watchdog;
 
 use std::sync::Arc;
@@ -154,6 +155,7 @@ impl<E: Engine> Supervisor<E> {
         let mut attachment = self.interruptible(self.rejoin_and_attach(carryover)).await?;
         let mut reports = JoinSet::new();
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
+        reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
         if let Some(oldest) = carryover.needs_checkpoint_at.take() {
             return self.rebuild(carryover, oldest).await;
         }

@@ -82,6 +82,7 @@ impl AttachedStore {
             FromStore::Renew(epoch) if self.lease() == Some(epoch) => drop(core.renew(now, epoch)),
             FromStore::Release(epoch) if self.lease() == Some(epoch) => core.release(now, epoch),
             FromStore::Renew(_) | FromStore::Release(_) => {}
+            FromStore::Waited(symptom, time) => core.handle_store_delay(now, symptom, time),
             FromStore::Fenced { question, sequenced_by } => {
                 self.fences.remove(&question).map(|asker| asker.send(sequenced_by));
             }

@@ -88,6 +88,7 @@ impl Node {
             store: self.store.as_ref().and_then(AttachedStore::report),
             followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
             standbys: self.core.standbys(now).collect(),
+            sick: self.core.sick_members().to_vec(),
             certificate: context.credentials.status(),
             history: context.history.status(),
             holdings: Holdings {

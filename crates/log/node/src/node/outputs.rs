@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use synod_client::Cause;
-use synod_paxos::{Event, Halt, Output, Time, WriteId};
+use synod_paxos::{Event, Halt, HandoverCause, Output, Time, WriteId};
 use synod_types::{Headroom, Tip, Write};
 use tracing::{info, warn};
 
@@ -89,6 +89,15 @@ impl Node {
                     store.end_lease(epoch);
                 }
             }
+            Output::HandOver { epoch, to, cause } => {
+                warn!("handing the lease of epoch {epoch} over to member {to}, because {cause}");
+                meters.count_handover(cause);
+                self.failovers.handing_over(match cause {
+                    HandoverCause::Sick(_) => Cause::Sick,
+                    HandoverCause::Preference => Cause::Preference,
+                });
+                self.store.iter().for_each(|store| store.ask_to_hand_over());
+            }
             Output::Confirmed { through, position } => drop(self.confirmed.send_replace((through, position))),
             Output::Event(event) => {
                 info!("{event}");
@@ -135,6 +144,7 @@ impl Node {
         meters.surveying.set(is_surveying.into());
         meters.voter.set((self.is_voter() && !is_surveying).into());
         meters.has_primary.set(self.core.primary(now).is_some().into());
+        meters.show_sick(self.core.sick_members());
 
         shared.history.exchange_with(&mut self.core, peers);
         self.core.set_headroom(Headroom::of(shared.history.status().disk));

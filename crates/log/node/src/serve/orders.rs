@@ -82,6 +82,8 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
         Order::Add(id, addresses) => change(node, Change::Add(id, addresses)).await,
         Order::Revoke(holder, keep) => change(node, Change::Revoke(holder, keep)).await,
         Order::Remove(id) => change(node, Change::Remove(id)).await,
+        Order::Prefer(id, preference) => change(node, Change::Prefer(id, preference)).await,
+        Order::Drain(id, is_drained) => change(node, Change::Drain(id, is_drained)).await,
     }
 }
 
@@ -164,6 +166,9 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
             info!("the certificates of {holder} before {keep} are revoked")
         }
         Change::Remove(id) => info!("member {id} is out of the cluster"),
+        Change::Prefer(id, preference) => info!("member {id}'s preference as the primary is {preference:?}"),
+        Change::Drain(id, true) => info!("member {id} is drained"),
+        Change::Drain(id, false) => info!("member {id} is no longer drained"),
     }
     Ok(done(node))
 }

@@ -21,6 +21,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// `shown` is the serial of the administrator's own certificate.
 pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &Order) -> Result<(), String> {
     match *order {
+        Order::Prefer(..) | Order::Drain(..) => Ok(()),
         Order::Switchover(_) | Order::Remove(_) => Ok(()),
         Order::Add(_, Addresses { ref log, ref store, ref sql }) => {
             let is_address = |address: &&String| {

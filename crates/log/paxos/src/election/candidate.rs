@@ -35,8 +35,16 @@ pub(crate) struct Candidate {
 /// The steps of an election, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
-    Probing { granted: Tally, resend_at: Time },
-    Preparing { epoch: Epoch, promises: Tally },
+    Probing {
+        granted: Tally,
+        resend_at: Time,
+    },
+    Preparing {
+        epoch: Epoch,
+        promises: Tally,
+        /// Since when it has been waiting for some voter's slow disk.
+        waits_since: Option<Time>,
+    },
     Adopting(Adoption),
 }
 
@@ -71,7 +79,8 @@ impl Candidate {
     ) -> Self {
         local.emit(Event::Standing { epoch, vacant });
         local.broadcast(recipients, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
-        Self { vacant, forced, gives_up_at, phase: Phase::Preparing { epoch, promises: Tally::default() } }
+        let phase = Phase::Preparing { epoch, promises: Tally::default(), waits_since: None };
+        Self { vacant, forced, gives_up_at, phase }
     }
 
     pub fn handle_probe_granted(&mut self, from: Witness, summary: LogSummary) {
@@ -102,16 +111,30 @@ impl Candidate {
     }
 
     pub fn handle_promise(&mut self, from: Witness, promised: Epoch, summary: LogSummary) {
-        if let Phase::Preparing { epoch, promises } = &mut self.phase
+        if let Phase::Preparing { epoch, promises, .. } = &mut self.phase
             && *epoch == promised
         {
             promises.add(from, summary);
         }
     }
 
+    /// Waits for a voter whose disk is slow, for as long as the longest election. Standing again would only give
+    /// that disk one more promise to save.
+    pub fn handle_promising(&mut self, local: &mut Local, now: Time, promised: Epoch) {
+        let Phase::Preparing { epoch, promises, waits_since } = &mut self.phase else { return };
+        if *epoch != promised || self.forced.is_some() {
+            return;
+        }
+        let limit = *waits_since.get_or_insert(now) + local.config.election_timeout(u32::MAX);
+        self.gives_up_at = self.gives_up_at.max(limit.min(now + local.config.election_timeout(0)));
+        // A voter with a quicker disk may have missed the first request.
+        let silent = promises.count(local).silent_voters().into_iter().collect();
+        local.broadcast(silent, &Message::Prepare { epoch: promised, vacant: self.vacant, forced: false });
+    }
+
     /// Ends the preparing once a majority has promised, or every voter that a forced recovery names.
     pub(super) fn poll_preparing(&mut self, local: &mut Local, _: Time) -> Option<Transition> {
-        let Phase::Preparing { epoch, promises } = &self.phase else { return None };
+        let Phase::Preparing { epoch, promises, .. } = &self.phase else { return None };
         // This node's own promise is counted here, and the transition makes it with no step between.
         let count = promises.count(local);
         let has_won = match &self.forced {
@@ -151,9 +174,9 @@ impl Candidate {
         if let Phase::Preparing { epoch, .. } = self.phase { Some(epoch) } else { None }
     }
 
-    /// Whether it has won, and lacks only the highest log.
-    pub(super) fn is_adopting(&self) -> bool {
-        matches!(self.phase, Phase::Adopting(_))
+    /// Whether it lacks only the highest log, or is waiting for a slow disk that a rival would wait for too.
+    pub(super) fn is_about_to_lead(&self) -> bool {
+        matches!(self.phase, Phase::Adopting(_) | Phase::Preparing { waits_since: Some(_), .. })
     }
 
     /// Its adoption and the deadline for that, while it is adopting.

@@ -23,6 +23,7 @@ use self::candidate::{Forced, Transition};
 pub(crate) use self::survey::Survey;
 use self::tally::Tally;
 pub(crate) use self::timer::ElectionTimer;
+pub(crate) use self::voter::OwedPromise;
 use crate::local::Local;
 use crate::state::State;
 use crate::{Core, Reason, Time};

@@ -1,8 +1,12 @@
 //! The election timer. Where Raft draws random timeouts, candidates here wait in order of rank, so that
 //! two rarely compete and the one with the best store goes first.
 
-use synod_types::{Epoch, MemberId, Position};
+use std::cmp::Reverse;
+use std::time::Duration;
 
+use synod_types::{Epoch, MemberId, Position, Preference};
+
+use crate::local::Local;
 use crate::state::State;
 use crate::{Config, Core, Time};
 
@@ -57,23 +61,27 @@ impl Core {
         );
         let expires_at = self.local.leader_lease.expires_at(vacant);
         let earliest = if vacant { expires_at + self.local.config.vacancy_delay() } else { expires_at };
-        Some((
-            earliest.max(self.election_timer.not_before) + self.local.config.stagger() * self.rank(),
-            vacant,
-        ))
+        Some((earliest.max(self.election_timer.not_before) + self.turn(), vacant))
     }
 
-    /// The successor goes first, then the others by number, and whoever just lost the lease last.
-    fn rank(&self) -> u32 {
+    /// How long this node lets others go first. The successor does not wait. The healthy members follow, by the
+    /// operator's preference and then by number, with whoever just lost the lease last among its equals.
+    fn turn(&self) -> Duration {
+        let Local { config, health, leader_lease, log, .. } = &self.local;
         let order = |id: MemberId| {
-            (Some(id) != self.local.leader_lease.successor, Some(id) == self.local.leader_lease.leader, id)
+            let (is_passed_over, wish) = (Some(id) != leader_lease.successor, log.membership().candidacy(id));
+            (
+                is_passed_over,
+                health.is_sick(id),
+                Reverse(wish.in_effect()),
+                Some(id) == leader_lease.leader,
+                id,
+            )
         };
-        let ahead = self
-            .local
-            .log
-            .membership()
-            .voters()
-            .filter(|voter| order(voter.member) < order(self.local.member()));
-        ahead.count() as u32
+        let own @ (is_passed_over, is_sick, Reverse(wish), ..) = order(self.local.member());
+        let ahead = log.membership().voters().filter(|voter| order(voter.member) < own).count() as u32;
+        // A last resort waits for one failed election too, so that it does not win by a mere race.
+        let is_last_resort = is_passed_over && (is_sick || wish == Preference::Barred);
+        config.stagger() * ahead + if is_last_resort { config.election_timeout(0) } else { Duration::ZERO }
     }
 }

@@ -12,6 +12,7 @@
 use synod_types::{Headroom, MemberId};
 
 use super::Leader;
+use super::succession::can_write;
 use crate::local::Local;
 use crate::{Core, Time, quorum};
 
@@ -35,10 +36,8 @@ impl Core {
         if !is_full || leader.majority_headroom(local, now)?.is_used_up() {
             return None;
         }
-        let roomy = leader
-            .ready_peers(local, now)
-            .filter(|peer| !peer.headroom.is_used_up() && !peer.store.report.is_full);
-        roomy.max_by_key(|peer| peer.store.report.applied).map(|peer| peer.member)
+        let roomy = leader.ready_peers(local, now).filter(|peer| can_write(peer));
+        leader.best_of(roomy, local, now).map(|peer| peer.member)
     }
 }
 

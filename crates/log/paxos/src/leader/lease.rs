@@ -1,4 +1,4 @@
-//! The lease as its leader keeps it, and who should have it next.
+//! The lease as its leader keeps it.
 //!
 //! The epoch record says who the primary is; the lease says whether it still is. It is renewed by
 //! the store, not by the log node, so a frozen store loses it though its log node lives. It is
@@ -7,12 +7,9 @@
 //! A leader whose lease has ended goes on leading. It still replicates what was appended, and its
 //! heartbeats say that the lease is over, until a higher epoch preempts it or it stands again itself.
 
-use std::cmp::Reverse;
-
-use synod_types::{Epoch, MemberId, Position, TurnedAway};
+use synod_types::{Epoch, TurnedAway};
 
 use super::Leader;
-use super::progress::Progress;
 use crate::local::Local;
 use crate::state::State;
 use crate::{Config, Core, LeaseState, Output, Reason, Time};
@@ -43,13 +40,14 @@ impl Lease {
 }
 
 impl Core {
-    /// Extends the lease of the primary of `epoch`, unless it has already ended.
+    /// Extends the lease of the primary of `epoch`, unless it has already ended. It is not extended beyond
+    /// the time allowed for a handover.
     pub fn renew(&mut self, now: Time, epoch: Epoch) -> Result<(), TurnedAway> {
         let (leader, local) = self.check_lease(now, epoch)?;
-        let until = now + local.config.lease_validity();
+        let until = (now + local.config.lease_validity()).min(leader.handover_by.unwrap_or(Time::MAX));
         // After a stall the lease is close to expiring at the followers, so tell them at once.
         if local.leader_lease.primary_until + 3 * local.config.heartbeat() < until {
-            leader.heartbeat_at = now;
+            leader.heartbeat_at = leader.heartbeat_at.min(now);
         }
         leader.lease = Lease::Held { until };
         local.leader_lease.primary_until = until;
@@ -61,37 +59,6 @@ impl Core {
         if epoch == self.local.promised {
             self.if_leading(|leader, local| leader.end_lease(local, now, Reason::Released));
         }
-    }
-
-    /// Makes `member` the successor for the rest of this epoch. False unless its store is ready.
-    pub fn prefer(&mut self, now: Time, member: MemberId) -> bool {
-        let is_ready = self.ready_peers(now).any(|peer| peer.member == member);
-        if is_ready {
-            self.if_leading(|leader, _| leader.preferred = Some(member));
-        }
-        is_ready
-    }
-
-    /// Who would stand first if the lease ended now. Only a leader knows.
-    pub fn successor(&self, now: Time) -> Option<MemberId> {
-        self.leading()?.successor(&self.local, now)
-    }
-
-    /// The furthest that any ready store has applied. A primary slows down rather than leave it far
-    /// behind. `None` if every other store is silent or far behind already.
-    pub fn successor_applied(&self, now: Time) -> Option<Position> {
-        self.ready_peers(now).map(|peer| peer.store.report.applied).max()
-    }
-
-    /// The other voters that lack nothing and could take over now, and how far their stores have applied.
-    pub fn standbys(&self, now: Time) -> impl Iterator<Item = (MemberId, Position)> {
-        let lacks_nothing =
-            |peer: &&Progress| peer.kept_after.is_some_and(|kept_after| peer.store.applied() >= kept_after);
-        self.ready_peers(now).filter(lacks_nothing).map(|peer| (peer.member, peer.store.report.applied))
-    }
-
-    fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
-        self.leading().into_iter().flat_map(move |leader| leader.ready_peers(&self.local, now))
     }
 
     /// Gives access to the leader's state only if the primary of `epoch` holds a live lease here.
@@ -112,23 +79,6 @@ impl Core {
 }
 
 impl Leader {
-    pub(super) fn successor(&self, local: &Local, now: Time) -> Option<MemberId> {
-        let merit = |peer: &&Progress| {
-            (Some(peer.member) == self.preferred, peer.store.report.applied, Reverse(peer.member))
-        };
-        self.ready_peers(local, now).max_by_key(merit).map(|peer| peer.member)
-    }
-
-    /// The live voters whose stores could take over without a long wait.
-    pub(super) fn ready_peers(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
-        self.peers.iter().filter(move |peer| {
-            peer.is_live(now)
-                && !peer.is_paused
-                && peer.store.is_ready(local.log.base().tip.position, local.config.ready_lag)
-                && peer.node().is_some_and(|node| local.log.membership().is_voter(node))
-        })
-    }
-
     /// Grants the lease once the epoch record is chosen, and ends it if it has not been renewed.
     pub(super) fn poll_lease(&mut self, local: &mut Local, now: Time) {
         match self.lease {
@@ -141,7 +91,11 @@ impl Leader {
                 self.lease = Lease::Held { until: now + local.config.lease_validity() };
                 local.out.push(Output::Granted { epoch: local.promised, tip: local.log.tip() });
             }
-            Lease::Held { until } if now >= until => self.end_lease(local, now, Reason::NotRenewed),
+            Lease::Held { until } if now >= until => {
+                let reason =
+                    if self.handover_by.is_some() { Reason::NotHandedOver } else { Reason::NotRenewed };
+                self.end_lease(local, now, reason);
+            }
             _ => {}
         }
     }

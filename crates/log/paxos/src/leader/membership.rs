@@ -9,7 +9,9 @@
 //! also waits until the new voters hold enough copies of the data (`copies`).
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, Identity, Member, MemberId, Membership, NodeId, Record, Serial};
+use synod_types::{
+    Addresses, Candidacy, Identity, Member, MemberId, Membership, NodeId, Preference, Record, Serial,
+};
 
 use super::Leader;
 use super::copies::{Copies, Holdback};
@@ -27,6 +29,10 @@ pub enum Change {
     Remove(MemberId),
     /// Revokes that holder's certificates that are older than this one.
     Revoke(Identity, Serial),
+    /// Says how much a member is wanted as the primary.
+    Prefer(MemberId, Preference),
+    /// Bars a member while its machine is worked on, or (`false`) ends that.
+    Drain(MemberId, bool),
 }
 
 impl Change {
@@ -42,6 +48,12 @@ impl Change {
             }
             Self::Remove(id) => current.removing(id),
             Self::Revoke(holder, before) => current.revoking_before(holder, before),
+            Self::Prefer(id, preference) => {
+                current.with_candidacy(id, Candidacy { preference, ..current.candidacy(id) })
+            }
+            Self::Drain(id, is_drained) => {
+                current.with_candidacy(id, Candidacy { is_drained, ..current.candidacy(id) })
+            }
         }
     }
 }
@@ -76,6 +88,8 @@ pub enum ChangeRefused {
     Busy,
     #[error("that member is the leader; switch over to another first")]
     IsLeader,
+    #[error("there is no such member")]
+    NoSuchMember,
     #[error(
         "too few of the remaining members are up to form a majority; repair or remove the dead ones first"
     )]
@@ -114,6 +128,11 @@ impl Leader {
         }
         if change == Change::Remove(local.member()) {
             return Err(ChangeRefused::IsLeader);
+        }
+        if let Change::Prefer(id, _) | Change::Drain(id, _) = change
+            && local.log.membership().get(id).is_none()
+        {
+            return Err(ChangeRefused::NoSuchMember);
         }
         let (current, next) = (local.log.membership(), change.applied_to(local.log.membership()));
         if next == *current {

@@ -6,15 +6,18 @@
 
 mod append;
 mod copies;
+mod diagnosis;
 mod headroom;
 mod lease;
 mod membership;
 mod progress;
 mod replication;
+mod succession;
 
 use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot};
 
 use self::copies::Holdback;
+use self::diagnosis::Rehearsals;
 use self::lease::Lease;
 pub use self::membership::{Change, ChangeRefused};
 use self::progress::Progress;
@@ -34,8 +37,11 @@ pub(crate) struct Leader {
     /// The strong reads that wait for a round of heartbeats.
     pub read_requests: Vec<ReadRequest>,
     lease: Lease,
-    /// The successor that an operator asked for.
-    preferred: Option<MemberId>,
+    /// The successor of a planned switchover.
+    nominee: Option<MemberId>,
+    /// When the lease ends at the latest, if this leader has decided to hand over.
+    handover_by: Option<Time>,
+    rehearsals: Rehearsals,
     heartbeat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
@@ -64,7 +70,9 @@ impl Core {
             round: 0,
             read_requests: Vec::new(),
             lease: if has_primary { Lease::Proposed } else { Lease::Vacant },
-            preferred: None,
+            nominee: None,
+            handover_by: None,
+            rehearsals: Rehearsals::Off,
             heartbeat_at: now,
             notice_at: None,
             recently_chosen: [self.local.log.end().next(); _],
@@ -164,6 +172,8 @@ impl Leader {
 
     /// Sends the periodic heartbeat, and does the checks that run at the same pace.
     fn tick(&mut self, local: &mut Local, now: Time) {
+        self.diagnose(local, now, now - self.heartbeat_at);
+        self.consider_handover(local, now);
         // Heartbeats are nearly all that an idle cluster costs, so it sends half as many. Under load
         // the full rate leaves the lease more slack for stalls.
         let [.., last] = self.recently_chosen;
@@ -186,7 +196,8 @@ impl Leader {
         let backed = self
             .quorum_until(local)
             .saturating_add(local.config.lease_validity() - local.config.liveness_timeout());
-        let (lease, successor) = (self.lease.state(now, backed, &local.config), self.successor(local, now));
+        let lease = self.lease.state(now, backed, &local.config);
+        let successor = self.successor(local, now).map(|peer| peer.member);
         self.round += 1;
         let heartbeat = Heartbeat {
             epoch: local.promised,
@@ -195,6 +206,8 @@ impl Leader {
             lease,
             successor,
             retention: local.retained.retention(),
+            sick: local.health.sick.clone(),
+            rehearse: self.rehearsal_bytes(now),
         };
         let followers: Vec<_> = self.peers.iter().map(|peer| peer.member).collect();
         local.leader_lease.observe(now, &local.config, local.me.node.member, heartbeat.lease);

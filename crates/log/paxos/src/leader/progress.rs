@@ -6,9 +6,13 @@
 
 use std::collections::VecDeque;
 
-use synod_types::{Headroom, MemberId, NodeId, Position, Slot, Witness};
+use synod_types::{Headroom, MemberId, NodeId, Position, Slot, Symptom, Witness};
 
-use crate::{Ack, Config, PeerStatus, StoreProgress, Time};
+use crate::health::DelayMeter;
+use crate::{Ack, Config, Delay, PeerStatus, StoreProgress, Time, Vitals};
+
+/// For how many lease periods a link counts as congested after entries have arrived late on it.
+const CONGESTED_PERIODS: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Progress {
@@ -34,9 +38,19 @@ pub(crate) struct Progress {
     pub headroom: Headroom,
     /// It is sent no entries, because its disk is full.
     pub is_paused: bool,
-    /// The last slot and the size of each slice that is sent and not yet accepted.
-    in_flight: VecDeque<(Slot, usize)>,
+    pub vitals: Vitals,
+    /// How long the leader has had to wait for it.
+    pub waits: DelayMeter,
+    /// What it was found to be sick of, and until when that counts.
+    pub sick: Option<(Symptom, Time)>,
+    /// Since when it could have taken over at any moment.
+    pub fit_since: Option<Time>,
+    /// A heartbeat that it has not answered, and when that was sent. One is timed at a time.
+    timed_round: Option<(u64, Time)>,
+    /// The last slot, the size and the time of each slice that is sent and not yet accepted.
+    in_flight: VecDeque<(Slot, usize, Time)>,
     in_flight_bytes: usize,
+    congested_until: Time,
     live_until: Time,
 }
 
@@ -58,8 +72,14 @@ impl Progress {
             store: StoreProgress::default(),
             headroom: Headroom::UNLIMITED,
             is_paused: false,
+            vitals: Vitals::default(),
+            waits: DelayMeter::default(),
+            sick: None,
+            fit_since: None,
+            timed_round: None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            congested_until: Time::ZERO,
             live_until,
         }
     }
@@ -75,8 +95,39 @@ impl Progress {
 
     /// When it stops counting as live, unless it answers. A large slice in flight earns it more time.
     pub fn live_until(&self) -> Time {
-        let awaited = self.in_flight.iter().find(|(end, _)| *end > self.matched);
-        self.live_until + Config::transfer_time(awaited.map_or(0, |&(_, bytes)| bytes))
+        let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
+        self.live_until + Config::transfer_time(awaited.map_or(0, |&(_, bytes, _)| bytes))
+    }
+
+    pub fn in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
+    }
+
+    /// Records how long an answer or an acceptance is overdue, just before heartbeat `round` is sent. A
+    /// follower that is not live is down, and its waits are not held against it when it returns.
+    pub fn measure(&mut self, now: Time, config: &Config, round: u64) {
+        if !self.is_live(now) {
+            (self.waits, self.vitals.usual, self.timed_round) = Default::default();
+            return;
+        }
+        self.timed_round.take_if(|(timed, _)| *timed <= self.round);
+        let (_, asked_at) = *self.timed_round.get_or_insert((round, now));
+        let sent_at = self.in_flight.front().map_or(now, |&(.., at)| at);
+        let unexplained = (now - sent_at).saturating_sub(Config::transfer_time(self.in_flight_bytes));
+        self.waits.record(now, config, unexplained.max(now - asked_at));
+    }
+
+    /// What it is sick of, by its own account or by the leader's.
+    pub fn symptom(&self, now: Time) -> Option<Symptom> {
+        let found = self.sick.filter(|&(_, until)| now < until).map(|(symptom, _)| symptom);
+        self.vitals.probation.or(found).filter(|_| self.is_live(now))
+    }
+
+    /// Whether it has shown that as the leader it would wait clearly less than `delay`.
+    pub fn would_do_better(&self, delay: Delay, now: Time, config: &Config) -> bool {
+        let Vitals { occasional, rehearsed, probation, .. } = self.vitals;
+        let is_quicker = |round| config.is_clearly_quicker(occasional.max(round), delay.length);
+        self.is_live(now) && probation.is_none() && rehearsed.is_some_and(is_quicker)
     }
 
     pub fn status(&self, now: Time) -> PeerStatus {
@@ -104,22 +155,37 @@ impl Progress {
         self.in_flight_bytes < config.in_flight_bytes && !self.is_paused
     }
 
-    pub fn record_sent(&mut self, end: Slot, bytes: usize) {
+    pub fn record_sent(&mut self, now: Time, end: Slot, bytes: usize) {
         assert!(end > self.sent, "each slice takes the follower further");
         self.sent = end;
-        self.in_flight.push_back((end, bytes));
+        self.in_flight.push_back((end, bytes, now));
         self.in_flight_bytes += bytes;
     }
 
-    pub fn record_ack(&mut self, now: Time, ack: &Ack, live_until: Time) {
+    pub fn keep_live(&mut self, now: Time, config: &Config) {
+        self.live_until = now + config.liveness_timeout();
+    }
+
+    /// Whether entries have lately reached it late. Its link is then known to be slow, and not dead.
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
+    }
+
+    pub fn record_ack(&mut self, now: Time, ack: &Ack, config: &Config) {
+        let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
+        if awaited
+            .is_some_and(|&(end, _, sent_at)| end <= ack.matched && now > sent_at + 2 * config.heartbeat())
+        {
+            self.congested_until = now + config.lease * CONGESTED_PERIODS;
+        }
         // Answering heartbeats is not enough, for entries travel on another connection. But a slow
         // disk does not count against it: no other leader would find that disk any faster.
         if ack.matched > self.matched || ack.matched >= self.sent {
-            self.live_until = live_until;
+            self.keep_live(now, config);
         }
         // An acknowledgement that was overtaken may be from before a skip, and know nothing of the hole.
         if (ack.matched, ack.round) >= (self.matched, self.round) {
-            (self.kept_after, self.store) = (ack.kept_after, ack.store);
+            (self.kept_after, self.store, self.vitals) = (ack.kept_after, ack.store, ack.vitals);
         }
         self.matched = self.matched.max(ack.matched);
         if ack.accepted > self.accepted {
@@ -128,7 +194,7 @@ impl Progress {
         self.sent = self.sent.max(self.matched);
         self.round = self.round.max(ack.round);
         self.headroom = ack.headroom;
-        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(end, _)| *end <= self.accepted) {
+        while let Some((_, bytes, _)) = self.in_flight.pop_front_if(|(end, ..)| *end <= self.accepted) {
             self.in_flight_bytes -= bytes;
         }
     }
@@ -138,7 +204,7 @@ impl Progress {
         self.sent = common.max(self.matched);
         self.attempt = self.attempt.wrapping_add(1);
         self.live_until = live_until;
-        while let Some((_, bytes)) = self.in_flight.pop_back_if(|(end, _)| *end > self.sent) {
+        while let Some((_, bytes, _)) = self.in_flight.pop_back_if(|(end, ..)| *end > self.sent) {
             self.in_flight_bytes -= bytes;
         }
     }

@@ -18,12 +18,29 @@ use crate::{Accept, Ack, Envelope, LogSlice, MatchHint, Message, Output, Time, q
 impl Leader {
     /// Only notes how far the follower has got. [`Self::advance_chosen`] counts, at the next poll.
     pub(crate) fn handle_ack(&mut self, local: &Local, now: Time, from: Witness, ack: Ack) {
-        let live_until = now + local.config.liveness_timeout();
         if ack.matched.max(ack.accepted) <= local.log.end()
             && ack.round <= self.round
             && let Some(peer) = self.peer_answering(local, &from, ack.epoch)
         {
-            peer.record_ack(now, &ack, live_until);
+            peer.record_ack(now, &ack, &local.config);
+            if peer.is_congested(now) {
+                self.bear_with_congestion(local, now, from);
+            }
+        }
+    }
+
+    /// While every majority needs a congested link, any answer over one keeps its follower live. Resigning on a
+    /// network that is congested for everybody would only add elections to its load. Whether another leader
+    /// would do better is for a rehearsal to show.
+    fn bear_with_congestion(&mut self, local: &Local, now: Time, from: Witness) {
+        let is_clear = |voter| {
+            voter == local.me.node
+                || self.progress_of(voter).is_some_and(|peer| peer.is_live(now) && !peer.is_congested(now))
+        };
+        if !quorum::holds(local.log.membership(), is_clear)
+            && let Some(peer) = self.peer_answering(local, &from, local.promised)
+        {
+            peer.keep_live(now, &local.config);
         }
     }
 
@@ -85,7 +102,7 @@ impl Leader {
         for peer in &mut self.peers {
             while peer.sent < local.log.end() && peer.has_room(&local.config) {
                 let slice = local.log.slice(peer.sent, local.config.slice_bytes);
-                peer.record_sent(slice.end(), slice.entries.iter().map(Entry::bytes).sum());
+                peer.record_sent(now, slice.end(), slice.entries.iter().map(Entry::bytes).sum());
                 local.out.push(accept(from, epoch, chosen, peer, slice));
             }
             if notice_is_due && peer.told < chosen.min(peer.sent) {

@@ -228,6 +228,7 @@ impl World {
         for &member in members {
             let machine = self.machine(member);
             (machine.down_until, machine.disk_slow_until, machine.database_stopped_until) = (now, now, now);
+            machine.condition = Default::default();
             machine.clock.set_rate(now, 1.0);
             machine.disk.fail_after(u64::MAX / 2);
             self.schedule(now, Step::Start(member));
@@ -371,7 +372,7 @@ impl World {
         unwell < (members.len() - 1) / 2
     }
 
-    fn draw_member(&mut self) -> MemberId {
+    pub(super) fn draw_member(&mut self) -> MemberId {
         MemberId::new(self.random.random_range(1..=self.machines.len() as u8))
     }
 

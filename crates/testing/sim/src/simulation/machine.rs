@@ -14,6 +14,7 @@ use super::Plan;
 use super::copies::DiskContents;
 use super::database::Database;
 use super::history::Upkeep;
+use super::sickness::Condition;
 use super::store::Store;
 
 /// A monotonic clock that may run at the wrong rate, jump ahead and stand still.
@@ -76,6 +77,7 @@ pub(super) struct Machine {
     pub is_verified: bool,
     pub process: Option<Process>,
     pub store: Store,
+    pub condition: Condition,
     pub contents: DiskContents,
     /// Counts starts, so that events meant for a dead process are dropped.
     pub generation: u64,
@@ -102,6 +104,7 @@ impl Machine {
             is_verified: true,
             process: None,
             store: Store::default(),
+            condition: Condition::default(),
             contents: DiskContents::default(),
             generation: 0,
             down_until: Duration::ZERO,

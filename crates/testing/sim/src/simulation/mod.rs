@@ -24,6 +24,7 @@ mod network;
 mod outcomes;
 mod plan;
 mod rollback;
+mod sickness;
 mod store;
 mod world;
 
@@ -38,12 +39,16 @@ use synod_types::MemberId;
 
 pub use self::faults::{DiskFault, Fault};
 pub use self::plan::{INHERITING_SEEDS, LEASE, Plan};
+pub use self::sickness::Sickness;
 pub use self::world::{Counts, World};
 use crate::Verdict;
 
 /// How many lease periods a healed cluster gets to make progress. Under slow disks, elections back off to
 /// four periods each.
 const RECOVERY_PERIODS: u32 = 30;
+
+/// Seeds from this one on also make members sick, and prefer and bar them.
+pub const SICK_SEEDS: u64 = 2_000_000_000_000;
 
 /// Runs one seed, and says what happened in it or what broke.
 pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {

@@ -171,6 +171,11 @@ impl Plan {
             flush_every: millis(pick(random, &[50, 400, 2000])),
             rebuild: millis(pick(random, &[50, 1000, 3000])),
         };
+        // A sick primary has to last for a period or two before it is found out.
+        if seed >= super::SICK_SEEDS {
+            (plan.gap, plan.targeting) = (10 * plan.gap, plan.targeting / 4.0);
+            (plan.loss, plan.latency) = (plan.loss / 4.0, plan.latency.min(millis(5)));
+        }
         // No run has enough elections to fill an epoch table of the real size.
         if random.random_bool(0.25) {
             plan.config.epochs_kept = 3;

@@ -8,12 +8,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use synod_paxos::{Core, Envelope, Event, Message, Output, WriteId};
 use synod_storage::Storage;
-use synod_types::{Base, Batch, MemberId, Membership};
+use synod_types::{Base, Batch, Epoch, MemberId, Membership};
 
 use super::host::Call;
 use super::machine::{Machine, Process};
 use super::network::{Network, delays};
 use super::plan::{LEASE, Plan, around};
+use super::sickness::Sickness;
 use crate::oracle::ensure;
 use crate::{Oracle, Verdict};
 
@@ -42,6 +43,8 @@ pub struct Counts {
     pub logs_set_aside: u64,
     pub surveys: u64,
     pub rollbacks: u64,
+    pub candidacies: u64,
+    pub handovers: u64,
 }
 
 impl Counts {
@@ -67,6 +70,8 @@ impl Counts {
         self.logs_set_aside += other.logs_set_aside;
         self.surveys += other.surveys;
         self.rollbacks += other.rollbacks;
+        self.candidacies += other.candidacies;
+        self.handovers += other.handovers;
     }
 }
 
@@ -80,6 +85,8 @@ pub(super) enum Input {
     Report,
     Work,
     Append(Batch),
+    /// The primary has finished its commits, as it was asked to.
+    Release(Epoch),
     /// History, or the store's reader, may be able to go on.
     Upkeep,
 }
@@ -89,6 +96,8 @@ pub(super) enum Step {
     Input(MemberId, Option<u64>, Input),
     Start(MemberId),
     Strike,
+    Sicken,
+    Starve(MemberId),
     RollBack(MemberId),
     /// A loss that had to wait until the last one was repaired.
     LoseDisk(MemberId),
@@ -104,6 +113,8 @@ pub struct World {
     pub oracle: Oracle,
     /// What has happened.
     pub counts: Counts,
+    /// Whether primaries go on as if they had not been asked to hand over.
+    pub ignores_handovers: bool,
     pub(super) trace: bool,
     pub(super) plan: Plan,
     pub(super) random: SmallRng,
@@ -130,11 +141,23 @@ impl World {
             machine.store.flushed = base.tip.position;
             machine.restart_store();
         }
-        let (now, counts, trace, network, queue, scheduled) = Default::default();
-        let mut world =
-            Self { now, oracle, counts, trace, plan, random, network, machines, queue, scheduled };
+        let (now, counts, ignores_handovers, trace, network, queue, scheduled) = Default::default();
+        let mut world = Self {
+            now,
+            oracle,
+            counts,
+            ignores_handovers,
+            trace,
+            plan,
+            random,
+            network,
+            machines,
+            queue,
+            scheduled,
+        };
         world.members().into_iter().for_each(|member| world.schedule(now, Step::Start(member)));
         world.schedule(LEASE / 4, Step::Strike);
+        world.schedule(LEASE / 4, Step::Sicken);
         world
     }
 
@@ -226,6 +249,8 @@ impl World {
             Step::RollBack(member) => self.roll_back_unseen(member),
             Step::LoseDisk(member) => self.lose_disk(member),
             Step::Strike => self.strike_at_random(),
+            Step::Sicken => self.sicken_at_random(),
+            Step::Starve(member) => self.starve(member),
             Step::Start(member) => self.start(member),
             Step::Call(call) => self.carry_call(call),
             Step::Input(member, generation, input) => {
@@ -285,6 +310,8 @@ impl World {
             Input::Deliver(envelope) => core.handle_message(now, *envelope),
             Input::PeerDown(peer) => core.handle_peer_down(now, peer),
             Input::Append(batch) => drop(core.append(now, batch)),
+            Input::Release(epoch) if database_runs => core.release(now, epoch),
+            Input::Release(_) => {}
             Input::Synced(id) => {
                 if let Err(error) = storage.sync() {
                     return self.handle_disk_error(member, &error);
@@ -297,6 +324,7 @@ impl World {
             Input::Upkeep => return self.run_upkeep(member),
             Input::Report => {
                 if database_runs {
+                    self.report_store_delay(member);
                     self.run_store(member)?;
                 }
                 self.input_in(self.plan.config.heartbeat(), member, Input::Report);
@@ -373,8 +401,10 @@ impl World {
         match output {
             Output::Send { to, envelope } if self.network.carries(self.now, &envelope, to) => {
                 for delay in delays(&self.plan, &mut self.random) {
+                    let now = self.now;
+                    let delay = self.machine(member).condition.delay(now, to, &envelope, delay);
                     self.schedule(
-                        self.now + delay,
+                        now + delay,
                         Step::Input(to, None, Input::Deliver(envelope.clone().into())),
                     );
                 }
@@ -382,6 +412,14 @@ impl World {
             Output::Write { id, write } => process.queued.push((id, write)),
             Output::Granted { epoch, tip } => process.database.get_or_insert_default().grant(epoch, tip),
             Output::Chosen(entry) => process.upkeep.history.chosen(&entry),
+            Output::HandOver { epoch, .. } => {
+                self.counts.handovers += 1;
+                if !self.ignores_handovers {
+                    let drain = around(&mut self.random, LEASE / 4);
+                    self.input_in(drain, member, Input::Release(epoch));
+                }
+            }
+            Output::Event(Event::Standing { .. }) => self.counts.candidacies += 1,
             Output::Skipped { .. } => self.counts.skips += 1,
             Output::Confirmed { .. } => self.counts.reads += 1,
             Output::Event(Event::Leading { .. }) => self.counts.epochs += 1,
@@ -414,7 +452,10 @@ impl World {
         process.is_syncing = true;
         process.storage.mark_chosen(process.core.base().slot);
         let fsync = if self.now < machine.disk_slow_until { LEASE / 3 } else { self.plan.fsync };
-        let delay = around(&mut self.random, fsync);
+        let delay = match machine.condition.at(self.now) {
+            Some(Sickness::SlowLogDisk(sync)) => sync,
+            _ => around(&mut self.random, fsync),
+        };
         self.input_in(delay, member, Input::Synced(last));
         self.refresh_contents(member);
         Ok(())
@@ -428,6 +469,7 @@ fn criticality(output: &Output) -> f64 {
             Event::Leading { .. } | Event::Cut { .. } | Event::VoteGiven { .. } | Event::VoteTaken { .. },
         ) => 1.0,
         Output::Skipped { .. }
+        | Output::HandOver { .. }
         | Output::Send { envelope: Envelope { message: Message::Promise { .. }, .. }, .. } => 0.7,
         Output::Chosen(entry) if entry.batch().is_none() => 0.4,
         Output::Chosen(_) => 0.02,

@@ -79,7 +79,7 @@ fn no_number_in_any_message_stops_the_cluster() {
         }
     }
     assert_eq!(harmful, [""; 0]);
-    assert_eq!(kinds.len(), 20, "{kinds:?}");
+    assert_eq!(kinds.len(), 23, "{kinds:?}");
 }
 
 #[test]

@@ -136,10 +136,12 @@ fn appends_are_turned_away_while_too_much_waits_to_be_chosen() {
     }
 }
 
-/// Its followers are a majority without it, so it leads for as long as its memory allows.
+/// Its followers are a majority without it, and neither has a store to take over with. So it leads for as long as
+/// its memory allows.
 #[test]
 fn a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full() {
     let mut cluster = Cluster::led_by_a(3, Config { backlog_bytes: 25_000, ..Cluster::config() });
+    [B, C].into_iter().for_each(|member| cluster.machine(member).store = Some(Default::default()));
     cluster.stall_disk(A, true);
     offer_bytes(&mut cluster, 10_000).unwrap();
     cluster.run_for(2 * LEASE, &[A, B, C]);

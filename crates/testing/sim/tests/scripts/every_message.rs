@@ -2,8 +2,8 @@
 
 use serde_json::Value;
 use synod_paxos::{Change, Config, Envelope, Message, Role};
-use synod_sim::script::{A, B, C, Cluster, TICK};
-use synod_types::{Identity, MemberId, Record, Serial};
+use synod_sim::script::{A, B, C, Cluster, LEASE, TICK};
+use synod_types::{Identity, MemberId, Record, Serial, Symptom};
 
 /// The log's content, which nobody but its author can check. A member that forges it is not tolerated.
 const CONTENT: [&str; 4] = ["/body", "/vote", "/checksum", "/number"];
@@ -113,6 +113,20 @@ pub fn arrivals(config: Config) -> Vec<Arrival> {
     story.run(300, &[A, B, C]);
     story.cluster.receive(C, late);
     story.run(10, &[A, B, C]);
+
+    // The primary's store has a slow disk, so the others rehearse. Then B is slow to save its promise to A.
+    let sick = primary(&story.cluster).expect("there is a primary");
+    for _ in 0..8 {
+        story.cluster.step(sick, |core, now| core.handle_store_delay(now, Symptom::StoreDisk, LEASE / 4));
+        story.run(100, &[A, B, C]);
+    }
+    story.cluster.stall_disk(B, true);
+    story.cluster.campaign(A);
+    story.cluster.deliver(A, B);
+    story.cluster.now += LEASE / 20;
+    story.cluster.poll(B);
+    story.cluster.stall_disk(B, false);
+    story.run(10, &[A, B]);
 
     story.arrivals
 }

@@ -1,6 +1,6 @@
 //! Accepting entries, and calling them chosen.
 
-use synod_paxos::{Config, Message, Output, Role};
+use synod_paxos::{Config, Message, Output, Reason, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
 use synod_types::{MemberId, Position, Write};
 
@@ -171,4 +171,31 @@ fn an_append_cuts_nothing_and_a_heartbeat_does_not_travel_with_the_entries() {
     cluster.receive(B, sent);
     let is_cut = |output: &Output| matches!(output, Output::Write { write: Write::Cut { .. }, .. });
     assert!(!cluster.machine(B).outputs.iter().any(is_cut));
+}
+
+#[test]
+fn a_leader_bears_with_links_that_have_shown_themselves_slow_but_not_for_ever() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    // Heartbeats and their answers get through, and nothing else.
+    let hold_entries = |cluster: &mut Cluster, time| {
+        let (end, mut held) = (cluster.now + time, Vec::new());
+        while cluster.now < end {
+            cluster.now += LEASE / 20;
+            cluster.step(A, |core, now| core.renew(now, core.promised()).is_ok());
+            held.extend(cluster.in_flight.extract_if(.., |(_, sent)| sent.message.is_bulk()));
+            [B, C].into_iter().for_each(|follower| cluster.round_trip(A, follower));
+        }
+        held
+    };
+    cluster.append(A);
+    cluster.in_flight = hold_entries(&mut cluster, LEASE / 5);
+    cluster.settle(&[A, B, C]);
+
+    cluster.append(A);
+    hold_entries(&mut cluster, 3 * LEASE);
+    assert_eq!(cluster.role(A), Role::Leader);
+    hold_entries(&mut cluster, 2 * LEASE);
+    let epoch = cluster.core(A).promised();
+    let resigned = Output::LeaseEnded { epoch, reason: Reason::NoMajority };
+    assert!(cluster.machine(A).outputs.contains(&resigned));
 }

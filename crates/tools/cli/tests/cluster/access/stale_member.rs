@@ -60,6 +60,8 @@ impl Missed {
 fn heartbeat(epoch: Epoch) -> Message {
     let (chosen, retention) = Default::default();
     Message::Heartbeat(Heartbeat {
+        sick: Vec::new(),
+        rehearse: None,
         epoch,
         round: 1,
         chosen,

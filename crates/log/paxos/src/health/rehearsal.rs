@@ -1,0 +1,93 @@
+//! A follower's trial of how quickly it could reach a majority without the leader.
+//!
+//! While its leader asks for it, a follower sends rounds of pings to the other voters. They are padded to the
+//! size of what the leader has in flight, and travel on the connections that entries would take. Small pings
+//! would slip through a thin link, and make every follower look better than a leader whose link is no worse.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use synod_types::MemberId;
+
+use super::{DelayMeter, Frequency};
+use crate::local::Local;
+use crate::{Config, Message, Time, quorum};
+
+/// A round that is still open shows only that rounds take longer than the rehearsal has lasted, which may be far
+/// less than the leader waits. So there is no result until this many have been completed.
+const LEAST_ROUNDS: u64 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Rehearsal {
+    began: Time,
+    /// When it ends, unless the leader asks again.
+    until: Time,
+    padding: usize,
+    round: u64,
+    /// When the round that is open was due, or else when the next is. A late start counts as a wait, because
+    /// a node that does not get to run would be a slow leader too.
+    due: Time,
+    /// When the open round is sent again, if there is one.
+    resend_at: Option<Time>,
+    answered: BTreeSet<MemberId>,
+    /// Those who owe an answer to some round. They are sent no new one, so that pings cannot pile up.
+    busy: BTreeSet<MemberId>,
+    meter: DelayMeter,
+}
+
+impl Rehearsal {
+    /// Starts, prolongs or ends a rehearsal, as a heartbeat asks.
+    pub fn follow(current: Option<Self>, asked: Option<u32>, now: Time, config: &Config) -> Option<Self> {
+        let (padding, until) = (config.slice_bytes.min(asked? as usize), now + config.lease_validity());
+        let (round, resend_at, answered, busy, meter) = Default::default();
+        let fresh = Self { began: now, until, padding, round, due: now, resend_at, answered, busy, meter };
+        Some(Self { padding, until, ..current.unwrap_or(fresh) })
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        now >= self.until
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.resend_at.unwrap_or(self.due)
+    }
+
+    pub fn handle_pong(&mut self, from: MemberId, round: u64) {
+        self.busy.remove(&from);
+        if round == self.round {
+            self.answered.insert(from);
+        }
+    }
+
+    /// Measures the open round, closes it once a majority has answered, and sends the pings that are due.
+    pub fn poll(&mut self, local: &mut Local, now: Time, leader: MemberId) {
+        let (me, config) = (local.member(), &local.config);
+        let waited = now.saturating_sub(self.due).saturating_sub(Config::transfer_time(self.padding));
+        self.meter.record(now, config, waited);
+        let has_answered = |member| member == me || self.answered.contains(&member);
+        if self.resend_at.is_some() && quorum::holds(local.log.membership(), |it| has_answered(it.member)) {
+            (self.due, self.resend_at) = (now + config.resend_interval(), None);
+        }
+        if now < self.deadline() {
+            return;
+        }
+        if self.resend_at.replace(now + config.liveness_timeout()).is_some() {
+            self.busy.clear();
+        } else {
+            self.round += 1;
+            self.answered.clear();
+        }
+        let voters: Vec<_> = local.log.membership().voters().map(|voter| voter.member).collect();
+        let ping = Message::Ping { round: self.round, padding: Bytes::from(vec![0; self.padding]) };
+        for to in voters.into_iter().filter(|&to| to != me && to != leader && self.busy.insert(to)) {
+            local.send(to, ping.clone());
+        }
+    }
+
+    /// How long its slower rounds have taken, once there have been enough to tell.
+    pub fn result(&self, now: Time, config: &Config) -> Option<Duration> {
+        (self.round > LEAST_ROUNDS && now >= self.began + DelayMeter::least_span(config))
+            .then(|| self.meter.level_since(self.began, now, config, Frequency::Occasionally))
+    }
+}

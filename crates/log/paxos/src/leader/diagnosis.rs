@@ -1,0 +1,130 @@
+//! Deciding which members are sick, the leader included. [`crate::health`] gives the rule.
+//!
+//! The leader times how long it waits for each follower. If it waits for one of them, that follower is to
+//! blame. If it waits for a majority, either the leader is to blame or nobody is, and only a rehearsal among
+//! the followers can tell which.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use synod_types::{NodeId, Symptom};
+
+use super::Leader;
+use super::progress::Progress;
+use crate::health::{Delay, Frequency};
+use crate::local::Local;
+use crate::{Time, quorum};
+
+/// For how many lease periods a follower still counts as sick after it last looked it.
+const SICK_FOR_PERIODS: u32 = 3;
+
+/// A padded rehearsal that has found no better member within the first number of periods pauses for the second.
+/// It adds to the load on a network that may be slow for everybody.
+const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
+
+/// Whether the followers are asked to rehearse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Rehearsals {
+    Off,
+    /// The leader waits for its own machine, so the followers need only show that they reach each other.
+    Bare,
+    /// It waits for the network, so they must show that they could carry its load.
+    Padded {
+        until: Time,
+    },
+    Paused {
+        until: Time,
+    },
+}
+
+impl Leader {
+    /// Takes the measurements of one periodic heartbeat, and brings the list of sick members up to date.
+    pub(super) fn diagnose(&mut self, local: &mut Local, now: Time, lateness: Duration) {
+        local.health.record(now, &local.config, Symptom::Cpu, lateness);
+        for peer in &mut self.peers {
+            peer.measure(now, &local.config, self.round + 1);
+        }
+        self.schedule_rehearsals(local, now);
+        for index in 0..self.peers.len() {
+            if let Some(symptom) = self.symptom_of(&self.peers[index], local, now) {
+                self.peers[index].sick = Some((symptom, now + local.config.lease * SICK_FOR_PERIODS));
+            }
+        }
+        let own = local.health.vitals(now, &local.config).probation.map(|symptom| (local.member(), symptom));
+        let peers = self.peers.iter().filter_map(|peer| Some((peer.member, peer.symptom(now)?)));
+        local.health.sick = own.into_iter().chain(peers).collect();
+    }
+
+    /// How many bytes the followers should rehearse with, if they should.
+    pub(super) fn rehearsal_bytes(&self, now: Time) -> Option<u32> {
+        let in_flight = self.peers.iter().filter(|peer| peer.is_live(now)).map(Progress::in_flight_bytes);
+        match self.rehearsals {
+            Rehearsals::Off | Rehearsals::Paused { .. } => None,
+            Rehearsals::Bare => Some(0),
+            Rehearsals::Padded { .. } => Some(in_flight.max().unwrap_or(0).try_into().unwrap_or(u32::MAX)),
+        }
+    }
+
+    /// This leader's usual delay, if a majority of the voters have shown that they would clearly do better.
+    pub(super) fn own_sickness(&self, local: &Local, now: Time) -> Option<Delay> {
+        let delay = self.own_delay(local, now, Frequency::Usually)?;
+        let would_do_better = |voter| {
+            self.progress_of(voter).is_some_and(|peer| peer.would_do_better(delay, now, &local.config))
+        };
+        quorum::holds(local.log.membership(), would_do_better).then_some(delay)
+    }
+
+    /// Rehearsals begin well before the leader can be called sick, so that their result is in by then.
+    fn schedule_rehearsals(&mut self, local: &Local, now: Time) {
+        let symptom = self.own_delay(local, now, Frequency::Occasionally).map(|delay| delay.symptom);
+        let [running, paused] = REHEARSAL_PERIODS.map(|periods| now + local.config.lease * periods);
+        self.rehearsals = match (symptom, self.rehearsals) {
+            (None, _) => Rehearsals::Off,
+            (Some(Symptom::Network), Rehearsals::Padded { until }) if now >= until => {
+                Rehearsals::Paused { until: paused }
+            }
+            (
+                Some(Symptom::Network),
+                going @ (Rehearsals::Padded { until } | Rehearsals::Paused { until }),
+            ) if now < until => going,
+            (Some(Symptom::Network), _) => Rehearsals::Padded { until: running },
+            (Some(_), _) => Rehearsals::Bare,
+        };
+    }
+
+    /// What this leader waits for that often, its rounds to a majority included, if that is long enough to
+    /// matter.
+    fn own_delay(&self, local: &Local, now: Time, frequency: Frequency) -> Option<Delay> {
+        let round = quorum::reached(local.log.membership(), |voter| match voter == local.me.node {
+            true => Some(Reverse(Duration::ZERO)),
+            false => Some(Reverse(self.live_peer(voter, now)?.waits.level(now, &local.config, frequency))),
+        });
+        let round = round.map(|Reverse(length)| Delay { symptom: Symptom::Network, length });
+        let delays = local.health.delay(now, &local.config, frequency).into_iter().chain(round);
+        Delay::longest(delays).filter(|delay| delay.length >= local.config.sick_delay())
+    }
+
+    /// What makes a follower much slower than a majority just now, if anything does.
+    fn symptom_of(&self, peer: &Progress, local: &Local, now: Time) -> Option<Symptom> {
+        let config = &local.config;
+        // A member is often barred because it is far away, so its distance is not held against it.
+        let waits =
+            Delay { symptom: Symptom::Network, length: peer.waits.level(now, config, Frequency::Usually) };
+        let waits = (!local.log.membership().candidacy(peer.member).is_barred()).then_some(waits);
+        let delay = Delay::longest(peer.vitals.usual.into_iter().chain(waits))
+            .filter(|delay| delay.length >= config.sick_delay())?;
+        let occasional = |voter| match voter == local.me.node {
+            true => Some(local.health.vitals(now, config).occasional),
+            false => self.live_peer(voter, now).map(|other| {
+                other.vitals.occasional.max(other.waits.level(now, config, Frequency::Occasionally))
+            }),
+        };
+        let is_quicker =
+            |voter| occasional(voter).is_some_and(|it| config.is_clearly_quicker(it, delay.length));
+        quorum::holds(local.log.membership(), is_quicker).then_some(delay.symptom)
+    }
+
+    fn live_peer(&self, node: NodeId, now: Time) -> Option<&Progress> {
+        self.progress_of(node).filter(|peer| peer.is_live(now))
+    }
+}

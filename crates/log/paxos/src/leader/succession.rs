@@ -1,0 +1,129 @@
+//! Who should be the primary next, and when the leader hands over of its own accord.
+//!
+//! It does so if it is sick, or if an operator would rather have another member. Either way it is a planned
+//! switchover: the store finishes its commits and releases the lease. A store that is too sick for that finds
+//! that its renewals have stopped counting, and an ordinary election follows.
+
+use std::cmp::Reverse;
+
+use synod_types::{MemberId, Position, Preference};
+
+use super::Leader;
+use super::lease::Lease;
+use super::progress::Progress;
+use crate::local::Local;
+use crate::{Core, HandoverCause, Output, Time};
+
+/// For how many lease periods a member must have been fit to take over before it is handed the lease for the
+/// sake of a preference. One that keeps restarting must not be given it each time.
+const FIT_FOR_PERIODS: u32 = 5;
+
+/// A preference counts only while that member's store is within this share of the lag that is still ready.
+/// Otherwise it would lengthen a failover.
+const CLOSE_SHARE: u64 = 10;
+
+impl Core {
+    /// Makes `member` the successor for the rest of this epoch. False unless its store is ready.
+    pub fn prefer(&mut self, now: Time, member: MemberId) -> bool {
+        let is_ready = self.ready_peers(now).any(|peer| peer.member == member);
+        if is_ready {
+            self.if_leading(|leader, _| leader.nominee = Some(member));
+        }
+        is_ready
+    }
+
+    /// Who would stand first if the lease ended now. Only a leader knows.
+    pub fn successor(&self, now: Time) -> Option<MemberId> {
+        self.leading()?.successor(&self.local, now).map(|peer| peer.member)
+    }
+
+    /// How far the successor's store has applied. A primary slows down rather than leave it far behind.
+    /// `None` if every other store is silent or far behind already.
+    pub fn successor_applied(&self, now: Time) -> Option<Position> {
+        self.leading()?.successor(&self.local, now).map(|peer| peer.store.report.applied)
+    }
+
+    /// The other voters that lack nothing and could take over now, and how far their stores have applied.
+    pub fn standbys(&self, now: Time) -> impl Iterator<Item = (MemberId, Position)> {
+        let lacks_nothing =
+            |peer: &&Progress| peer.kept_after.is_some_and(|kept_after| peer.store.applied() >= kept_after);
+        self.ready_peers(now).filter(lacks_nothing).map(|peer| (peer.member, peer.store.report.applied))
+    }
+
+    fn ready_peers(&self, now: Time) -> impl Iterator<Item = &Progress> {
+        self.leading().into_iter().flat_map(move |leader| leader.ready_peers(&self.local, now))
+    }
+}
+
+impl Leader {
+    pub(super) fn successor(&self, local: &Local, now: Time) -> Option<&Progress> {
+        self.best_of(self.ready_peers(local, now), local, now)
+    }
+
+    /// The best successor among some ready members. Health comes before the operator's wishes, so a barred
+    /// member takes over if the only other choice is a sick one.
+    pub(super) fn best_of<'a>(
+        &self,
+        peers: impl Iterator<Item = &'a Progress>,
+        local: &Local,
+        now: Time,
+    ) -> Option<&'a Progress> {
+        peers.max_by_key(|peer| {
+            let wish = local.log.membership().candidacy(peer.member).in_effect();
+            let wish = if is_close(peer, local) { wish } else { wish.min(Preference::Normal) };
+            let is_nominee = Some(peer.member) == self.nominee;
+            (is_nominee, peer.symptom(now).is_none(), wish, peer.store.report.applied, Reverse(peer.member))
+        })
+    }
+
+    /// The live voters whose stores could take over without a long wait.
+    pub(super) fn ready_peers(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
+        self.peers.iter().filter(move |peer| is_ready(peer, local, now))
+    }
+
+    /// Begins a handover if there is cause for one, and nobody has begun one yet.
+    pub(super) fn consider_handover(&mut self, local: &mut Local, now: Time) {
+        for peer in &mut self.peers {
+            let is_fit = can_write(peer) && is_ready(peer, local, now) && is_close(peer, local);
+            peer.fit_since = (is_fit && peer.symptom(now).is_none()).then(|| peer.fit_since.unwrap_or(now));
+        }
+        if !matches!(self.lease, Lease::Held { .. }) || self.handover_by.is_some() {
+            return;
+        }
+        let Some((to, cause)) = self.due_handover(local, now) else { return };
+        if let HandoverCause::Sick(delay) = cause {
+            local.health.begin_probation(now, &local.config, delay.symptom);
+        }
+        (self.nominee, self.handover_by) = (Some(to), Some(now + local.config.lease_validity()));
+        local.out.push(Output::HandOver { epoch: local.promised, to, cause });
+    }
+
+    fn due_handover(&self, local: &Local, now: Time) -> Option<(MemberId, HandoverCause)> {
+        let ready = self.ready_peers(local, now).filter(|peer| can_write(peer));
+        if let Some(delay) = self.own_sickness(local, now) {
+            let better = ready.filter(|peer| peer.would_do_better(delay, now, &local.config));
+            return Some((self.best_of(better, local, now)?.member, HandoverCause::Sick(delay)));
+        }
+        let wish = |member| local.log.base().membership.candidacy(member).in_effect();
+        let is_proven = |since| now >= since + local.config.lease * FIT_FOR_PERIODS;
+        let wanted = ready
+            .filter(|peer| wish(peer.member) > wish(local.member()) && peer.fit_since.is_some_and(is_proven));
+        Some((self.best_of(wanted, local, now)?.member, HandoverCause::Preference))
+    }
+}
+
+fn is_ready(peer: &Progress, local: &Local, now: Time) -> bool {
+    peer.is_live(now)
+        && !peer.is_paused
+        && peer.store.is_ready(local.log.base().tip.position, local.config.ready_lag)
+        && peer.node().is_some_and(|node| local.log.membership().is_voter(node))
+}
+
+fn is_close(peer: &Progress, local: &Local) -> bool {
+    peer.store.is_ready(local.log.base().tip.position, local.config.ready_lag / CLOSE_SHARE)
+}
+
+/// Whether both of its disks have room for a primary's writes.
+pub(super) fn can_write(peer: &Progress) -> bool {
+    !peer.headroom.is_used_up() && !peer.store.report.is_full
+}
