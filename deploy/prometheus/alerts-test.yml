@@ -55,6 +55,20 @@ tests:
             exp_annotations:
               summary: "a refuses writes until a full disk has room. `synod status` says which."
 
+  - name: a sick member is named once, however many log nodes know of it
+    interval: 15s
+    input_series:
+      - {series: 'synod_log_peer_sick{cluster="a", instance="1", peer="2"}', values: "0 0 1 1 1 0"}
+      - {series: 'synod_log_peer_sick{cluster="a", instance="3", peer="2"}', values: "0 0 1 1 1 0"}
+      - {series: 'synod_log_peer_sick{cluster="a", instance="1", peer="3"}', values: "0x5"}
+    alert_rule_test:
+      - {alertname: SynodMemberSick, eval_time: 15s, exp_alerts: []}
+      - alertname: SynodMemberSick
+        eval_time: 45s
+        exp_alerts:
+          - exp_labels: {cluster: a, peer: "2", severity: ticket}
+            exp_annotations: {summary: "Member 2 of a is much slower than its peers. `synod status` says why."}
+
   - name: a certificate is announced thirty days before it expires
     interval: 1m
     input_series:

@@ -64,6 +64,14 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} keeps changing its primary. Its lease may be too short."
 
+      - alert: SynodMemberSick
+        # A member that has handed over is named for at least 20 lease periods, so this cannot wait long.
+        expr: max by (cluster, peer) (synod_log_peer_sick) == 1
+        for: 10s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Member {{ $labels.peer }} of {{ $labels.cluster }} is much slower than its peers. `synod status` says why."
+
       - alert: SynodFsyncSlow
         expr: histogram_quantile(0.99, rate(synod_log_fsync_seconds_bucket[5m])) > 0.02
         for: 10m

@@ -1,6 +1,6 @@
 //! From what is wrong with a cluster to what an operator should do.
 
-use synod_types::MemberId;
+use synod_types::{MemberId, Symptom};
 
 use super::{CatchUpProgress, MemberReport, Obstacle, Role};
 
@@ -16,7 +16,21 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
     let on_each = members
         .iter()
         .filter_map(|member| on_waiting(member, members).or_else(|| on_member(member, has_majority)));
-    on_the_whole(primary, votes, members).into_iter().chain(on_each).collect()
+    on_the_whole(primary, votes, members)
+        .into_iter()
+        .chain(members.iter().filter_map(on_sickness))
+        .chain(on_each)
+        .collect()
+}
+
+fn on_sickness(member: &MemberReport) -> Option<String> {
+    let (id, symptom) = (member.id, member.sick?);
+    let suspect = match symptom {
+        Symptom::Cpu => "what else runs on its machine, and its CPU quota",
+        Symptom::LogDisk | Symptom::StoreDisk => "that disk, and what else uses it",
+        Symptom::Network => "its network, and whether its log node gets to run",
+    };
+    Some(format!("Member {id} is sick: {symptom}. Another is the primary if one can be. Check {suspect}."))
 }
 
 fn present(members: &[MemberReport]) -> usize {
@@ -132,6 +146,8 @@ mod tests {
             voter: true,
             copy: None,
             awaited: None,
+            sick: None,
+            candidacy: Default::default(),
             sql: String::new(),
             chosen: None,
             applied: None,

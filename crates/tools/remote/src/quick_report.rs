@@ -45,7 +45,8 @@ impl Remote {
     }
 
     fn vouched_by(&self, leader: &Status) -> Option<ClusterReport> {
-        let primary = leader.view.primary.filter(|&primary| primary == leader.node.member)?;
+        let primary =
+            leader.view.primary.filter(|&primary| primary == leader.node.member && leader.sick.is_empty())?;
         let own = (primary, leader.store?.applied);
         let vouch = |Member { id, addresses, .. }: &Member| {
             let &(_, applied) = leader.standbys.iter().chain([&own]).find(|(member, _)| member == id)?;
@@ -61,6 +62,8 @@ impl Remote {
                 lag: Some(lag),
                 in_touch: true,
                 awaited: None,
+                sick: None,
+                candidacy: leader.view.membership.candidacy(*id),
                 log_bytes: is_primary.then_some(leader.history.bytes),
                 disks: Disks::default(),
                 log_error: None,

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use synod_runtime::Throttling;
-use synod_types::{Epoch, MemberId, Position};
+use synod_types::{Candidacy, Epoch, MemberId, Position, Symptom};
 
 use super::{
     ANSWER_WITHIN, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks, expiry, margin,
@@ -44,7 +44,7 @@ pub struct ClusterReport {
 pub enum Health {
     /// It takes no writes.
     Unavailable,
-    /// It takes writes, but some member is down, behind, short of disk or without its vote.
+    /// It takes writes, but some member is down, behind, sick, short of disk or without its vote.
     Degraded,
     /// Every member votes and is up to date.
     Healthy,
@@ -63,6 +63,11 @@ pub struct MemberReport {
     pub copy: Option<bool>,
     /// Set while its disk may be old, as after a reboot: the members that it has yet to hear from.
     pub awaited: Option<Vec<MemberId>>,
+    /// What makes it much slower than a majority, or did when it lately handed over for that.
+    pub sick: Option<Symptom>,
+    /// Whether an operator prefers it as the primary, or has barred or drained it.
+    #[serde(flatten)]
+    pub candidacy: Candidacy,
     /// Its SQL address.
     pub sql: String,
     /// The last position that its log node knows to be chosen.
@@ -162,6 +167,7 @@ impl ClusterReport {
                 Health::Unavailable
             }
             Some(_) if margin.is_short_of_copies(votes) => Health::Degraded,
+            Some(_) if members.iter().any(|member| member.sick.is_some()) => Health::Degraded,
             Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
             Some(_) => Health::Degraded,
         };
@@ -205,12 +211,15 @@ impl MemberReport {
         };
         let obstacle = Obstacle::of(id, seen, poll);
         let awaited = log.and_then(|log| log.awaited.clone());
+        let sick = poll.best_log_node().map_or(&[][..], |(_, status)| &status.sick);
         let report = Self {
             id,
             role: role(id, seen, poll),
             voter: voter && awaited.is_none(),
             copy: None,
             awaited,
+            sick: sick.iter().find(|(member, _)| *member == id).map(|&(_, symptom)| symptom),
+            candidacy: poll.membership().map(|membership| membership.candidacy(id)).unwrap_or_default(),
             sql: seen.addresses.sql.clone(),
             chosen: log.map(|log| log.chosen),
             applied: store.map(|store| store.applied),
@@ -230,7 +239,7 @@ impl MemberReport {
     /// What is wrong with it, in a word or a few.
     pub fn trouble(&self) -> Option<String> {
         Some(match (self.role, &self.progress) {
-            _ if self.is_healthy() => return None,
+            _ if self.is_healthy() => return self.sick.map(|symptom| format!("sick: {symptom}")),
             (Role::Down, _) => "down".into(),
             (_, Some(progress)) => progress.to_string(),
             (Role::Recovering, _) => "recovering".into(),

@@ -1,4 +1,4 @@
-//! `synod member add`, `remove`, `replace` and `wait`.
+//! `synod member add`, `remove`, `replace`, `wait`, `prefer`, `bar` and `allow`.
 //!
 //! Each step is harmless to repeat, so a command that was interrupted is simply run again.
 
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use synod_client::{Client, Error};
 use synod_config::{Ports, units};
-use synod_types::{Addresses, Identity, MemberId};
+use synod_types::{Addresses, Identity, MemberId, Preference};
 
 use super::options::parse_ports;
 use super::{Target, Usage, cert, force, switchover};
@@ -68,11 +68,27 @@ pub enum Command {
         #[arg(long, default_value = "24h", value_parser = units::parse_duration)]
         timeout: Duration,
     },
+    /// Make a member the primary whenever it is fit to be
+    Prefer(Wish),
+    /// Keep a member from being the primary, unless no other healthy member can be
+    ///
+    /// It goes on voting and serving reads. If it is the primary, it hands over.
+    Bar(Wish),
+    /// Neither prefer a member nor bar it
+    Allow(Wish),
     /// Restore votes when no majority can form; acknowledged commits may be lost
     ///
     /// The last resort, for when most members' disks are gone for good. The cluster goes on from the best
     /// log among the members that answer. It says what may be lost, and asks, before it changes anything.
     Force(force::Args),
+}
+
+#[derive(clap::Args)]
+pub struct Wish {
+    /// Its number
+    member: MemberId,
+    #[command(flatten)]
+    target: Target,
 }
 
 #[derive(clap::Args)]
@@ -110,8 +126,26 @@ pub async fn run(command: Command) -> Result<()> {
             remove(&target, member, newcomer.wait).await
         }
         Command::Wait { member, target, timeout } => wait_for_vote(&target.remote()?, member, timeout).await,
+        Command::Prefer(wish) => set_preference(wish, Preference::Preferred).await,
+        Command::Bar(wish) => set_preference(wish, Preference::Barred).await,
+        Command::Allow(wish) => set_preference(wish, Preference::Normal).await,
         Command::Force(args) => force::run(args).await,
     }
+}
+
+async fn set_preference(Wish { member, target }: Wish, preference: Preference) -> Result<()> {
+    let remote = target.remote()?;
+    poll(&remote).await?.member(member)?;
+    let view = remote.insist(TIMEOUT, async |log| log.prefer(member, preference).await).await?;
+    match preference {
+        Preference::Preferred => say!("Member {member} is preferred, and takes over whenever it is fit to."),
+        Preference::Barred => say!("Member {member} is barred, and is the primary only if no other can be."),
+        Preference::Normal => say!("Member {member} is neither preferred nor barred."),
+    }
+    if view.membership.candidacy(member).is_drained {
+        say!("It is drained too, which bars it until `synod fleet balance`.");
+    }
+    Ok(())
 }
 
 /// Polls the members, and fails unless one of them knows the membership.

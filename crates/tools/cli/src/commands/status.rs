@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
+use synod_types::{Candidacy, Preference};
 
 use super::Target;
 use crate::remote::{ClusterReport, MemberReport};
@@ -45,7 +46,8 @@ pub fn describe(report: &ClusterReport) -> String {
     let lease = report.lease_ms.map(|ms| format!(" in epoch {}, lease {ms} ms", report.epoch));
     let mut lines = vec![
         format!("{}: {primary}{}\n", word(report.health), lease.unwrap_or_default()),
-        row(["member", "role", "vote", "copy", "chosen", "applied", "lag", "log", "sql"].map(String::from)),
+        row(["member", "role", "vote", "copy", "chosen", "applied", "lag", "log", "as primary", "sql"]
+            .map(String::from)),
     ];
     lines.extend(report.members.iter().map(member_row));
     lines.extend(report.survives.map(|margin| format!("\n{margin}")));
@@ -65,13 +67,25 @@ fn member_row(member: &MemberReport) -> String {
         or_dash(member.applied),
         or_dash(member.lag),
         or_dash(member.log_bytes.map(|bytes| format!("{} MiB", bytes >> 20))),
+        standing(member),
         member.sql.clone(),
     ])
 }
 
-fn row([id, role, vote, copy, chosen, applied, lag, log, sql]: [String; 9]) -> String {
+/// What makes it more or less likely to be the primary.
+fn standing(member: &MemberReport) -> String {
+    match member.candidacy {
+        _ if member.sick.is_some() => "sick".into(),
+        Candidacy { is_drained: true, .. } => "drained".into(),
+        Candidacy { preference: Preference::Normal, .. } => "-".into(),
+        Candidacy { preference, .. } => word(preference),
+    }
+}
+
+fn row([id, role, vote, copy, chosen, applied, lag, log, standing, sql]: [String; 10]) -> String {
     format!(
-        "{id:<6}  {role:<10}  {vote:<4}  {copy:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  {sql}"
+        "{id:<6}  {role:<10}  {vote:<4}  {copy:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  \
+         {standing:<10}  {sql}"
     )
 }
 

@@ -37,6 +37,11 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
         }
         let is_ready = before.member(to).is_some_and(|member| member.is_healthy());
         ensure!(is_ready, "member {to} is down, behind or without a vote: see `synod status`");
+        let is_barred = before.member(to).is_some_and(|member| member.candidacy.is_barred());
+        ensure!(
+            !is_barred,
+            "member {to} is barred or drained, and would hand the lease back: see `synod status`"
+        );
     }
 
     // Sent once only: a repeat might move the lease twice. If the answer is lost, the poll tells.
@@ -53,6 +58,12 @@ pub async fn switch(remote: &Remote, to: Option<MemberId>) -> Result<()> {
             let is_as_asked = to.map_or(primary != from, |to| primary == to);
             ensure!(is_as_asked, "member {primary} won the election instead; nothing is lost, so try again");
             say!("Member {primary} has taken over from member {from}, in epoch {}.", after.epoch);
+            let wish = |member| after.member(member).map(|it| it.candidacy.in_effect());
+            if wish(from) > wish(primary) {
+                say!(
+                    "Member {from} is preferred to it, and takes the lease back unless it is stopped or barred."
+                );
+            }
             return Ok(());
         }
         tokio::time::sleep(Duration::from_millis(10)).await;

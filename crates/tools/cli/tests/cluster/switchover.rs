@@ -84,3 +84,59 @@ async fn neither_a_large_transaction_nor_a_short_stall_costs_the_lease() {
     payments.finish().await.check(&cluster).await;
     assert_eq!(cluster.status().await.epoch, before.epoch);
 }
+
+#[tokio::test]
+async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named() {
+    // Under this lease no stall here comes near to losing it.
+    let cluster = Cluster::of(3).set("lease=2s").start().await;
+    let payments = cluster.pay_with(8, 0).await;
+    let sick = cluster.primary().await;
+    let starve = async {
+        loop {
+            cluster.freeze(store(sick));
+            tokio::time::sleep(Duration::from_millis(600)).await;
+            cluster.wake(store(sick));
+            tokio::time::sleep(Duration::from_millis(60)).await;
+        }
+    };
+    let successor = tokio::select! {
+        never = starve => never,
+        successor = cluster.primary_other_than(sick) => successor,
+    };
+    cluster.wake(store(sick));
+    assert_eq!(cluster.metric(log(sick), "synod_log_handovers_total").await, 1.0);
+    let named = format!("Member {sick} is sick: it is starved of CPU.");
+    wait_until("the advice", async || cluster.synod("status").await.ok().contains(&named)).await;
+    let series = format!("synod_log_peer_sick{{peer=\"{sick}\"}} 1");
+    wait_until("the metric", async || cluster.get(log(successor), "/metrics").await.1.contains(&series))
+        .await;
+    payments.wait_for_more(200).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_lease_goes_to_a_preferred_member_and_to_a_barred_one_only_at_need() {
+    let cluster = Cluster::start().await;
+    let payments = cluster.pay().await;
+    let first = cluster.primary().await;
+    let [barred, preferred] = cluster.others(first)[..] else { unreachable!() };
+    cluster.synod(&format!("member bar {barred}")).await.ok();
+    cluster.synod(&format!("member prefer {preferred}")).await.ok();
+    cluster.synod("member bar 9").await.fails(1, "there is no member 9");
+    assert_eq!(cluster.primary_other_than(first).await, preferred);
+    cluster.wait_until_settled().await;
+    cluster.synod(&format!("switchover --to {barred}")).await.fails(1, "is barred");
+    let status = cluster.synod("status").await.ok();
+    assert!(status.contains(" barred ") && status.contains(" preferred "), "{status}");
+
+    [first, preferred].into_iter().for_each(|member| cluster.kill(store(member)));
+    let series = "synod_store_primary";
+    wait_until("the barred member to take over", async || cluster.metric(store(barred), series).await == 1.0)
+        .await;
+    payments.wait_for_more(100).await;
+    cluster.restart(store(first)).await;
+    assert_eq!(cluster.primary_other_than(barred).await, first);
+    cluster.restart(store(preferred)).await;
+    assert_eq!(cluster.primary_other_than(first).await, preferred);
+    payments.finish().await.check(&cluster).await;
+}
