@@ -75,3 +75,52 @@ async fn a_machine_gets_its_own_members_keys_and_no_others() {
     wait_until("health", async || health(&home).await.contains(&"c001 healthy".into())).await;
     synod(&format!("fleet down --dir {share}")).await.ok();
 }
+
+/// The last number of each primary's address, in order.
+async fn primaries(home: &Home) -> String {
+    wait_until("health", async || health(home).await.iter().all(|line| line.ends_with(" healthy"))).await;
+    let clusters: Vec<Value> =
+        serde_json::from_str(&synod(&format!("fleet status --json --dir {home}")).await.ok()).unwrap();
+    let members = clusters.iter().flat_map(|cluster| cluster["members"].as_array().unwrap());
+    let primaries = members.filter(|member| member["role"] == "primary");
+    let mut hosts: Vec<_> = primaries.map(|member| &member["sql"].as_str().unwrap()[8..9]).collect();
+    hosts.sort_unstable();
+    hosts.concat()
+}
+
+#[tokio::test]
+async fn primaries_are_drained_from_a_zone_and_a_machine_under_load_and_spread_again() {
+    let home = Home::new(3);
+    let fleet = async |words: &str| synod(&format!("fleet {words} --dir {home}")).await;
+    let hosts = "127.0.0.2@east,127.0.0.3@west,127.0.0.4@north";
+    fleet(&format!("init --clusters 3 --members 3 --port {} --hosts {hosts}", home.port())).await.ok();
+    for host in 2..=4 {
+        fleet(&format!("up --host 127.0.0.{host} --create")).await.ok();
+    }
+    fleet("up --routers").await.ok();
+    primaries(&home).await;
+    fleet("drain --zone south").await.fails(1, "no machine in zone south");
+    fleet("drain --host 127.0.0.9").await.fails(1, "has a member on 127.0.0.9");
+
+    // The load fails unless every acknowledged payment is there afterwards.
+    let load = format!("load --dir {home}/c001 --rate 200 --connections 8 --accounts 100 --duration 6s");
+    let operate = async {
+        let is_paying = async || {
+            let status = synod(&format!("status --json --dir {home}/c001")).await.ok();
+            serde_json::from_str::<Value>(&status).unwrap()["members"][0]["chosen"].as_u64() > Some(100)
+        };
+        wait_until("the load", is_paying).await;
+        fleet("drain --zone east").await.ok();
+        assert!(!primaries(&home).await.contains('2'));
+        fleet("drain --host 127.0.0.3").await.ok();
+        assert_eq!(primaries(&home).await, "444");
+        fleet("balance --keep-drained").await.ok();
+        assert_eq!(primaries(&home).await, "444");
+        fleet("balance").await.ok();
+        assert_eq!(primaries(&home).await, "234");
+    };
+    tokio::join!(synod(&load), operate).0.ok();
+
+    fleet("drain --host 127.0.0.2,127.0.0.3,127.0.0.4").await.fails(1, "no member elsewhere is fit");
+    fleet("down").await.ok();
+}

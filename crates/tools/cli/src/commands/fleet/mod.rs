@@ -4,6 +4,8 @@
 //! consecutive blocks of ports. Every other command works on one of them with `--dir F/c001`.
 
 mod placement;
+mod primaries;
+mod spread;
 mod status;
 
 use std::io::{self, IsTerminal};
@@ -54,6 +56,12 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Move every primary off some machines or a zone, and keep it off, without losing a transaction
+    Drain(primaries::DrainArgs),
+    /// End all draining, and spread the primaries evenly over the machines
+    ///
+    /// Preferred members get their primaries, and barred, sick or lagging ones get none.
+    Balance(primaries::BalanceArgs),
     /// Stop the fleet's processes on this machine, and keep the data
     Down {
         /// The fleet's folder
@@ -117,6 +125,8 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Up { shape, no_tls, .. } => up_locally(&shape, !no_tls).await,
         Command::Status { dir, json } => status::run(&dir, json).await,
+        Command::Drain(args) => primaries::drain(args).await,
+        Command::Balance(args) => primaries::balance(args).await,
         Command::Down { dir } => {
             let running_here = folders(&dir, |folder| !folder.processes().is_empty())?;
             each("are stopped", running_here, async |folder| folder.stop(&folder.processes()).await).await
