@@ -22,10 +22,6 @@ const SICK_FOR_PERIODS: u32 = 3;
 /// It adds to the load on a network that may be slow for everybody.
 const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
 
-/// What a slow leader asks for before it hands over, to compare the choices: 0 is nothing but a ready successor,
-/// 1 is a rehearsal with empty pings, and 2 is a rehearsal with padded ones.
-pub(super) const EVIDENCE: u8 = 2;
-
 /// Whether the followers are asked to rehearse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Rehearsals {
@@ -65,7 +61,6 @@ impl Leader {
         match self.rehearsals {
             Rehearsals::Off | Rehearsals::Paused { .. } => None,
             Rehearsals::Bare => Some(0),
-            Rehearsals::Padded { .. } if EVIDENCE < 2 => Some(0),
             Rehearsals::Padded { .. } => Some(in_flight.max().unwrap_or(0).try_into().unwrap_or(u32::MAX)),
         }
     }

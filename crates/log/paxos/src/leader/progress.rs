@@ -125,9 +125,6 @@ impl Progress {
 
     /// Whether it has shown that as the leader it would wait clearly less than `delay`.
     pub fn would_do_better(&self, delay: Delay, now: Time, config: &Config) -> bool {
-        if super::diagnosis::EVIDENCE == 0 {
-            return self.is_live(now) && self.vitals.probation.is_none();
-        }
         let Vitals { occasional, rehearsed, probation, .. } = self.vitals;
         let is_quicker = |round| config.is_clearly_quicker(occasional.max(round), delay.length);
         self.is_live(now) && probation.is_none() && rehearsed.is_some_and(is_quicker)
