@@ -9,6 +9,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [phxsql](phxsql.md): what we keep of PhxSQL, and where we depart from it
 - [core-never-reads](core-never-reads.md): a core without a disk; followers skip ahead and fill in later
 - [elections](elections.md): who may win, and how the lease period is spent
+- [sick-primaries](sick-primaries.md): replacing a primary that is alive but slow, without becoming twitchy; preferred and barred members
 - [old-disks](old-disks.md): members that come back with an empty or restored disk, and when a restart must wait
 - [copies](copies.md): a vote is not a copy, and what a change of voters waits for
 - [force](force.md): going on without a majority, and members that come back afterwards

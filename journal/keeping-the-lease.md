@@ -14,7 +14,8 @@ That leaves ways of being stuck that the pump survives: a disk that takes nothin
 connection, SQL threads that are all blocked. We missed the last two at first (cafdbef). None can be told from overload within one
 period, since RocksDB may rightly stall writes for seconds. So they end the lease after five periods, and at least 5 s.
 **For these faults the gap is longer than the one period promised for a crash, a freeze or a cut.** A hung pump thread cost
-796 ms, and a hung binlog fsync 5.07 s from when its queue was full (both with `strace -e inject`).
+796 ms, and a hung binlog fsync 5.07 s from when its queue was full (both with `strace -e inject`). A stuck disk has since come to count as
+[sickness](sick-primaries.md), which is found sooner if the other members' disks are well.
 
 A store also deposes itself when its log node has been silent for two and a half periods. Safety does not need that, but a
 frozen node never says that the lease has ended, and clients would wait on their commits for ever.

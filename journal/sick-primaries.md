@@ -1,0 +1,114 @@
+# Sick primaries
+
+**The problem.** A lease shows that the primary is alive. With 200 ms of delay on it, or starved of CPU, it renewed for as long as
+the fault lasted, and every commit took 300 ms while two healthy members stood by. It should hand over within three lease periods.
+But a failover closes every session, so overload, a stall, or a network that is slow for everybody must not cause one. Nothing may
+slow the commit path, and an idle member has next to no CPU to spare ([idle-cost](idle-cost.md)).
+
+The scenarios and their limits were committed before any of this was built. Figures from real processes are single runs at 3,000
+payments a second with a lease of 1 s, **on a machine at a load average of 30 to 70**. Simulated times are exact.
+
+## What is measured
+
+Time is cut into tenths of a period, and each keeps the longest wait that overlapped it. A member's *usual* wait is the median of
+the last twenty, and its *occasional* wait is the upper quartile. It is sick if its usual wait is at least 40 ms, and four times the
+occasional wait of each member of a majority. The two percentiles differ on purpose: when all fall ill together, the others have
+shown it before the first can be called sick.
+
+Two other statistics were only reasoned about. A percentile over requests hides starvation, since no request is timed while the
+process stands still. A mean over time makes 45 ms out of one stall of 300 ms.
+
+| wait | who times it | cost while all is well |
+|---|---|---|
+| for each follower's answer and acceptance | the leader, at each heartbeat | a time stamp on each slice |
+| for the log's disk | each log node | a comparison at each poll |
+| for the CPU | the leader, by how late its heartbeat is; each store, by how late a sleep ends | ten wake-ups a second, and none while idle |
+| for the store's disk | each store, by syncing one byte | four syncs a second, and none while idle |
+
+The store's two probes never touch the engine. The engine's own latency would be better evidence of harm, but a long schema change
+and overload raise it too, and would follow the primary wherever it went. The price is that an engine which is slow for a reason of
+its own is not noticed until it is [stuck](keeping-the-lease.md). Nor is a busy neighbour that lets a sleeping thread wake on time.
+
+## How to know that another would do better
+
+Followers do not talk to each other, so a leader that waits for all of them cannot tell whose fault that is. Three rules were built,
+and run in the simulator on three members.
+
+| a slow leader hands over if | 200 ms of delay on it: new primary after | 200 ms on everybody | thin links for everybody |
+|---|--:|---|---|
+| a successor is ready | 1.51 s | **hands over** | **hands over** |
+| the followers' pings to each other are quick | 1.82 s | stays | **hands over** |
+| they are quick with as many bytes as the leader has in flight | 1.82 s | stays | stays |
+
+We kept the last, and call it a rehearsal. It starts when the leader has been slow for half a period, so that the result is in soon
+after it can be called sick. Pinging all the time would save those 0.3 s, and was not built: among five members it is 60 messages a
+second for each follower, where the leader's 40 answers are already most of its 1% of a core.
+
+The leader decides, because its handover is a planned switchover that refuses no commit. Followers could only depose it. A leader too
+sick to hear its followers loses its majority anyway, and a store too sick to finish its commits finds that its renewals stop
+counting two thirds of a period after it was asked.
+
+## Results
+
+Three members. The scenario judges the fourth period after the fault begins. Before, ten of the eleven primaries stayed, and the one
+on the thin link lost its majority. None was named. Now each is replaced, is named with the right cause, and the rate is back.
+
+| the primary has | median commit before, ms | now, ms | commits in each period, now |
+|---|--:|--:|---|
+| 200 ms of delay | 299 | 1.3 | 753, 770, 7677, 3292 |
+| 400 ms of delay | 600 | 3.2 | 1127, 0, 0, 11066 |
+| 10% loss | 6.8 | 5.0 | 1675, 4401, 3172, 3198 |
+| 2 Mbit/s | 5.1 | 0.6 | 533, 2202, 6674, 3332 |
+| a starved store | 320 | 3.1 | 413, 4391, 4428, 3249 |
+| a starved log node | 1.8 | 7.0 | 2888, 3188, 3105, 3177 |
+| both starved | 306 | 4.0 | 2101, 3978, 3155, 3174 |
+| a slow log disk; a stuck one | 5.1; 3.5 | 2.9; 5.4 | no dip |
+| a slow store disk; a stuck one | 1.2; 7.2 | 1.1; 0.8 | no dip |
+
+400 ms is the closest. The leader decides after 1.4 s, its commits take 0.4 s to finish, and its release takes 0.4 s to arrive. The
+new primary was in after 2.2 s, and then a thousand clients reconnected through the harness's relay. A bad disk on the primary costs
+nothing at first, since two followers are a majority and no commit waits for the store's. It is replaced before its backlog fills.
+
+## Not flapping
+
+A member that has handed over counts as sick for 20 periods, whatever it measures, and twice as long after each relapse. It looks
+well at once if it was sick only under a primary's load, as with too small a CPU quota. Since a handover needs a healthy majority,
+such a sickness moves the lease only until half the members are on probation. In the simulator, a sickness that always follows the
+primary caused 9 handovers in the first ten minutes and 2 in the next among three members, and 14 and 4 among five.
+
+## A slow follower
+
+With a follower whose syncs took 400 ms, a crash of the primary stopped writes for 11.1 and 12.0 s. The candidate gave up before the
+promise was saved, and each new attempt gave that disk another promise to save. Now a voter says that its promise is on its way, and
+the candidate waits. And a node with a slow disk saves its chosen point less often: that took two syncs in every period.
+
+| each sync takes | before | now |
+|---|--:|--:|
+| 50 ms | 0.88, 0.89 s | 0.53, 0.51 s |
+| 400 ms | 12.0, 11.1 s | 2.66, 2.72 s |
+
+**Among three members that is not nothing, and cannot be.** The slow one is in every majority that is left, so its promise, the
+epoch record and the first commit each wait for its disk. Among five nobody waits for it.
+
+## What went wrong on the way
+
+- **Thin links for everybody caused failover after failover**, by an older rule: a leader resigned when no entries had reached a
+  majority for half a period. Now it goes on for up to four periods if entries have lately arrived late and heartbeats are still
+  answered, and leaves the question to a rehearsal. The first version counted any such follower as live, and an existing script
+  rightly failed. If the very first slow slice takes over half a period, the link looks dead, and there is still an election.
+- **A rehearsal passed because it was young.** After half a second no round can have taken longer than half a second, which is four
+  times better than a leader that waits two. It now has no result until four rounds are complete.
+- **A starved store once took 5 s to replace.** Our best guess is that the busy machine had set off a rehearsal before the fault, and
+  that the fault came in the pause after it. Only padded rehearsals pause now, since only they cost anything.
+- **The harness failed a good handover.** Its relay had a listen backlog of 128 ([fault-test-changes](fault-test-changes.md)).
+
+## Preferred and barred members
+
+These are in the membership, so that every leader knows them. They order the candidates, and let a leader hand over to a member that
+is wanted more and has been fit for five periods. They never keep a member from standing. A bar that did would turn the loss of the
+other stores into an outage, and an operator who wants that can stop the store. Health ranks above both: a barred member takes over
+before a sick one. A preference is ignored while that member lags, because it would lengthen the failover.
+
+Draining is a flag of its own, so that `fleet balance` can end it without forgetting a preference or lifting a deliberate bar.
+`fleet drain` switches over first and sets the flag afterwards. Otherwise each leader would pick its own successor, knowing nothing of
+how many primaries that machine has.
