@@ -29,9 +29,9 @@ impl Client {
             let forever = async {
                 let mut pause = REDIAL_AFTER;
                 loop {
-                    let is_turned_away = client.relay_views(&publish).await.is_err_and(|error| {
-                        matches!(error, synod_net::Error::Closed | synod_net::Error::Refused(_))
-                    });
+                    // A busy node's hang-up can arrive as a reset or a timeout too.
+                    let is_turned_away =
+                        client.relay_views(&publish).await.is_err_and(|error| !error.is_nobody_listening());
                     publish.send_if_modified(|view| view.take().is_some());
                     let backs_off = is_turned_away && client.credentials().identity() == Identity::Router;
                     pause = if backs_off { (pause * 2).min(LONGEST_PAUSE) } else { REDIAL_AFTER };
