@@ -56,6 +56,19 @@ waste 200 handshakes a second, and a name and address 100 passwords (bc8182c). C
 the queue. Without that, an attacker who never waits would fill it for nothing. Nobody is refused, and the queue is gone within a
 third of a second of the attacker's leaving.
 
+## On 32 quiet cores
+
+At ab8956c, `bench/crowds --runs 1 --cores 0-27 --crowd-cores 28-31`, with the cluster saturated at 96,000 payments a second. It was
+run three times. One run printed no table, because its 5,000 routers were not all answered within two minutes.
+
+| crowd | share of the rate | cores that it cost |
+|---|--:|--:|
+| none, to show the noise | 97.1%, 96.4% | |
+| log port | 96.2%, 96.9% | 0.28, 0.24 |
+| store port | 98.1%, 95.7% | 0.30, 0.31 |
+| SQL port | 91.6%, 89.7% | 0.40, 0.39 |
+| 5,000 routers | 101.4%, 99.4% | 0.05, 0.04 |
+
 ## What is left
 
 - A flood from a trusted address is not blocked. It costs 0.6 cores at the log port, as before, and 0.6 to 0.9 at the SQL port. Nor
