@@ -6,7 +6,7 @@ But a failover closes every session, so overload, a stall, or a network that is 
 slow the commit path, and an idle member has next to no CPU to spare ([idle-cost](idle-cost.md)).
 
 The scenarios and their limits were committed before any of this was built. Figures from real processes are single runs at 3,000
-payments a second with a lease of 1 s, **on a machine at a load average of 30 to 70**. Simulated times are exact.
+payments a second with a lease of 1 s, **on a machine at a load average of 30 to 140**. Simulated times are exact.
 
 ## What is measured
 
@@ -69,6 +69,13 @@ on the thin link lost its majority. None was named. Now each is replaced, is nam
 new primary was in after 2.2 s, and then a thousand clients reconnected through the harness's relay. A bad disk on the primary costs
 nothing at first, since two followers are a majority and no commit waits for the store's. It is replaced before its backlog fills.
 
+Five members passed too, with 400 ms of delay, loss, a thin link, starvation and a stuck store disk.
+
+No control caused a failover: `steady` for 100 s, unchanged; overload; and delay, a thin link, a starved store or a slow log disk on
+everybody, on one follower, or on the primary with a follower down. The two thin-link controls failed at first (see below). An idle
+cluster of five cost 0.48% of a core a member and 0.85% for the dearest, against 0.49% and 0.89% before. 15,000 of the simulator's
+seeds with sickness passed, with 3,430 handovers. **Nothing here has been run at the peak rate yet.**
+
 ## Not flapping
 
 A member that has handed over counts as sick for 20 periods, whatever it measures, and twice as long after each relapse. It looks
@@ -88,7 +95,7 @@ the candidate waits. And a node with a slow disk saves its chosen point less oft
 | 400 ms | 12.0, 11.1 s | 2.66, 2.72 s |
 
 **Among three members that is not nothing, and cannot be.** The slow one is in every majority that is left, so its promise, the
-epoch record and the first commit each wait for its disk. Among five nobody waits for it.
+epoch record and the first commit each wait for its disk. Among five nobody waits for it, and the gaps were 77 to 188 ms.
 
 ## What went wrong on the way
 
