@@ -22,8 +22,15 @@ impl OrdinaryServer {
     pub async fn start(script: &str) -> Self {
         let home = Home::new(1);
         let datadir = format!("--datadir={}", home.path().join("data").display());
-        let install =
-            ["--no-defaults", &datadir, "--auth-root-authentication-method=normal", "--skip-test-db"];
+        // A server that starts deletes every temporary table in its `tmpdir`, even those of another.
+        let tmpdir = format!("--tmpdir={}", home.path().display());
+        let install = [
+            "--no-defaults",
+            &datadir,
+            &tmpdir,
+            "--auth-root-authentication-method=normal",
+            "--skip-test-db",
+        ];
         run("mariadb-install-db", &[&install[..], &SMALL].concat()).await.ok();
         // Only root has its folder on the path.
         let program =
@@ -31,6 +38,7 @@ impl OrdinaryServer {
         let process = Command::new(program)
             .args(["--no-defaults", &datadir, "--user=root", "--bind-address=127.0.0.1", "--socket=socket"])
             .arg(format!("--port={}", home.port()))
+            .arg(tmpdir)
             .args(SMALL)
             .stderr(Stdio::null())
             .kill_on_drop(true)

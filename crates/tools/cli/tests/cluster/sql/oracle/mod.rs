@@ -49,6 +49,7 @@ fn start_mariadb(home: &Home) -> Child {
             "--innodb-file-per-table=0",
         ])
         .args([format!("--datadir={}", home.path().display()), format!("--port={}", home.port())])
+        .arg(format!("--tmpdir={}", home.path().display()))
         .args(SETTINGS)
         .stderr(Stdio::null())
         .kill_on_drop(true)
