@@ -39,6 +39,8 @@ The arithmetic was the easy part. These were not:
   exclusive. An application that always reads never shares. One that rarely does can see a 1213 that it would not have seen.
 - **Fairness.** Newcomers queue behind any sleeper, and the first sharer wakes all sleeping adders, so the two modes take turns.
   A waiter now waits for many holders, so finding deadlocks is a search and no longer one chain.
+  Our first version starved anyway. An adder that was woken and found no room counted as overtaken, and went to the front. With 200
+  sessions withdrawing from an account near its guard, four `FOR UPDATE`s of four timed out. A sleeper now keeps its place by a ticket.
 
 Not built: applying increments under the sequencer's lock, which would lengthen the one lock that every commit takes; and
 reordering a request to lock its hot rows last, which does nothing for interactive clients.

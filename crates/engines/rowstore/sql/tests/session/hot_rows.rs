@@ -86,6 +86,25 @@ async fn anything_but_adding_waits_for_the_adders_and_later_adders_wait_for_it()
 }
 
 #[tokio::test]
+async fn an_adder_that_is_woken_to_share_and_cannot_does_not_jump_the_queue() {
+    let withdraw = "BEGIN; UPDATE accounts SET balance = balance - 40 WHERE id = 1 AND balance >= 40";
+    let lock = "BEGIN; SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
+    let server = Server::hot().await;
+    let [mut holder, mut first, mut second, mut third] = clients(&server).await;
+    holder.ok(lock).await;
+    let (earlier, exclusive) = (first.held(withdraw).await, second.held(lock).await);
+    let mut later = third.held(withdraw).await;
+    holder.ok("COMMIT").await;
+    assert_eq!(earlier.await, "changed 1");
+    // The later withdrawal is woken too, and finds no room beside the earlier one.
+    assert!(tokio::time::timeout(Duration::from_millis(50), &mut later).await.is_err());
+    first.ok("COMMIT").await;
+    assert_eq!(exclusive.await, "60");
+    second.ok("COMMIT").await;
+    assert_eq!(later.await, "changed 1");
+}
+
+#[tokio::test]
 async fn a_row_that_is_updated_to_keep_others_out_still_does() {
     for (sql, wanted) in [
         ("SELECT COUNT(*) FROM accounts", "4"),

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use synod_types::Position;
 
 use super::shard::{ReleasedRow, RowSlot, Shard};
-use super::waits::{Owner, Sleeper, Waiter, Waits, Wakeup};
+use super::waits::{Owner, Sleeper, Ticket, Waiter, Waits, Wakeup};
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
@@ -114,7 +114,7 @@ impl RowTable {
     ) -> Result<Claim<'a>> {
         let mut claim =
             Claim { table: self, key, owner: waiter.owner, version: None, waited: true, shared: false };
-        (claim.version, claim.shared) = match self.attempt(key, waiter, false)? {
+        (claim.version, claim.shared) = match self.attempt(key, waiter, None)? {
             LockAttempt::Granted { version, spun, shared } => {
                 claim.waited = spun;
                 (version, shared)
@@ -136,17 +136,17 @@ impl RowTable {
         mut woken: Wakeup,
     ) -> Result<(Option<Version>, bool)> {
         loop {
-            woken.await.map_err(|_| Error::NotPrimary)??;
-            match self.attempt(key, waiter, true)? {
+            let ticket = woken.await.map_err(|_| Error::NotPrimary)??;
+            match self.attempt(key, waiter, Some(ticket))? {
                 LockAttempt::Granted { version, shared, .. } => return Ok((version, shared)),
                 LockAttempt::Asleep(again) => woken = again,
             }
         }
     }
 
-    fn attempt(&self, key: &Key, waiter: Waiter<'_>, has_slept: bool) -> Result<LockAttempt> {
+    fn attempt(&self, key: &Key, waiter: Waiter<'_>, ticket: Option<Ticket>) -> Result<LockAttempt> {
         let (hash, stripe) = self.stripe(key);
-        let mut spin_until = None;
+        let (has_slept, mut spin_until) = (ticket.is_some(), None);
         loop {
             let mut shard = stripe.shard.lock();
             let Some(slot) = shard.find(hash, key) else {
@@ -174,7 +174,7 @@ impl RowTable {
             let Some(deadline) = spin_until.filter(|deadline| now < *deadline) else {
                 slot.contended = true;
                 let holders = slot.holders().collect();
-                return self.waits.lock().join(key, holders, waiter, has_slept).map(LockAttempt::Asleep);
+                return self.waits.lock().join(key, holders, waiter, ticket).map(LockAttempt::Asleep);
             };
             let seen = stripe.releases.load(Relaxed);
             drop(shard);

@@ -3,10 +3,11 @@
 //!
 //! A freed lock is not handed to the first sleeper, which is only woken to try again. Otherwise a
 //! hot row would stand idle each time until the scheduler got round to that task. A sleeper that
-//! has been overtaken once goes back to the front and is handed the lock next, so none starves.
+//! has been overtaken once goes back to its place and is handed the lock in its turn, so none starves.
 //!
 //! Whoever is first to share a row wakes all the sleepers that want to add to it. Adders that come later
-//! queue behind any other sleeper, so sharers and exclusive holders take turns.
+//! queue behind any other sleeper, so sharers and exclusive holders take turns. An adder that is woken in
+//! vain also goes back to its own place, and not ahead of those who came before it.
 //!
 //! A transaction waits for at most one row, and so for all who hold that. Only a new wait can close a
 //! cycle: whoever gets a lock is then waiting for nothing. So deadlocks are looked for before each wait,
@@ -41,13 +42,18 @@ pub(crate) struct Waiter<'a> {
 /// Those who hold one row.
 pub(super) type Holders = SmallVec<[Owner; 2]>;
 
+/// A sleeper's place in its queue, which it keeps if it has to sleep again. The lowest is the first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(u64);
+
 /// Tells a sleeper to try again, or that it is the victim of a deadlock.
-pub(super) type Wakeup = oneshot::Receiver<Result<()>>;
+pub(super) type Wakeup = oneshot::Receiver<Result<Ticket>>;
 
 #[derive(Default)]
 pub(super) struct Waits {
     queues: HashMap<Key, WaitQueue>,
     waiting_for: HashMap<Owner, Wait>,
+    last_ticket: Ticket,
     ended: bool,
 }
 
@@ -67,9 +73,10 @@ struct WaitQueue {
 
 pub(super) struct Sleeper {
     owner: Owner,
+    ticket: Ticket,
     overtaken: bool,
     adds: bool,
-    wakeup: oneshot::Sender<Result<()>>,
+    wakeup: oneshot::Sender<Result<Ticket>>,
 }
 
 impl Sleeper {
@@ -81,17 +88,18 @@ impl Sleeper {
 
     pub fn wake(self) {
         // If it has just given up, dropping its claim will wake the next.
-        _ = self.wakeup.send(Ok(()));
+        _ = self.wakeup.send(Ok(self.ticket));
     }
 }
 
 impl Waits {
+    /// Puts `waiter` in the queue for `key`. It has a `ticket` if it has been woken and was overtaken.
     pub fn join(
         &mut self,
         key: &Key,
         holders: Holders,
         waiter: Waiter<'_>,
-        overtaken: bool,
+        ticket: Option<Ticket>,
     ) -> Result<Wakeup> {
         if self.ended {
             return Err(Error::NotPrimary);
@@ -107,12 +115,12 @@ impl Waits {
         let (wakeup, woken) = oneshot::channel();
         let queue = self.queues.entry(key.clone()).or_default();
         queue.holders = holders;
-        let place = if overtaken {
-            queue.sleepers.partition_point(|sleeper| sleeper.overtaken)
-        } else {
-            queue.sleepers.len()
-        };
-        queue.sleepers.insert(place, Sleeper { owner, overtaken, adds: !increments.is_empty(), wakeup });
+        self.last_ticket.0 += 1;
+        let (overtaken, ticket) = (ticket.is_some(), ticket.unwrap_or(self.last_ticket));
+        let place = queue.sleepers.partition_point(|sleeper| sleeper.ticket < ticket);
+        queue
+            .sleepers
+            .insert(place, Sleeper { owner, ticket, overtaken, adds: !increments.is_empty(), wakeup });
         self.waiting_for.insert(owner, Wait { key: key.clone(), work });
         Ok(woken)
     }
