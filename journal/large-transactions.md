@@ -33,6 +33,9 @@ sequenced. That record has the client's ID, so fencing and outcomes are as for a
 | `verify` | it compares tables, which hold nothing of a part |
 | `tail` | a part is a line with no changes. The commit has them all; if `tail` started after the first part it goes back for them, and if that is trimmed it says so |
 
+`tail` at first took a record for whole once it had the first part. If it lost its log node while going back for the others, it then
+failed, or printed only some of the changes if a row happened to end with a part. It now checks the length that the first part gives.
+
 The other way to survive a restart was to hold back the flushed position while parts are open. That saves writing them, but
 one unfinished transaction would stop RocksDB's position for everybody, and with it checkpoints and trimming.
 

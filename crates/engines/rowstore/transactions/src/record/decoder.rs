@@ -15,8 +15,24 @@ use crate::{Result, TableId};
 pub struct Decoder {
     tables: HashMap<TableId, TableMap>,
     epoch: Epoch,
-    /// The records that are being sent in parts, by first position, and their parts by position.
-    parts: HashMap<Position, BTreeMap<Position, Vec<u8>>>,
+    /// The records that are being sent in parts, by first position.
+    parts: HashMap<Position, SeenParts>,
+}
+
+/// What has been seen of one record. A reader that goes back for its parts may be cut off, so any may be
+/// missing.
+#[derive(Default)]
+struct SeenParts {
+    length: Option<usize>,
+    bytes: BTreeMap<Position, Vec<u8>>,
+}
+
+impl SeenParts {
+    /// The record, if it is all here.
+    fn join(self) -> Option<Vec<u8>> {
+        let record = self.bytes.into_values().collect::<Vec<_>>().concat();
+        (Some(record.len()) == self.length).then_some(record)
+    }
 }
 
 /// What came of decoding a transaction.
@@ -40,12 +56,15 @@ impl Decoder {
             let map: TableMap = map.ok_or_else(malformed)?;
             self.tables.insert(map.id, map);
         }
-        let (first, bytes) = match ChangeRecord::decode(txn.payload)? {
-            ChangeRecord::Part(Part::Begin { .. }) => (txn.position, &[][..]),
-            ChangeRecord::Part(Part::Bytes { first, bytes }) => (first, bytes),
-            _ => return Ok(()),
-        };
-        self.parts.entry(first).or_default().insert(txn.position, bytes.into());
+        match ChangeRecord::decode(txn.payload)? {
+            ChangeRecord::Part(Part::Begin { length }) => {
+                self.parts.entry(txn.position).or_default().length = Some(length);
+            }
+            ChangeRecord::Part(Part::Bytes { first, bytes }) => {
+                self.parts.entry(first).or_default().bytes.insert(txn.position, bytes.into());
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -67,10 +86,9 @@ impl Decoder {
                 None => return Ok(Decoded::Needs(Stretch::around(txn.position))),
             },
             ChangeRecord::Part(Part::Commit { first }) => {
-                let Some(parts) = self.parts.remove(&first).filter(|parts| parts.contains_key(&first)) else {
+                let Some(record) = self.parts.remove(&first).and_then(SeenParts::join) else {
                     return Ok(Decoded::Needs(first..=txn.position));
                 };
-                let record = parts.into_values().collect::<Vec<_>>().concat();
                 line["changes"] = self.changes(assembled_changes(&record)?)?.ok_or_else(malformed)?;
             }
             ChangeRecord::Part(part) => {

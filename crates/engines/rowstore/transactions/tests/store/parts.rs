@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use synod_transactions::record::{Decoded, Decoder};
 use synod_transactions::*;
 use synod_types::{Batch, Epoch, Position};
 use tempfile::TempDir;
@@ -84,6 +85,35 @@ async fn others_commit_between_the_parts_and_a_store_may_restart_after_any() {
     assert_eq!(line["changes"][BLOBS - 1]["after"]["balance"], "x".repeat(700_000));
     assert_eq!(line["id"], commits[1].id.unwrap().to_string());
     assert_eq!(read(&bank.log, payment, commits[1].position), None, "its first parts are trimmed");
+}
+
+#[tokio::test]
+async fn a_reader_that_has_missed_some_parts_asks_for_them_and_shows_no_half() {
+    let mut bank = Bank::open().await;
+    let (table, mut none) = (blob_table(&mut bank).await, None);
+    let (start, mut txn) = (bank.store().position(), bank.begin());
+    // With the record's head and the table's, the first row ends exactly where the first part does.
+    for (id, length) in [(1, (256 << 10) - 11), (2, 700_000), (3, 700_000)] {
+        write_blob(&mut txn, &table, id, b'x', length).await.unwrap();
+    }
+    let commit = bank.choosing(pin!(txn.commit(&mut none))).await.unwrap();
+    bank.choose();
+    let mut parts: Vec<_> = bank.log.iter().flat_map(Batch::txns).filter(|it| it.position > start).collect();
+    let last = parts.pop().unwrap();
+
+    // It loses its connection while it goes back for the parts, and then comes to the commit again.
+    for seen in 0..parts.len() {
+        let mut decoder = Decoder::default();
+        let needs = Decoded::Needs(start.next()..=commit.position);
+        assert_eq!(decoder.decode(last).unwrap(), needs);
+        parts[..seen].iter().for_each(|&part| decoder.learn(part).unwrap());
+        let shown = |decoded| {
+            if let Decoded::Json(line) = decoded { line["changes"].as_array().map(Vec::len) } else { None }
+        };
+        assert_eq!(decoder.decode(last).map(shown), Ok(None), "after {seen} parts");
+        parts.iter().for_each(|&part| decoder.learn(part).unwrap());
+        assert_eq!(decoder.decode(last).map(shown), Ok(Some(3)));
+    }
 }
 
 #[tokio::test]
