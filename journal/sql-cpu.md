@@ -35,7 +35,8 @@ The choices that matter:
   in the parsed tree where each `?` ended up, so a column named `where` costs a miss and never a wrong heading.
 - **Shapes that never repeat must stay cheap.** After a burst of 256, only one request in eight may make a template.
 - **Each thread has its own stripe,** so that hits share no lock and no reference count. That is at most 16 stripes of 2 MiB, filled only
-  by use and outside `store.session_memory`. A full stripe is emptied. The cache has no thread or timer, and nothing to do at a failover.
+  by use and outside `store.session_memory`. A full stripe is emptied, and so is one of an older catalog: its plans kept dropped
+  tables alive, 380 MB of them after 500 tables with long defaults. The cache has no thread or timer, and nothing to do at a failover.
 
 Requests with comments or hexadecimal literals, and those above 4 KiB, are not cached. `synod_sql_plan_cache_misses_total` counts the
 misses among the others.

@@ -160,6 +160,8 @@ struct Templates {
     bytes: usize,
     /// Making a template adds [`REQUESTS_PER_TEMPLATE`] to this, and each request takes one off.
     debt: usize,
+    /// The position of the catalog that they were all made in.
+    catalog: Position,
 }
 
 impl PlanCache {
@@ -200,9 +202,11 @@ impl PlanCache {
         let bytes = ENTRY_BYTES + 2 * key.capacity() + template.as_ref().map_or(0, |_| charge.bytes());
 
         let mut templates = self.stripe();
-        if templates.bytes + bytes > STRIPE_BYTES {
+        // Plans for an older catalog will not be asked for again. They would keep its dropped tables in
+        // memory, which `bytes` does not count.
+        if templates.bytes + bytes > STRIPE_BYTES || catalog.position() != templates.catalog {
             templates.by_key.clear();
-            templates.bytes = 0;
+            (templates.bytes, templates.catalog) = (0, catalog.position());
         }
         templates.bytes += bytes;
         templates.by_key.insert(key, template.clone());

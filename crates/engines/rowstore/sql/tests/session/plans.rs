@@ -1,5 +1,7 @@
 //! The plan cache changes no answer.
 
+use std::sync::Arc;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -85,6 +87,23 @@ async fn a_plan_does_not_outlive_its_table_or_serve_another_database_or_session(
 
     let by_variable = "SELECT id FROM accounts WHERE id = 1 + @@autocommit";
     client.expect(&[(by_variable, "2"), ("SET autocommit = 0", "changed 0"), (by_variable, "")]).await;
+}
+
+#[tokio::test]
+async fn plans_do_not_keep_dropped_tables_in_memory() {
+    let server = Server::start().await;
+    let (mut client, mut dropped) = (server.client().await, Vec::new());
+    for _ in 0..20 {
+        client.ok("CREATE TABLE t (k INT PRIMARY KEY)").await;
+        client.ok("SELECT * FROM t").await;
+        let catalog = server.runtime.admit().unwrap().engine().catalog();
+        dropped.push(Arc::downgrade(catalog.table("bank", "t").unwrap()));
+        client.ok("DROP TABLE t").await;
+    }
+    // Layers hold their catalogs until they are written.
+    server.runtime.admit().unwrap().engine().flush().unwrap();
+    let kept = dropped.iter().filter(|table| table.strong_count() > 0).count();
+    assert!(kept <= 1, "{kept} tables");
 }
 
 #[tokio::test]
