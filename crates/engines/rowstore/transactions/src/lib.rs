@@ -28,6 +28,7 @@ mod engine;
 mod error;
 mod options;
 mod primary;
+mod read_mostly;
 pub mod record;
 pub mod testing;
 mod txn;

@@ -9,13 +9,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, Waker};
 
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use synod_types::Position;
 
 pub(crate) struct Watermark {
     level: AtomicU64,
     closed: AtomicBool,
-    waiters: Mutex<Waiters>,
+    /// Every commit locks this, and every row lock reads `closed`, so they do not share a cache line.
+    waiters: CachePadded<Mutex<Waiters>>,
 }
 
 #[derive(Default)]
@@ -26,7 +28,11 @@ struct Waiters {
 
 impl Watermark {
     pub fn new(level: Position) -> Self {
-        Self { level: AtomicU64::new(level.0), closed: AtomicBool::new(false), waiters: Mutex::default() }
+        Self {
+            level: AtomicU64::new(level.0),
+            closed: AtomicBool::new(false),
+            waiters: CachePadded::default(),
+        }
     }
 
     pub fn get(&self) -> Position {

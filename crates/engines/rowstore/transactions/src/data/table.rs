@@ -88,7 +88,11 @@ pub(crate) struct TableMap {
 }
 
 /// A table of the catalog.
+///
+/// Every transaction changes the count of its [`Arc`](std::sync::Arc). The alignment keeps that count out of
+/// the cache lines that they all read.
 #[derive(Debug, PartialEq, Eq)]
+#[repr(align(64))]
 pub struct Table {
     id: TableId,
     schema: Schema,

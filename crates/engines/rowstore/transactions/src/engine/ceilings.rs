@@ -5,10 +5,10 @@
 //! clients send theirs somewhat out of order.
 
 use hashbrown::HashMap;
-use parking_lot::RwLock;
 use rocksdb::{DB, ErrorKind, ReadOptions};
 
 use super::Update;
+use crate::read_mostly::ReadMostly;
 use crate::{Key, KeyRange, TableId};
 
 /// The search for a table's last row gives up after this many deleted ones.
@@ -17,7 +17,7 @@ const MAX_DELETED_ROWS: u64 = 10_000;
 /// No row of a table lies above its ceiling, now or in any snapshot. A table gets one at the first write
 /// to it since the engine was opened, and it never falls.
 #[derive(Default)]
-pub(super) struct Ceilings(RwLock<HashMap<TableId, Key>>);
+pub(super) struct Ceilings(ReadMostly<HashMap<TableId, Key>>);
 
 impl Ceilings {
     /// Whether `key` is sure to have no row.
@@ -31,8 +31,10 @@ impl Ceilings {
             let highest = puts.iter().map(|put| &put.key).max().expect("a chunk is not empty");
             let Some(table) = highest.table() else { continue };
             let known = self.0.read().get(&table).cloned();
-            let ceiling = known.map_or_else(|| find(db, table), Ok)?;
-            self.0.write().insert(table, ceiling.max(highest.clone()));
+            if known.as_ref().is_none_or(|ceiling| ceiling < highest) {
+                let ceiling = known.map_or_else(|| find(db, table), Ok)?;
+                self.0.write().insert(table, ceiling.max(highest.clone()));
+            }
         }
         update.dropped.iter().for_each(|table| _ = self.0.write().remove(table));
         Ok(())

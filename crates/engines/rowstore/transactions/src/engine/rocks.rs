@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
 use synod_types::{Position, Tip};
@@ -23,6 +23,7 @@ use super::{
     Update, tuning,
 };
 use crate::data::{Version, varint};
+use crate::read_mostly::ReadMostly;
 use crate::{Catalog, Direction, Error, Fault, Key, KeyRange, Options, Result, Row};
 
 /// The version of what is stored under each key. It is the first byte of the stored tip.
@@ -49,7 +50,7 @@ pub(crate) struct Rocks {
 struct Shared {
     /// Only closing takes this lock for writing. The snapshots are owned here, so that the database can
     /// close while readers still refer to them.
-    open: RwLock<Option<OpenDb>>,
+    open: ReadMostly<Option<OpenDb>>,
     first_fault: FirstFault,
     latency: ReadLatency,
     ceilings: Ceilings,
@@ -77,7 +78,7 @@ impl Rocks {
         let mut cached_only = ReadOptions::default();
         cached_only.set_read_tier(ReadTier::BlockCache);
         let pending = PendingSpace::of(&db, options);
-        let open = RwLock::new(Some(OpenDb { snapshots: Mutex::default(), cached_only, db }));
+        let open = ReadMostly::new(Some(OpenDb { snapshots: Mutex::default(), cached_only, db }));
         let shared = Arc::new(Shared {
             open,
             first_fault,

@@ -23,7 +23,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use crossbeam_utils::CachePadded;
+use parking_lot::{Mutex, MutexGuard};
 use synod_types::{Epoch, Position, TxnId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -38,6 +39,7 @@ pub(crate) use waits::{Owner, Waiter};
 
 use crate::chosen::Layer;
 use crate::data::Version;
+use crate::read_mostly::ReadMostly;
 use crate::watermark::Watermark;
 use crate::{Catalog, Error, Key, Result, SchemaChange, Snapshot, Store, Table, engine, record};
 
@@ -45,22 +47,23 @@ use crate::{Catalog, Error, Key, Result, SchemaChange, Snapshot, Store, Table, e
 #[derive(Clone)]
 pub struct Primary(Arc<Shared>);
 
+/// What every transaction writes is padded, so that it shares no cache line with what they all read.
 struct Shared {
     store: Store,
     epoch: Epoch,
     /// The last position of earlier epochs.
     start: Position,
     rows: RowTable,
-    owners: AtomicU64,
+    owners: CachePadded<AtomicU64>,
     /// The bytes that large open transactions hold.
     open_bytes: AtomicUsize,
 
-    sequencer: Mutex<Sequencer>,
+    sequencer: CachePadded<Mutex<Sequencer>>,
     /// Wakes the holder of the [`PrimaryTerm`] when there is a batch to take.
-    sequenced: Notify,
+    sequenced: CachePadded<Notify>,
     /// Copies of the sequencer's catalog and its position, so that locking a row does not need the
     /// sequencer's lock.
-    catalog: RwLock<Arc<Catalog>>,
+    catalog: ReadMostly<Arc<Catalog>>,
     catalog_position: AtomicU64,
 
     /// How far this epoch is chosen and visible. It is closed when the primary is deposed.
@@ -150,9 +153,10 @@ impl Primary {
         }
     }
 
-    /// The catalog after all that is sequenced.
-    pub(crate) fn catalog(&self) -> Arc<Catalog> {
-        self.0.catalog.read().clone()
+    /// Checks that `table` exists after all that is sequenced, and gives the position of that catalog.
+    pub(crate) fn require_table(&self, table: &Table) -> (Position, Result<()>) {
+        let catalog = self.0.catalog.read();
+        (catalog.position(), catalog.require(table))
     }
 
     pub(crate) fn catalog_position(&self) -> Position {

@@ -10,12 +10,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use synod_types::{Batch, Epoch, Position};
 use tokio::sync::Notify;
 
 use super::{Primary, RowTable, Sequencer, Shared};
 use crate::chosen::Layer;
+use crate::read_mostly::ReadMostly;
 use crate::watermark::Watermark;
 use crate::{Fault, Result, Store};
 
@@ -34,12 +35,12 @@ impl Store {
             epoch,
             start: tip.position,
             rows: RowTable::new(self.options().hot_row_bytes(), self.options().meetings_until_hot),
-            owners: AtomicU64::new(0),
+            owners: AtomicU64::new(0).into(),
             open_bytes: AtomicUsize::new(0),
-            sequencer: Mutex::new(Sequencer::new(epoch, tip, catalog.clone())),
-            sequenced: Notify::new(),
+            sequencer: Mutex::new(Sequencer::new(epoch, tip, catalog.clone())).into(),
+            sequenced: Notify::new().into(),
             catalog_position: AtomicU64::new(catalog.position().0),
-            catalog: RwLock::new(catalog),
+            catalog: ReadMostly::new(catalog),
             chosen: Watermark::new(tip.position),
             outcomes: Watermark::new(tip.position),
             settled: AtomicBool::new(false),

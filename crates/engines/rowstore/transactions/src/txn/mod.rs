@@ -21,7 +21,7 @@ pub use held::{Lock, MAX_CHANGED_BYTES, MAX_CHANGED_ROWS};
 
 use crate::chosen::Layer;
 use crate::{
-    Catalog, Direction, Error, Increment, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table,
+    Direction, Error, Increment, Key, KeyRange, Primary, Result, Row, Scan, Snapshot, Store, Table, TableId,
 };
 
 /// An open transaction. Dropping it rolls it back, and nothing else does: what an error means for
@@ -32,8 +32,8 @@ use crate::{
 pub struct Transaction {
     mode: TxnMode,
     snapshot: Option<Snapshot>,
-    /// The primary's catalog as last seen.
-    catalog: Option<Arc<Catalog>>,
+    /// The last table that was found to exist, and the position of the catalog that had it.
+    found_table: Option<(TableId, Position)>,
     rests_on: Position,
     lock_timeout: Duration,
     outcome_timeout: Duration,
@@ -69,7 +69,7 @@ impl Transaction {
     fn new(mode: TxnMode) -> Self {
         let wait = Duration::from_secs(5);
         let rests_on = Position(0);
-        Self { mode, snapshot: None, catalog: None, rests_on, lock_timeout: wait, outcome_timeout: wait }
+        Self { mode, snapshot: None, found_table: None, rests_on, lock_timeout: wait, outcome_timeout: wait }
     }
 
     /// Sets how long to wait for each row lock. The default is 5 s.
@@ -294,8 +294,14 @@ impl Transaction {
     fn require_table(&mut self, table: &Table) -> Result<()> {
         let TxnMode::Writer(held) = &self.mode else { return Err(Error::NotPrimary) };
         let primary = held.primary();
-        self.catalog.take_if(|catalog| catalog.position() != primary.catalog_position());
-        let catalog = self.catalog.get_or_insert_with(|| primary.catalog());
-        catalog.require(table).inspect_err(|_| self.rests_on = self.rests_on.max(catalog.position()))
+        if self.found_table == Some((table.id(), primary.catalog_position())) {
+            return Ok(());
+        }
+        let (position, found) = primary.require_table(table);
+        match found {
+            Ok(()) => self.found_table = Some((table.id(), position)),
+            Err(_) => self.rests_on = self.rests_on.max(position),
+        }
+        found
     }
 }
