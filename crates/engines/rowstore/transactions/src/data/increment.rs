@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use super::{ColumnType, Decimal, Row, Table, Value};
+use super::row::MAX_SCALAR_BYTES;
+use super::{ColumnType, Decimal, Field, Row, Table, Value};
 
 /// Adds an amount to a number in a row, provided that the number lies in a range.
 ///
@@ -48,18 +49,25 @@ impl Row {
         }
     }
 
-    /// This row after `increments`, whose guards it must meet.
-    pub(crate) fn plus(&self, increments: &[Increment]) -> Self {
-        let mut values: Vec<_> = self.values().collect();
-        for &Increment { column, amount, ref guard } in increments {
-            let before = self.units(column).filter(|units| guard.contains(units));
-            assert!(before.is_some(), "escrow keeps every guard true");
-            match &mut values[column] {
-                Value::Int(number) => *number = (i128::from(*number) + amount) as i64,
-                Value::Decimal(Decimal { units, .. }) => *units += amount,
-                Value::Null | Value::Bytes(_) => unreachable!("it has just been read as a number"),
+    /// This row after `increments`, if it meets their guards. Other columns are copied as they are.
+    pub fn plus(&self, increments: &[Increment]) -> Option<Self> {
+        let mut met = 0;
+        let sum = Self::build(self.as_bytes().len() + increments.len() * MAX_SCALAR_BYTES, |out| {
+            for (column, encoded) in Field::split(self.as_bytes()).enumerate() {
+                let own = increments.iter().filter(|increment| increment.column == column);
+                let mut add = |before: i128| {
+                    let allowed = own.clone().filter(|increment| increment.guard.contains(&before));
+                    allowed.inspect(|_| met += 1).fold(before, |sum, increment| sum + increment.amount)
+                };
+                match own.clone().next().and_then(|_| Field::take(&mut &*encoded)) {
+                    Some(Field::Scalar(Value::Int(int))) => out.value(&Value::Int(add(int.into()) as i64)),
+                    Some(Field::Scalar(Value::Decimal(Decimal { units, scale }))) => {
+                        out.value(&Value::Decimal(Decimal { units: add(units), scale }));
+                    }
+                    _ => out.bytes(encoded),
+                }
             }
-        }
-        Self::encode(&values)
+        });
+        (met == increments.len()).then_some(sum)
     }
 }

@@ -4,30 +4,74 @@
 //! so the rows that share leading columns are exactly those that share leading bytes.
 
 use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::{Field, TableId, Value};
 
 /// A number's first byte is this, plus or minus its length.
 const ZERO: u8 = 0x80;
 
-/// Names one row of one table. Keys of one table compare as their columns do.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(SmallVec<[u8; 24]>);
+/// The longest key that needs no allocation.
+const SHORT_BYTES: usize = 30;
 
-impl Clone for Key {
-    // This is written by hand because the derived `clone` copies byte by byte.
-    fn clone(&self) -> Self {
-        Self::from_bytes(&self.0)
+/// Names one row of one table. Keys of one table compare as their columns do.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+pub struct Key(Storage);
+
+/// A key is short whenever it fits, and its spare bytes are zero. So short keys are copied and tested for
+/// equality as a few whole words.
+#[derive(Clone, PartialEq, Eq)]
+enum Storage {
+    Short { length: u8, bytes: [u8; SHORT_BYTES] },
+    Long(Vec<u8>),
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_bytes().cmp(other.as_bytes())
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_bytes().hash(state);
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Key").field(&self.as_bytes()).finish()
+    }
+}
+
+impl From<Vec<u8>> for Key {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self::from_bytes(&bytes)
+    }
+}
+
+impl From<Key> for Vec<u8> {
+    fn from(key: Key) -> Self {
+        key.as_bytes().to_vec()
     }
 }
 
 impl Key {
+    const EMPTY: Self = Self(Storage::Short { length: 0, bytes: [0; SHORT_BYTES] });
+
     /// What every key of `table` starts with. No key starts with a zero byte.
     pub(crate) fn prefix(table: TableId) -> Self {
-        let mut key = Self(SmallVec::new());
+        let mut key = Self::EMPTY;
         key.push_number(table.0.into());
         key
     }
@@ -47,19 +91,36 @@ impl Key {
 
     /// The table that it belongs to, unless it is one of the engine's own keys.
     pub(crate) fn table(&self) -> Option<TableId> {
-        let (first, rest) = self.0.split_first()?;
+        let (first, rest) = self.as_bytes().split_first()?;
         let id = rest.get(..first.checked_sub(ZERO)?.into())?;
         Some(TableId(id.iter().fold(0, |id, &byte| id << 8 | u64::from(byte))))
     }
 
     /// Undoes [`as_bytes`](Self::as_bytes).
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+        let mut key = Self::EMPTY;
+        key.extend(bytes);
+        key
     }
 
     /// The encoded key.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Storage::Short { length, bytes } => &bytes[..usize::from(*length)],
+            Storage::Long(bytes) => bytes,
+        }
+    }
+
+    fn extend(&mut self, more: &[u8]) {
+        match &mut self.0 {
+            Storage::Short { length, bytes } if usize::from(*length) + more.len() <= SHORT_BYTES => {
+                bytes[usize::from(*length)..][..more.len()].copy_from_slice(more);
+                *length += more.len() as u8;
+            }
+            Storage::Short { .. } => self.0 = Storage::Long([self.as_bytes(), more].concat()),
+            Storage::Long(bytes) => bytes.extend_from_slice(more),
+        }
     }
 
     /// Adds a column, whose value the caller has found to be of the column's type.
@@ -74,28 +135,40 @@ impl Key {
 
     fn push_bytes(&mut self, bytes: &[u8]) {
         // The end mark sorts below every byte, a zero byte included.
-        for &byte in bytes {
-            self.0.push(byte);
-            if byte == 0 {
-                self.0.push(0xff);
+        for piece in bytes.split_inclusive(|&byte| byte == 0) {
+            self.extend(piece);
+            if piece.ends_with(&[0]) {
+                self.extend(&[0xff]);
             }
         }
-        self.0.extend_from_slice(&[0, 1]);
+        self.extend(&[0, 1]);
     }
 
+    #[inline]
     fn push_number(&mut self, number: i128) {
         let magnitude = if number < 0 { !number } else { number };
-        let length = (i128::BITS - magnitude.leading_zeros()).div_ceil(8) as u8;
-        self.0.push(if number < 0 { ZERO - 1 - length } else { ZERO + length });
-        self.0.extend_from_slice(&number.to_be_bytes()[usize::from(16 - length)..]);
+        let size = (i128::BITS - magnitude.leading_zeros()).div_ceil(8) as u8;
+        let head = if number < 0 { ZERO - 1 - size } else { ZERO + size };
+        if let Storage::Short { length, bytes } = &mut self.0
+            && let (1..=8, Some([first, word @ ..])) =
+                (size, bytes[usize::from(*length)..].first_chunk_mut::<9>())
+        {
+            // The shift leaves zeros behind the number, so it can be stored as a whole word.
+            (*first, *word) = (head, ((number as u64) << (64 - 8 * size)).to_be_bytes());
+            *length += 1 + size;
+        } else {
+            self.extend(&[head]);
+            self.extend(&number.to_be_bytes()[usize::from(16 - size)..]);
+        }
     }
 
     /// The least byte string above all that start with this.
-    pub(crate) fn beyond(mut self) -> Self {
-        let last = self.0.iter().rposition(|&byte| byte != 0xff).expect("a table's prefix is below 0xff");
-        self.0.truncate(last + 1);
-        self.0[last] += 1;
-        self
+    pub(crate) fn beyond(self) -> Self {
+        let bytes = self.as_bytes();
+        let last = bytes.iter().rposition(|&byte| byte != 0xff).expect("a table's prefix is below 0xff");
+        let mut beyond = Self::from_bytes(&bytes[..last]);
+        beyond.extend(&[bytes[last] + 1]);
+        beyond
     }
 }
 
@@ -125,7 +198,7 @@ impl KeyRange {
     /// The part above `key`.
     pub fn after(&self, key: &Key) -> Self {
         let mut next = key.clone();
-        next.0.push(0);
+        next.extend(&[0]);
         Self { start: next.max(self.start.clone()), end: self.end.clone() }
     }
 
@@ -192,6 +265,19 @@ mod tests {
         numbers.sort_unstable();
         numbers.dedup();
         assert_rising(numbers.into_iter().map(|units| Value::Decimal(Decimal { units, scale: 0 })));
+    }
+
+    #[test]
+    fn a_number_is_encoded_alike_wherever_it_falls_in_a_key() {
+        for before in 0..2 * SHORT_BYTES {
+            for (number, encoded) in
+                [(0, &[0x80][..]), (-1, &[0x7f]), (258, &[0x82, 1, 2]), (-2, &[0x7e, 0xfe])]
+            {
+                let mut key = Key::from_bytes(&vec![7; before]);
+                key.push(&Value::Int(number));
+                assert_eq!(key, Key::from_bytes(&[&vec![7; before], encoded].concat()));
+            }
+        }
     }
 
     #[test]

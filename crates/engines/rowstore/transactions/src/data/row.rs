@@ -16,29 +16,30 @@ const INT: u128 = 1;
 const DECIMAL: u128 = 2;
 const BYTES: u128 = 3;
 
+/// The most that a value takes, apart from the bytes of a string.
+pub(super) const MAX_SCALAR_BYTES: usize = 21;
+
+/// A row that is sure to be this short is put together on the stack.
+const SHORT_ROW_BYTES: usize = 512;
+
 /// The values of all of a table's columns, encoded. Cloning shares the bytes.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Row(Arc<[u8]>);
 
 impl Row {
     pub(super) fn encode(values: &[Value]) -> Self {
-        let room = |value: &Value| if let Value::Bytes(bytes) = value { bytes.len() + 5 } else { 12 };
-        let mut out = Vec::with_capacity(values.iter().map(room).sum());
-        for value in values {
-            match value {
-                Value::Null => varint::put(&mut out, NULL),
-                Value::Int(number) => varint::put(&mut out, varint::zigzag((*number).into()) << 2 | INT),
-                Value::Decimal(number) => {
-                    varint::put(&mut out, u128::from(number.scale) << 2 | DECIMAL);
-                    varint::put(&mut out, varint::zigzag(number.units));
-                }
-                Value::Bytes(bytes) => {
-                    varint::put(&mut out, (bytes.len() as u128) << 2 | BYTES);
-                    out.extend_from_slice(bytes);
-                }
-            }
-        }
-        Self(out.into())
+        let string = |value: &Value| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
+        let room = values.len() * MAX_SCALAR_BYTES + values.iter().map(string).sum::<usize>();
+        Self::build(room, |out| values.iter().for_each(|value| out.value(value)))
+    }
+
+    /// The row that `write` puts into a buffer of at least `room` bytes.
+    #[inline]
+    pub(super) fn build(room: usize, write: impl FnOnce(&mut RowWriter<'_>)) -> Self {
+        let buffer = if room <= SHORT_ROW_BYTES { &mut [0; SHORT_ROW_BYTES][..] } else { &mut vec![0; room] };
+        let mut out = RowWriter { buffer, length: 0 };
+        write(&mut out);
+        Self::from_bytes(&out.buffer[..out.length])
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
@@ -46,6 +47,7 @@ impl Row {
     }
 
     /// The encoded row.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -72,6 +74,44 @@ impl fmt::Debug for Row {
     }
 }
 
+/// Encodes values into a buffer that has room for them.
+pub(super) struct RowWriter<'b> {
+    buffer: &'b mut [u8],
+    length: usize,
+}
+
+impl RowWriter<'_> {
+    #[inline(always)]
+    pub fn value(&mut self, value: &Value) {
+        match value {
+            Value::Null => self.varint(NULL),
+            Value::Int(number) => self.varint(varint::zigzag((*number).into()) << 2 | INT),
+            Value::Decimal(number) => {
+                self.varint(u128::from(number.scale) << 2 | DECIMAL);
+                self.varint(varint::zigzag(number.units));
+            }
+            Value::Bytes(bytes) => {
+                self.varint((bytes.len() as u128) << 2 | BYTES);
+                self.bytes(bytes);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.buffer[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
+    }
+
+    #[inline]
+    fn varint(&mut self, number: u128) {
+        varint::each_byte(number, |byte| {
+            self.buffer[self.length] = byte;
+            self.length += 1;
+        });
+    }
+}
+
 /// A value whose string, if it is one, has not been copied out yet.
 pub(crate) enum Field<'a> {
     Scalar(Value),
@@ -84,11 +124,19 @@ impl<'a> Field<'a> {
         std::iter::from_fn(move || Self::take_encoded(&mut row))
     }
 
+    #[inline]
     pub fn take_encoded(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
         let start = *rest;
-        Self::take(rest).map(|_| &start[..start.len() - rest.len()])
+        let head = varint::take(rest)?;
+        match head & 3 {
+            DECIMAL => _ = varint::take(rest)?,
+            BYTES => _ = varint::take_exactly(rest, head >> 2)?,
+            _ => {}
+        }
+        Some(&start[..start.len() - rest.len()])
     }
 
+    #[inline]
     pub(super) fn take(rest: &mut &'a [u8]) -> Option<Self> {
         let head = varint::take(rest)?;
         Some(match head & 3 {

@@ -110,7 +110,15 @@ pub struct Column {
 
 impl Column {
     /// Says whether the column can hold `value` exactly as it is.
+    #[inline]
     pub fn check(&self, value: &Value) -> Result<(), BadValue> {
+        match (self.kind, value) {
+            (ColumnType::BigInt, Value::Int(_)) => Ok(()),
+            _ => self.check_limits(value),
+        }
+    }
+
+    fn check_limits(&self, value: &Value) -> Result<(), BadValue> {
         let require = |fits: bool, why| if fits { Ok(()) } else { Err(why) };
         if *value == Value::Null {
             return require(self.nullable, BadValue::Null);
@@ -124,6 +132,9 @@ impl Column {
                 number.units.unsigned_abs() < 10u128.saturating_pow(precision.into()),
                 BadValue::OutOfRange,
             ),
+            (ColumnType::Char(most) | ColumnType::VarChar(most), Value::Bytes(bytes)) if bytes.is_ascii() => {
+                require(bytes.len() <= most as usize, BadValue::TooLong)
+            }
             (ColumnType::Char(most) | ColumnType::VarChar(most), Value::Bytes(bytes)) => {
                 let (text, most) = (str::from_utf8(bytes).map_err(|_| BadValue::NotUtf8)?, most as usize);
                 require(text.len() <= most || text.chars().count() <= most, BadValue::TooLong)

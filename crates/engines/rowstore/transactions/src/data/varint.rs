@@ -1,15 +1,35 @@
 //! Base-128 numbers and length-prefixed bytes. Each `take` consumes the front of its input, and
 //! gives `None` if the input ends too soon.
 
-pub fn put(out: &mut Vec<u8>, mut number: u128) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
+#[inline]
+pub fn put(out: &mut Vec<u8>, number: u128) {
+    each_byte(number, |byte| out.push(byte));
 }
 
+#[inline]
+pub fn each_byte(mut number: u128, mut put: impl FnMut(u8)) {
+    while number >= 0x80 {
+        put(number as u8 | 0x80);
+        number >>= 7;
+    }
+    put(number as u8);
+}
+
+#[inline]
 pub fn take(input: &mut &[u8]) -> Option<u128> {
+    // Nearly every number fits in the nine bytes that need no 128-bit shifts.
+    let mut number = 0;
+    for (at, &byte) in input.iter().take(9).enumerate() {
+        number |= u64::from(byte & 0x7f) << (7 * at);
+        if byte < 0x80 {
+            *input = &input[at + 1..];
+            return Some(number.into());
+        }
+    }
+    take_long(input)
+}
+
+fn take_long(input: &mut &[u8]) -> Option<u128> {
     let mut number = 0;
     for shift in (0..u128::BITS).step_by(7) {
         let byte = *input.split_off_first()?;
@@ -31,6 +51,7 @@ pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     take_exactly(input, length)
 }
 
+#[inline]
 pub fn take_exactly<'a>(input: &mut &'a [u8], length: u128) -> Option<&'a [u8]> {
     input.split_off(..usize::try_from(length).ok()?)
 }

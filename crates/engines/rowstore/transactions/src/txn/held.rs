@@ -212,6 +212,9 @@ impl Held {
             self.first_added.get_or_insert(self.rows.len());
         }
         self.size.locked_bytes += locked.locked_bytes();
+        if self.rows.capacity() == 0 {
+            self.rows.reserve(UNINDEXED_ROWS / 2);
+        }
         self.rows.push(locked);
         if self.rows.len() > UNINDEXED_ROWS || !self.index.is_empty() {
             let unindexed = self.rows.iter().enumerate().skip(self.index.len());
@@ -235,7 +238,8 @@ impl Held {
             return Err(Error::KeyTooLong);
         }
         if let LockedRow { hold: Hold::Shared(increments), version, write, .. } = &self.rows[lock.index] {
-            let sum = version.row.as_ref().map(|found| found.plus(increments));
+            let sum =
+                version.row.as_ref().map(|found| found.plus(increments).expect("escrow keeps guards true"));
             assert!(write.is_none() && row == sum, "a sharer writes only what it has reserved");
         }
         let replaced = self.replace(lock.index, Some(row));
@@ -289,6 +293,7 @@ impl Held {
         Ok(())
     }
 
+    #[inline]
     pub fn start_statement(&mut self) {
         self.undo.clear();
     }
@@ -299,14 +304,17 @@ impl Held {
         }
     }
 
+    #[inline]
     pub fn key(&self, lock: Lock) -> &Key {
         &self.rows[lock.index].key
     }
 
+    #[inline]
     pub fn version(&self, lock: Lock) -> &Version {
         &self.rows[lock.index].version
     }
 
+    #[inline]
     pub fn row(&self, lock: Lock) -> Option<&Row> {
         let locked = self.rows.get(lock.index)?;
         locked.write.as_ref().unwrap_or(&locked.version.row).as_ref()

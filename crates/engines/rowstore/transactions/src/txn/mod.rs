@@ -160,8 +160,8 @@ impl Transaction {
     }
 
     /// Locks a key, whether or not it has a row, until the transaction is sequenced or rolled back.
-    pub async fn lock(&mut self, table: &Arc<Table>, key: Key) -> Result<Lock> {
-        self.lock_to_add(table, key, &[]).await
+    pub fn lock(&mut self, table: &Arc<Table>, key: Key) -> impl Future<Output = Result<Lock>> {
+        self.lock_to_add(table, key, &[])
     }
 
     /// Locks a key whose row it is going to change by exactly `increments`, or not at all. If the row is
@@ -191,6 +191,7 @@ impl Transaction {
     }
 
     /// A locked key's row: the transaction's own, or else the newest.
+    #[inline]
     pub fn row(&self, lock: Lock) -> Option<&Row> {
         self.held()?.row(lock)
     }
@@ -227,6 +228,7 @@ impl Transaction {
     }
 
     /// Marks the point that [`undo_statement`](Self::undo_statement) goes back to.
+    #[inline]
     pub fn start_statement(&mut self) {
         if let TxnMode::Writer(held) = &mut self.mode {
             held.start_statement();
@@ -278,6 +280,7 @@ impl Transaction {
         }
     }
 
+    #[inline]
     fn writer(&mut self) -> Result<&mut Held> {
         self.require_open()?;
         match &mut self.mode {

@@ -108,7 +108,10 @@ impl Held {
             return Err(Error::NotPrimary);
         };
         let row = newest.row.as_ref().expect("nobody deletes a row that is shared");
-        let write = self.rows[index].write.as_ref().map(|_| Some(row.plus(increments)));
+        let write = self.rows[index]
+            .write
+            .as_ref()
+            .map(|_| Some(row.plus(increments).expect("escrow keeps guards true")));
         self.reset(index, newest, write);
         Ok(())
     }
