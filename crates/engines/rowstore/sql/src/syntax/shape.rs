@@ -3,7 +3,9 @@
 //! The shape is the request with `?` for each literal, as a client would have prepared it. Requests of one
 //! shape can share their parsed statements and their plans.
 
-use super::lexer::{self, Lexer, TokenKind, is_word};
+use std::ops::Range;
+
+use super::lexer::{self, Lexer, Token, TokenKind, is_word};
 use crate::Value;
 
 /// The values of a statement's `?`.
@@ -49,14 +51,32 @@ pub fn lift_literals<'a>(
         return None;
     }
     let (mut at, mut copied, mut is_lifting) = (0, 0, false);
+    let mut replace = |shape: &mut Vec<u8>, literal: Range<usize>| {
+        shape.extend_from_slice(&request[copied..literal.start]);
+        shape.push(b'?');
+        copied = literal.end;
+    };
     while let Some(&byte) = request.get(at) {
         let mut start = at;
         at += 1;
         match byte {
             b' ' | b',' => {}
+            _ if is_word(byte) && !byte.is_ascii_digit() => {
+                at += request[at..].iter().take_while(|&&byte| is_word(byte)).count();
+                is_lifting = lifts_after(&request[start..at]).unwrap_or(is_lifting);
+            }
+            // Most literals are small integers, which need no lexer.
+            b'0'..=b'9' if is_lifting && let Some((mut int, digits)) = small_integer(&request[start..]) => {
+                at = start + digits;
+                if has_sign(&request[..start]) {
+                    (int, start) = (-int, start - 1);
+                }
+                lifted(Value::Int(int), &request[start..at]);
+                replace(shape, start..at);
+            }
             b'0'..=b'9' | b'\'' | b'"' | b'`' => {
-                let kind;
-                (kind, at) = token_at(request, start);
+                let Token { kind, end, .. } = Lexer::starting_at(request, start).next();
+                at = end;
                 let text = &request[start..at];
                 let mut value = match kind {
                     TokenKind::Word | TokenKind::Quoted => continue,
@@ -65,23 +85,13 @@ pub fn lift_literals<'a>(
                     TokenKind::String { escaped } => Value::Bytes(lexer::unquote(text, escaped)),
                     kind => lexer::number(kind, text)?,
                 };
-                // A sign belongs to its number, so that debits and credits have one shape.
-                if let [before @ .., b'-'] = &request[..start]
-                    && matches!(before.trim_ascii_end().last(), Some(b'(' | b',' | b'='))
+                if has_sign(&request[..start])
                     && let Some(negated) = value.negated()
                 {
                     (value, start) = (negated, start - 1);
                 }
                 lifted(value, &request[start..at]);
-                shape.extend_from_slice(&request[copied..start]);
-                shape.push(b'?');
-                copied = at;
-            }
-            _ if is_word(byte) => {
-                while request.get(at).is_some_and(|&byte| is_word(byte)) {
-                    at += 1;
-                }
-                is_lifting = lifts_after(&request[start..at]).unwrap_or(is_lifting);
+                replace(shape, start..at);
             }
             b';' => is_lifting = false,
             b'#' | b'-' | b'/' | b'.' => {
@@ -98,15 +108,21 @@ pub fn lift_literals<'a>(
     Some(())
 }
 
-/// The kind and the end of the token at `start`. Most literals are plain integers, which need no lexer.
+/// The value and the length of the token that `text` starts with, if it is an integer of up to 18 digits.
 #[inline]
-fn token_at(request: &[u8], start: usize) -> (TokenKind, usize) {
-    let end = start + request[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
-    if end > start && request.get(end).is_none_or(|&byte| !is_word(byte) && byte != b'.') {
-        return (TokenKind::Integer, end);
+fn small_integer(text: &[u8]) -> Option<(i64, usize)> {
+    let (mut int, mut digits) = (0, 0);
+    for &byte in text.iter().take(18).take_while(|byte| byte.is_ascii_digit()) {
+        (int, digits) = (int * 10 + i64::from(byte - b'0'), digits + 1);
     }
-    let token = Lexer::starting_at(request, start).next();
-    (token.kind, token.end)
+    text.get(digits).is_none_or(|&byte| !is_word(byte) && byte != b'.').then_some((int, digits))
+}
+
+/// Whether the text `before` a number ends in its sign. That belongs to the number, so that debits and
+/// credits have one shape.
+#[inline]
+fn has_sign(before: &[u8]) -> bool {
+    matches!(before, [rest @ .., b'-'] if matches!(rest.trim_ascii_end().last(), Some(b'(' | b',' | b'=')))
 }
 
 /// Whether the literals after `word` are lifted, if that word decides it. A wrong guess only keeps a request
