@@ -22,7 +22,7 @@ pub use define::{check_database_name, schema};
 pub use expr::{Expr, Scope, order_of_like};
 pub use increments::increments;
 pub use rows::{Change, RowSelection, Select, Write, change, constant, select};
-pub use seek::{KeySpan, SeekPlan};
+pub use seek::{KeySpan, SeekPlan, exact_key};
 pub use types::table_column;
 
 use crate::Value;

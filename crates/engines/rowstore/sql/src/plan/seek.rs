@@ -75,7 +75,7 @@ impl SeekPlan {
 
 /// The key that `filter` names, if it is just `column = value` for each key column in turn, with short values
 /// of the columns' own types. Most filters are, and this gives their one span without any intervals.
-fn exact_key(table: &Table, filter: &Expr<'_>, scope: Scope<'_>) -> Option<Key> {
+pub fn exact_key(table: &Table, filter: &Expr<'_>, scope: Scope<'_>) -> Option<Key> {
     let part = |term: &Expr<'_>, index: usize| {
         let Expr::Compare(Comparison::Equal, pair) = term else { return None };
         let value = match &**pair {

@@ -10,9 +10,12 @@ use super::{lock_rows, values_of};
 use crate::Value;
 use crate::error::{Error, Result, quote};
 use crate::limits::work;
-use crate::plan::{Change, Expr, KeySpan, RowSelection, Scope, SeekPlan, Write};
+use crate::plan::{self, Change, Expr, KeySpan, RowSelection, Scope, SeekPlan, Write};
 use crate::syntax::Parameters;
 use crate::value::{Strictness, cast};
+
+/// A row this short may be copied without being metered.
+const MAX_PATCHED_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
@@ -42,25 +45,44 @@ pub async fn write(
                     for (&column, value) in columns.iter().zip(&values[(number - 1) * columns.len()..]) {
                         row[column] = assigned(value.as_ref(), &table.columns[column], scope, number)?;
                     }
-                    allocate_row(&row)
+                    allocate_row(&row)?;
+                    Ok((table.key_of(&row)?, table.row(&row)?))
                 };
-                let ((), _charge) = work::build(fill).await?;
-                insert(txn, table, &row).await?;
+                let ((key, encoded), _charge) = work::build(fill).await?;
+                let lock = txn.lock(table, key).await?;
+                insert(txn, table, lock, encoded)?;
             }
             Ok(Counts::all(*rows))
         }
         Write::Update { assignments, rows } => {
-            let mut counts = Counts::default();
-            for lock in targets(txn, table, rows, assignments, scope).await? {
-                consume_budget().await;
-                counts.matched += 1;
-                counts.changed +=
-                    u64::from(update(txn, table, lock, assignments, scope, counts.matched).await?);
+            let named = || {
+                let filter = rows.filter.as_ref().filter(|_| rows.limit > 0)?;
+                let key = plan::exact_key(table, filter, scope)?;
+                Some((key, plan::increments(table, assignments, filter, scope).unwrap_or_default()))
+            };
+            // Most updates name one row by its key, and need no search.
+            let Some((key, increments)) = work::step(|| Ok(named())).await? else {
+                return Box::pin(search_and_update(txn, table, rows, assignments, scope)).await;
+            };
+            let lock = txn.lock_to_add(table, key, &increments).await?;
+            let Some(row) = txn.row(lock) else {
+                // The row that the client means may have been deleted since its snapshot.
+                txn.ensure_unchanged(lock)?;
+                return Ok(Counts::all(0));
+            };
+            // If the sum does not fit, or a number is `NULL`, the assignments say what comes of that.
+            if !increments.is_empty()
+                && row.as_bytes().len() <= MAX_PATCHED_BYTES
+                && let Some(sum) = row.plus(&increments)
+            {
+                txn.write(lock, Some(sum))?;
+                return Ok(Counts::all(1));
             }
-            Ok(counts)
+            let changed = update(txn, table, lock, assignments, scope, 1).await?;
+            Ok(Counts { matched: 1, changed: changed.into() })
         }
         Write::Delete { rows } => {
-            let locks = targets(txn, table, rows, &[], scope).await?;
+            let locks = Box::pin(targets(txn, table, rows, &[], scope)).await?;
             for &lock in &locks {
                 consume_budget().await;
                 txn.write(lock, None)?;
@@ -91,6 +113,22 @@ pub fn known_keys(change: &Change<'_>, parameters: &Parameters<'_>, most: usize)
             Ok(SeekPlan::new(table, rows, scope)?.spans.into_iter().filter_map(point).take(most).collect())
         }
     }
+}
+
+async fn search_and_update(
+    txn: &mut Transaction,
+    table: &Arc<Table>,
+    rows: &RowSelection<'_>,
+    assignments: &[(usize, Option<Expr<'_>>)],
+    scope: Scope<'_>,
+) -> Result<Counts> {
+    let mut counts = Counts::default();
+    for lock in targets(txn, table, rows, assignments, scope).await? {
+        consume_budget().await;
+        counts.matched += 1;
+        counts.changed += u64::from(update(txn, table, lock, assignments, scope, counts.matched).await?);
+    }
+    Ok(counts)
 }
 
 /// All targets are found before any is changed, so a row whose key moves is not met again.
@@ -149,9 +187,10 @@ async fn ensure_same_in_snapshot(
 
 /// A row with the default in each column that is not `given`.
 fn blank_row(table: &Table, given: &[usize]) -> Result<Vec<Stored>> {
-    let complete = given.len() == table.columns.len();
-    let value =
-        |(index, column)| if complete || given.contains(&index) { Ok(Stored::Null) } else { default(column) };
+    if given.len() == table.columns.len() {
+        return Ok(given.iter().map(|_| Stored::Null).collect());
+    }
+    let value = |(index, column)| if given.contains(&index) { Ok(Stored::Null) } else { default(column) };
     table.columns.iter().enumerate().map(value).collect()
 }
 
@@ -163,8 +202,12 @@ fn default(column: &Column) -> Result<Stored> {
         .ok_or_else(|| Error::no_default(&column.name))
 }
 
+#[inline]
 fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: usize) -> Result<Stored> {
     match value {
+        Some(Expr::Parameter(index)) if let int @ Value::Int(_) = &scope.parameters.values[*index] => {
+            cast(int, column, row)
+        }
         Some(expr) => {
             let value = expr.evaluate(scope)?;
             work::allocate(value.string_bytes())?;
@@ -176,26 +219,18 @@ fn assigned(value: Option<&Expr<'_>>, column: &Column, scope: Scope<'_>, row: us
 
 /// Charges the session for the memory of the row that is about to be made of `values`.
 fn allocate_row(values: &[Stored]) -> Result<()> {
-    work::allocate(row_bytes(values))
+    work::allocate(
+        size_of_val(values) + values.iter().map(|value| Value::from(value).string_bytes()).sum::<usize>(),
+    )
 }
 
-fn row_bytes(values: &[Stored]) -> usize {
-    values.iter().map(|value| size_of::<Stored>() + Value::from(value).string_bytes()).sum()
-}
-
-/// Checks and copies the values, which for a long row must not happen on a thread that serves others.
-async fn encode(table: &Table, values: &[Stored]) -> Result<Row> {
-    work::step(|| work::spend(row_bytes(values)).and_then(|()| Ok(table.row(values)?))).await
-}
-
-async fn insert(txn: &mut Transaction, table: &Arc<Table>, values: &[Stored]) -> Result<()> {
-    let lock = txn.lock(table, table.key_of(values)?).await?;
+/// Writes `row` under its locked key, unless that has a row already.
+fn insert(txn: &mut Transaction, table: &Table, lock: Lock, row: Row) -> Result<()> {
     if txn.row(lock).is_some() {
         let parts: Vec<_> =
-            table.key.iter().map(|&column| Value::from(&values[column]).text().into_owned()).collect();
+            table.key.iter().map(|&column| Value::from(&row.get(column)).text().into_owned()).collect();
         return Err(Error::duplicate_key(&quote(&parts.join(&b'-'))));
     }
-    let row = encode(table, values).await?;
     Ok(txn.write(lock, Some(row))?)
 }
 
@@ -218,16 +253,15 @@ async fn update(
             values[*column] =
                 assigned(value.as_ref(), &table.columns[*column], scope.at(&values), number as usize)?;
         }
-        allocate_row(&values).map(|()| values)
+        allocate_row(&values)?;
+        Ok((may_move.then(|| table.key_of(&values)).transpose()?, table.row(&values)?))
     };
-    let (values, _charge) = work::build(assign).await?;
-    if let Some(old_key) = old_key
-        && table.key_of(&values)? != old_key
-    {
+    let ((new_key, row), _charge) = work::build(assign).await?;
+    if let Some(new_key) = new_key.filter(|key| Some(key) != old_key.as_ref()) {
         txn.write(lock, None)?;
-        return insert(txn, table, &values).await.map(|()| true);
+        let lock = txn.lock(table, new_key).await?;
+        return insert(txn, table, lock, row).map(|()| true);
     }
-    let row = encode(table, &values).await?;
     let changed = txn.row(lock) != Some(&row);
     txn.write(lock, Some(row))?;
     Ok(changed)

@@ -87,7 +87,10 @@ impl Session {
                     &fresh.0
                 }
             };
-            let registers = self.call_functions(&plan.registers, parameters, None).await?;
+            let registers = match &plan.registers[..] {
+                [] => Vec::new(),
+                calls => Box::pin(self.call_functions(calls, parameters, None)).await?,
+            };
             run::write(&mut open.txn, plan, parameters, &registers).await
         };
         match result.await {
@@ -190,14 +193,17 @@ impl Session {
 
 /// MySQL's summary line, which some drivers parse. It is built in `line`, to spare an allocation.
 fn info<'l>(action: &Action<'_>, Counts { matched, changed }: Counts, line: &'l mut [u8; 80]) -> &'l str {
+    match (action, matched, changed) {
+        (Action::Update { .. }, 1, 1) => return "Rows matched: 1  Changed: 1  Warnings: 0",
+        (Action::Insert { .. }, _, 1) => return "",
+        _ => {}
+    }
     let (mut first, mut second) = (itoa::Buffer::new(), itoa::Buffer::new());
     let pieces: &[&str] = match action {
         Action::Update { .. } => {
             &["Rows matched: ", first.format(matched), "  Changed: ", second.format(changed), "  Warnings: 0"]
         }
-        Action::Insert { .. } if changed > 1 => {
-            &["Records: ", first.format(changed), "  Duplicates: 0  Warnings: 0"]
-        }
+        Action::Insert { .. } => &["Records: ", first.format(changed), "  Duplicates: 0  Warnings: 0"],
         _ => &[],
     };
     let mut length = 0;

@@ -12,10 +12,10 @@ use synod_types::Position;
 use super::Session;
 use crate::error::{Error, Result};
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost every transaction an allocation")]
 pub enum State {
     Idle,
-    Open(Open),
+    /// It is boxed because each statement takes it out and puts it back.
+    Open(Box<Open>),
     /// The transaction was rolled back without the client asking. Statements fail with this error until
     /// the client ends the transaction too, so that those it has already sent cannot commit without the
     /// earlier ones.
@@ -34,18 +34,18 @@ pub struct Open {
 }
 
 impl Session {
-    fn new_transaction(&mut self, read_only: Option<bool>, lasting: bool) -> Open {
+    fn new_transaction(&mut self, read_only: Option<bool>, lasting: bool) -> Box<Open> {
         let txn = self
             .admission
             .primary()
             .map_or_else(|| self.admission.engine().begin(), |primary| primary.begin());
         let read_only = read_only.unwrap_or(self.variables.next_is_read_only());
         self.variables.next_read_only = None;
-        Open { txn, read_only, lasting, locked: false, unconfirmed: false }
+        Box::new(Open { txn, read_only, lasting, locked: false, unconfirmed: false })
     }
 
     /// Takes the open transaction, or a new one, for one statement. [`Self::leave`] puts it back.
-    pub(super) fn enter(&mut self) -> Open {
+    pub(super) fn enter(&mut self) -> Box<Open> {
         let mut open = match std::mem::replace(&mut self.state, State::Idle) {
             State::Open(open) => open,
             State::Idle => self.new_transaction(None, !self.variables.autocommit),
@@ -56,7 +56,7 @@ impl Session {
         open
     }
 
-    pub(super) fn leave(&mut self, open: Open) {
+    pub(super) fn leave(&mut self, open: Box<Open>) {
         if open.lasting {
             self.state = State::Open(open);
         }
@@ -124,7 +124,7 @@ impl Session {
     }
 
     /// Sequences `open`, and returns its position once the client may be told that it has committed.
-    pub(super) async fn commit_open(&mut self, mut open: Open) -> Result<Position> {
+    pub(super) async fn commit_open(&mut self, mut open: Box<Open>) -> Result<Position> {
         let snapshot = open.txn.snapshot_position().filter(|_| !open.locked);
         open.txn.set_outcome_timeout(self.variables.wait);
         self.met_contention = open.txn.has_waited();

@@ -141,6 +141,7 @@ impl<'a> From<&'a str> for Value<'a> {
 }
 
 impl<'a> From<&'a synod_transactions::Value> for Value<'a> {
+    #[inline]
     fn from(stored: &'a synod_transactions::Value) -> Self {
         match stored {
             synod_transactions::Value::Null => Self::Null,

@@ -16,11 +16,15 @@ const LITERALS: &str = "0 1 2 3 -1 -2 100 2147483648 9223372036854775807 9223372
     '' '1' '2.0' 'a' \"b\" 'it''s' 'a\\'b' '1x' 'abcdefghij' '?' 'a'\t'b' N'a' _binary'a' x'31' NULL TRUE";
 
 /// Each `$` becomes a literal.
-const SHAPES: [&str; 20] = [
+const SHAPES: [&str; 24] = [
     "INSERT INTO t (k, n, d, s) VALUES ($, $, $, $)",
     "INSERT INTO t (k, n) VALUES ($, $), ($, $ * $)",
     "INSERT INTO t SET k = $, s = CONCAT($, $ / $)",
     "UPDATE t SET n = n + $ WHERE k = $",
+    "UPDATE t SET d = d - $, `where` = $ + `where` WHERE k = $",
+    "UPDATE t SET d = d + $ WHERE k = $ LIMIT $",
+    "UPDATE t SET n = n - $ WHERE k = $",
+    "UPDATE t SET `where` = $, d = $ WHERE k = $",
     "UPDATE t SET n = $, d = (d -$) * -$ WHERE $ = k",
     "UPDATE t SET k = $, s = COALESCE($, $) WHERE k = $ ORDER BY k LIMIT 1",
     "BEGIN; UPDATE t SET n = $ WHERE k = $; UPDATE t SET n = $ * ($ - n) WHERE k > $; COMMIT",
@@ -60,7 +64,8 @@ async fn a_cached_plan_answers_as_a_fresh_one_does_down_to_headings_and_messages
             sql = sql.replacen('$', choice.choose(&mut random).unwrap(), 1);
         }
         // A request with a comment is never cached.
-        fresh.ask(&format!("/**/{sql}")).await;
+        // With `TRUE AND`, an update searches for its row and evaluates its assignments.
+        fresh.ask(&format!("/**/{}", sql.replace("WHERE k", "WHERE TRUE AND k"))).await;
         cached.ask(&sql).await;
         let told = |it: &Answers| (it.last.clone(), it.message.clone(), it.headings.clone());
         assert_eq!(told(&cached.answers), told(&fresh.answers), "{sql}");
