@@ -354,6 +354,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn rows_that_were_only_read_keep_to_the_budget_behind_inserts_that_are_not_written() {
+        let table = RowTable::new(4 << 20, 1);
+        for id in 0..100_000_u64 {
+            let (key, existed) = (Key::from_bytes(&id.to_be_bytes()), id >= 2_000);
+            let waiter = Waiter { owner: OWNER, work: 0, increments: &[] };
+            table.lock(&key, waiter, Duration::ZERO).await.unwrap().keep();
+            let position = Position(if existed { 1 } else { 2 });
+            let version = Version { position, row: Some(Row::from_bytes(&[0; 100])) };
+            table.release(&key, OWNER, Some(ReleasedRow { version, existed }), Position(1));
+        }
+        let bytes: usize = table.stripes.iter().map(|stripe| stripe.shard.lock().bytes).sum();
+        assert!(bytes < 5 << 20, "{bytes} bytes");
+    }
+
+    #[tokio::test]
     async fn a_hot_row_outlives_a_stream_of_cold_ones_within_the_budget() {
         let table = RowTable::new(4 << 20, 1);
         write(&table, 0, 1, 1).await;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
+use hashbrown::hash_table::OccupiedEntry;
 use synod_types::Position;
 
 use super::escrow::Escrow;
@@ -20,15 +21,21 @@ const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 3 / 2 + 32;
 /// How many slots each sweep looks at in each queue. It is more than one, so that the queues shrink.
 const SWEEP_STEPS: usize = 4;
 
+/// The table of newcomers shrinks when it is less than an eighth full, unless it has no more room than this.
+const SMALL_TABLE_SLOTS: usize = 128;
+
 /// One part of the row table, with a lock of its own. Every slot that has ever been released is listed, by
-/// its hash, in one of the two queues.
+/// its hash, in the queue of its table.
 #[derive(Default)]
 pub(super) struct Shard {
-    slots: HashTable<RowSlot>,
-    /// Slots that no sweep has judged yet. Each is listed with the position that must be written before
-    /// it may leave, so that checking the first needs no lookup.
-    newcomers: VecDeque<(u64, Position)>,
-    regulars: VecDeque<u64>,
+    /// Slots that no sweep has judged yet. Most are inserted rows, which soon leave. They have a table of
+    /// their own because that is small enough to stay in the processor's cache.
+    newcomers: HashTable<RowSlot>,
+    /// Each is listed with the position that must be written before it may leave, so that checking the first
+    /// needs no lookup.
+    newcomer_queue: VecDeque<(u64, Position)>,
+    regulars: HashTable<RowSlot>,
+    regular_queue: VecDeque<u64>,
     pub bytes: usize,
 }
 
@@ -95,6 +102,11 @@ impl RowSlot {
         self.escrow.as_mut().is_some_and(|escrow| escrow.release(owner))
     }
 
+    /// Whether a sweep that passes now must keep it. This uses up its second chance.
+    fn survives_sweep(&mut self, written: Position) -> bool {
+        std::mem::take(&mut self.wanted) || !self.is_free() || self.contended || self.position() > written
+    }
+
     fn bytes(&self) -> usize {
         SLOT_OVERHEAD_BYTES + self.key.as_bytes().len() + self.version.as_ref().map_or(0, Version::bytes)
     }
@@ -106,7 +118,8 @@ impl RowSlot {
 
 impl Shard {
     pub fn find(&mut self, hash: u64, key: &Key) -> Option<&mut RowSlot> {
-        self.slots.find_mut(hash, |slot| slot.key == *key)
+        let is_it = |slot: &RowSlot| slot.key == *key;
+        self.newcomers.find_mut(hash, is_it).or_else(|| self.regulars.find_mut(hash, is_it))
     }
 
     /// Adds a slot for a key that has none, locked by `holder`.
@@ -124,7 +137,7 @@ impl Shard {
             queued: false,
         };
         self.bytes += slot.bytes();
-        self.slots.insert_unique(hash, slot, |slot| slot.hash);
+        self.newcomers.insert_unique(hash, slot, |slot| slot.hash);
     }
 
     /// Ends `owner`'s hold on `key`'s slot, if it has one. Returns the slot, whoever holds it.
@@ -138,7 +151,8 @@ impl Shard {
         owner: Owner,
         released: Option<ReleasedRow>,
     ) -> Option<&mut RowSlot> {
-        let slot = self.slots.find_mut(hash, |slot| slot.key == *key)?;
+        let is_it = |slot: &RowSlot| slot.key == *key;
+        let slot = self.newcomers.find_mut(hash, is_it).or_else(|| self.regulars.find_mut(hash, is_it))?;
         let exclusive = slot.holder.take_if(|holder| *holder == owner).is_some();
         if !(exclusive || (released.is_some() && slot.unshare(owner))) {
             return Some(slot);
@@ -153,11 +167,9 @@ impl Shard {
         }
         match (std::mem::replace(&mut slot.queued, true), slot.wanted) {
             (true, _) => {}
-            (false, true) => {
-                slot.wanted = false;
-                self.regulars.push_back(hash);
-            }
-            (false, false) => self.newcomers.push_back((hash, slot.position())),
+            // It becomes a regular at once, so that the budget holds even while the engine is stuck.
+            (false, true) => self.newcomer_queue.push_front((hash, Position(0))),
+            (false, false) => self.newcomer_queue.push_back((hash, slot.position())),
         }
         Some(slot)
     }
@@ -165,33 +177,39 @@ impl Shard {
     /// Evicts a little. The engine holds every position up to `written`.
     pub fn sweep(&mut self, written: Position, budget: usize) {
         for _ in 0..SWEEP_STEPS {
-            let Some((hash, _)) = self.newcomers.pop_front_if(|(_, position)| *position <= written) else {
+            let Some((hash, _)) = self.newcomer_queue.pop_front_if(|(_, position)| *position <= written)
+            else {
                 break;
             };
-            self.evict_or_keep(hash, written);
+            let mut slot = queued(&mut self.newcomers, hash).remove().0;
+            if slot.survives_sweep(written) {
+                self.regulars.insert_unique(hash, slot, |slot| slot.hash);
+                self.regular_queue.push_back(hash);
+            } else {
+                self.bytes -= slot.bytes();
+            }
+        }
+        if self.newcomers.capacity() > SMALL_TABLE_SLOTS.max(8 * self.newcomers.len()) {
+            self.newcomers.shrink_to(2 * self.newcomers.len(), |slot| slot.hash);
         }
         // Only a slot that is kept counts as a step, so that one large row can push out many small ones.
         let mut kept = 0;
         while self.bytes > budget && kept < SWEEP_STEPS {
-            let Some(hash) = self.regulars.pop_front() else { break };
-            kept += usize::from(self.evict_or_keep(hash, written));
+            let Some(hash) = self.regular_queue.pop_front() else { break };
+            let mut entry = queued(&mut self.regulars, hash);
+            if entry.get_mut().survives_sweep(written) {
+                self.regular_queue.push_back(hash);
+                kept += 1;
+            } else {
+                self.bytes -= entry.remove().0.bytes();
+            }
         }
     }
+}
 
-    /// Evicts a slot or keeps it, and returns whether it was kept. A kept slot goes to the back of
-    /// `regulars`.
-    fn evict_or_keep(&mut self, hash: u64, written: Position) -> bool {
-        let Ok(mut entry) = self.slots.find_entry(hash, |slot| slot.hash == hash && slot.queued) else {
-            unreachable!("queued hashes have slots");
-        };
-        let slot = entry.get_mut();
-        let in_use = !slot.is_free() || slot.contended;
-        let keep = std::mem::take(&mut slot.wanted) || in_use || slot.position() > written;
-        if keep {
-            self.regulars.push_back(hash);
-        } else {
-            self.bytes -= entry.remove().0.bytes();
-        }
-        keep
-    }
+fn queued(slots: &mut HashTable<RowSlot>, hash: u64) -> OccupiedEntry<'_, RowSlot> {
+    let Ok(entry) = slots.find_entry(hash, |slot| slot.hash == hash && slot.queued) else {
+        unreachable!("queued hashes have slots");
+    };
+    entry
 }
