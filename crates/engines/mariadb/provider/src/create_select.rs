@@ -11,6 +11,7 @@ use wsrep::Thread;
 
 use crate::failure::{self, Failure};
 use crate::member::Member;
+use crate::tokens::tokens;
 
 pub fn refusal() -> Failure {
     let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
@@ -20,17 +21,11 @@ pub fn refusal() -> Failure {
 /// Whether a statement in `request` is a `CREATE OR REPLACE TABLE ... SELECT`.
 pub fn would_replace_table(request: &[u8]) -> bool {
     const WORDS: [&[u8]; 5] = [b"create", b"or", b"replace", b"table", b"select"];
-    let (mut rest, mut matched) = (request, 0);
-    while let [first, ..] = *rest {
-        let length = match first {
-            b'\'' | b'"' | b'`' => quoted_length(rest),
-            _ => rest.iter().take_while(|byte| byte.is_ascii_alphanumeric() || **byte == b'_').count().max(1),
-        };
-        let word;
-        (word, rest) = rest.split_at(length);
+    let mut matched = 0;
+    for word in tokens(request) {
         if word.eq_ignore_ascii_case(WORDS[matched]) {
             matched += 1;
-        } else if first == b';' || (matched < WORDS.len() - 1 && !first.is_ascii_whitespace()) {
+        } else if word == b";" || matched < WORDS.len() - 1 {
             matched = 0;
         }
         if matched == WORDS.len() {
@@ -38,15 +33,6 @@ pub fn would_replace_table(request: &[u8]) -> bool {
         }
     }
     false
-}
-
-/// The length of the quoted text with which `text` starts.
-fn quoted_length(text: &[u8]) -> usize {
-    let mut at = 1;
-    while at < text.len() && text[at] != text[0] {
-        at += if text[at] == b'\\' && text[0] != b'`' { 2 } else { 1 };
-    }
-    text.len().min(at + 1)
 }
 
 /// The thread has dropped a table.
@@ -68,7 +54,7 @@ mod tests {
     fn only_the_statement_that_would_drop_a_table_is_found() {
         for request in [
             "DO 1; create  OR\nreplace TABLE `t` (a INT KEY) AS (SELECT 1)",
-            "CREATE OR REPLACE TABLE t SELECT",
+            "CREATE /* it's */ OR /*!REPLACE*/ TABLE t SELECT",
         ] {
             assert!(would_replace_table(request.as_bytes()), "{request}");
         }

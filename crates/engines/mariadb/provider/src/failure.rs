@@ -5,6 +5,7 @@ use synod_types::{MAX_TXN_BYTES, TxnId};
 pub const DISK_FULL: u32 = 1021;
 pub const UNAVAILABLE: u32 = 1040;
 pub const TOO_LARGE: u32 = 1041;
+pub const NO_PRIMARY_KEY: u32 = 1173;
 pub const UNKNOWN_OUTCOME: u32 = 1180;
 pub const TIMED_OUT: u32 = 1205;
 pub const BAD_ARGUMENT: u32 = 1210;

@@ -17,7 +17,7 @@ use crate::park::block_on;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, create_select, reads, schema};
+use crate::{apply, create_select, fitness, reads, schema};
 
 pub struct Hooks {
     member: &'static Member,
@@ -143,7 +143,7 @@ impl Provider for Hooks {
     }
 
     fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
-        let sequencer = self.member.sequencer_for(thread);
+        let sequencer = fitness::check(thread, events).and_then(|()| self.member.sequencer_for(thread));
         let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));
         begun.map(apply::gtid).map_err(|failure| refuse(thread, failure))
     }

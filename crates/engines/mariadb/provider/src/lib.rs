@@ -21,6 +21,7 @@ mod conflicts;
 mod create_select;
 mod engine;
 mod failure;
+mod fitness;
 mod functions;
 mod hooks;
 mod ids;
@@ -33,6 +34,7 @@ mod reads;
 mod schema;
 mod sequencer;
 mod session;
+mod tokens;
 mod victims;
 
 wsrep::export_provider!(hooks::Hooks);

@@ -1,7 +1,8 @@
 //! The payload of each transaction in the log of a MariaDB cluster.
 //!
 //! A primary collects the server's binlog events in a [`Draft`], and a replica reads them back as a
-//! [`Record`]. Neither copies or parses the events. Only [`to_json`] does, for `synod tail`.
+//! [`Record`]. Neither copies or parses the events. Only [`to_json`] does, for `synod tail`, and
+//! [`statements`], for a look at a schema change.
 
 #![forbid(unsafe_code)]
 
@@ -9,5 +10,6 @@ mod binlog;
 mod format;
 mod json;
 
+pub use binlog::statements;
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

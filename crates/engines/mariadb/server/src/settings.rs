@@ -31,7 +31,7 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 /// The server starts with these, and the provider puts back any that changes.
 pub const REQUIRED: [Required; 14] = [
     required("wsrep_on", "1", BYPASS),
-    required("wsrep_mode", "STRICT_REPLICATION,REQUIRED_PRIMARY_KEY,DISALLOW_LOCAL_GTID", BYPASS),
+    required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
     // Writes wait too, because one that changes no row, or fails on a key, is a read.
     required("wsrep_sync_wait", "7", STALE),

@@ -67,6 +67,17 @@ pub(crate) fn for_each_change(events: &[u8], mut visit: impl FnMut(Change<'_>)) 
     Some(())
 }
 
+/// The default database and the text of each statement in `events`, up to the first event that cannot be read.
+pub fn statements(events: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut found = Vec::new();
+    for_each_change(events, |change| {
+        if let Change::Statement { database, text } = change {
+            found.push((database.to_vec(), text.to_vec()));
+        }
+    });
+    found
+}
+
 fn statement(mut body: Cursor<'_>) -> Option<Change<'_>> {
     let (_thread_and_duration, database_bytes, _error) = (body.take(8)?, body.byte()?, body.take(2)?);
     let _session_settings = body.counted(2)?;
