@@ -22,10 +22,12 @@ impl Remote {
         let began = Instant::now();
         let ask = async {
             let leader = self.ask_leader().await?;
-            self.takes_writes_freely(&leader).await?.then_some(leader)
+            let id = leader.node.member;
+            let store = admin::status(&self.credentials, &self.peers.get(&id)?.store, id).await.ok()?;
+            // Only the primary's store knows whether its own disk holds writes back.
+            store.throttling.is_none().then(|| self.vouched_by(&leader, store.engine))?
         };
-        let leader = timeout(limit / 2, ask).await.ok().flatten();
-        match leader.and_then(|leader| self.vouched_by(&leader)) {
+        match timeout(limit / 2, ask).await.ok().flatten() {
             Some(report) => report,
             None => ClusterReport::of(&self.poll(limit.saturating_sub(began.elapsed())).await),
         }
@@ -37,14 +39,7 @@ impl Remote {
         if first.leader? == first.node.member { Some(first) } else { ask(first.leader?).await }
     }
 
-    /// Only the primary's store knows whether its own disk holds writes back.
-    async fn takes_writes_freely(&self, leader: &Status) -> Option<bool> {
-        let id = leader.node.member;
-        let store = admin::status(&self.credentials, &self.peers.get(&id)?.store, id).await.ok()?;
-        Some(store.throttling.is_none())
-    }
-
-    fn vouched_by(&self, leader: &Status) -> Option<ClusterReport> {
+    fn vouched_by(&self, leader: &Status, engine: String) -> Option<ClusterReport> {
         let primary =
             leader.view.primary.filter(|&primary| primary == leader.node.member && leader.sick.is_empty())?;
         let own = (primary, leader.store?.applied);
@@ -73,7 +68,7 @@ impl Remote {
             })
         };
         Some(ClusterReport {
-            engine: None,
+            engine: Some(engine),
             epoch: leader.view.epoch,
             primary: Some(primary),
             lease_ms: Some(leader.view.lease.as_millis() as u64),

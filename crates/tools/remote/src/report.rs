@@ -24,7 +24,7 @@ pub struct ClusterReport {
     pub epoch: Epoch,
     /// The member that takes writes.
     pub primary: Option<MemberId>,
-    /// The database engine; unknown if no store was asked, or none answers.
+    /// The database engine; unknown if no store answers.
     pub engine: Option<String>,
     /// The lease period; unknown if no log node answers.
     pub lease_ms: Option<u64>,
