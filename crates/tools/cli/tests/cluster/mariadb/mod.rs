@@ -1,10 +1,12 @@
 //! Clusters of real MariaDB servers.
 
+mod commands;
 mod commits;
 mod copies;
 mod schema;
 mod sessions;
 mod settings;
+mod software;
 
 use synod_mysql_protocol::client::Connection;
 

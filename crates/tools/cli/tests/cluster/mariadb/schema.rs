@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, run, store, wait_until};
 
-async fn assert_no_rows_were_replaced(cluster: &Cluster, members: &[u8]) {
+pub async fn assert_no_rows_were_replaced(cluster: &Cluster, members: &[u8]) {
     cluster.wait_until_settled().await;
     for &member in members {
         assert!(!cluster.output(store(member)).contains("rebuilding them"), "member {member} lost its rows");

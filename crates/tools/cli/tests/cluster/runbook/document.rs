@@ -1,15 +1,24 @@
-//! The commands in docs/runbook.md, as they are written there.
+//! The commands in docs/runbook.md and docs/mariadb.md, as they are written there.
 
 const RUNBOOK: &str = include_str!("../../../../../../docs/runbook.md");
+const MARIADB: &str = include_str!("../../../../../../docs/mariadb.md");
 
 /// The text under one heading.
 pub struct Section(&'static str);
 
 impl Section {
     pub fn named(heading: &str) -> Self {
-        let mut sections = RUNBOOK.split("\n## ");
+        Self::within(RUNBOOK, heading)
+    }
+
+    pub fn on_mariadb(heading: &str) -> Self {
+        Self::within(MARIADB, heading)
+    }
+
+    fn within(document: &'static str, heading: &str) -> Self {
+        let mut sections = document.split("\n## ");
         let text = sections.find_map(|section| section.strip_prefix(heading)?.strip_prefix('\n'));
-        Self(text.unwrap_or_else(|| panic!("the runbook has no section `{heading}`")))
+        Self(text.unwrap_or_else(|| panic!("there is no section `{heading}`")))
     }
 
     /// The commands of each shell block. The caller says how many blocks it follows, so that a step

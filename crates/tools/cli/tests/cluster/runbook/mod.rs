@@ -3,8 +3,9 @@
 //! The commands are read from the document, so that the two cannot drift apart.
 
 mod adoption;
-mod document;
+pub mod document;
 mod incidents;
+mod mariadb;
 mod outages;
 mod site;
 
@@ -35,9 +36,13 @@ impl Scene {
     }
 
     /// `prepare` is called for each new machine, before anything is installed on it.
-    async fn prepared(members: u8, mut prepare: impl AsyncFnMut(&Site, Machine)) -> Self {
+    async fn prepared(members: u8, prepare: impl AsyncFnMut(&Site, Machine)) -> Self {
+        Self::on(Site::new(members), prepare).await
+    }
+
+    async fn on(site: Site, mut prepare: impl AsyncFnMut(&Site, Machine)) -> Self {
         let [init, member, router, check] = Section::named("Deploying").blocks();
-        let site = Site::new(members);
+        let members = site.founders;
         site.follow(Operator, &init).await;
         let router = [&member[..3], &router].concat();
         for (machine, commands) in (1..=members).map(|id| (Member(id), &member)).chain([(Router, &router)]) {
@@ -93,10 +98,15 @@ impl Scene {
 
     /// Runs the command that adds a member, and deploys that member.
     async fn add(&self, id: u8, command: &[String]) {
+        self.add_prepared(id, command, async |_, _| {}).await;
+    }
+
+    async fn add_prepared(&self, id: u8, command: &[String], prepare: impl AsyncFnOnce(&Site, Machine)) {
         let [_, mut deploy, _, _] = Section::named("Deploying").blocks();
         deploy.retain(|command| !command.contains("--create"));
         self.site.follow(Operator, command).await;
         self.site.buy(Member(id));
+        prepare(&self.site, Member(id)).await;
         self.site.copy_files_to(Member(id)).await;
         self.site.follow(Member(id), &deploy).await;
     }

@@ -14,7 +14,7 @@ use std::process::{Command, Stdio};
 use crate::support::*;
 
 const NOBODY: u32 = 65534;
-const SYSTEM_PATHS: [&str; 3] = ["/usr/local/bin", "/etc/systemd/system", "/var/lib/synod"];
+const SYSTEM_PATHS: [&str; 4] = ["/usr/local/bin", "/etc/systemd/system", "/usr/local/lib", "/var/lib/synod"];
 
 /// Small enough to share a machine, and to be trimmed within seconds.
 const SETTINGS: &str = "--set store.memory=64MiB --set store.threads=2 --set store.flush_interval=200ms \
@@ -31,7 +31,9 @@ pub enum Machine {
 pub struct Site {
     pub cluster: Cluster,
     root: PathBuf,
-    founders: u8,
+    pub founders: u8,
+    /// Words to add to `synod init`.
+    options: &'static str,
 }
 
 impl Site {
@@ -40,10 +42,15 @@ impl Site {
         let home = Home::new(1);
         fs::set_permissions(home.path(), fs::Permissions::from_mode(0o755)).unwrap();
         let root = home.path().to_owned();
-        let site = Self { cluster: Cluster::laid_out_in(home, "operator/ledger"), root, founders };
+        let site =
+            Self { cluster: Cluster::laid_out_in(home, "operator/ledger"), root, founders, options: "" };
         site.buy(Machine::Operator);
         symlink(BINARY, site.path(Machine::Operator, "/usr/local/bin/synod")).unwrap();
         site
+    }
+
+    pub fn with_mariadb(self) -> Self {
+        Self { options: "--engine mariadb", ..self }
     }
 
     /// Sets up a new machine, with the binary and `deploy/` at hand. Any former one is gone.
@@ -100,11 +107,14 @@ impl Site {
 
     /// All the ways in which what runs here differs from what the runbook says.
     fn adapt(&self, machine: Machine, command: &str) -> String {
-        let port = self.cluster.ports.0;
+        let (port, options) = (self.cluster.ports.0, self.options);
         let founders: Vec<_> = (1..=self.founders).map(|member| format!("db{member}")).collect();
         let mut changes = vec![
             ("db1,db2,db3".to_string(), founders.join(",")),
-            ("--set store.memory=16GiB".into(), format!("{SETTINGS} --port {port} --password {PASSWORD}")),
+            (
+                "--set store.memory=16GiB".into(),
+                format!("{SETTINGS} {options} --port {port} --password {PASSWORD}"),
+            ),
             ("$(cat ledger/password)".into(), PASSWORD.into()),
             ("-P 4400".into(), format!("-P {port}")),
             ("--database ledger".into(), format!("--database {DATABASE}")),
