@@ -155,7 +155,9 @@ impl Provider for Hooks {
     }
 
     fn wait_for_latest(&self, thread: &Thread) -> Result<Option<u64>, Refusal> {
-        if thread.is_selecting() && thread.with_query(reads::reads_no_rows) {
+        // Monitoring must reach a member that has no majority.
+        let reads_no_rows = || thread.is_selecting() && thread.with_query(reads::reads_no_rows);
+        if thread.is_showing_server_state() || reads_no_rows() {
             return Ok(None);
         }
         let position =

@@ -33,8 +33,8 @@ pub const REQUIRED: [Required; 14] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
-    // Writes wait too, because one that changes no row, or fails on a key, is a read.
-    required("wsrep_sync_wait", "7", STALE),
+    // Writes wait too, because one that changes no row, or fails on a key, is a read. So does `SHOW`.
+    required("wsrep_sync_wait", "15", STALE),
     required("wsrep_dirty_reads", "0", STALE),
     required("wsrep_retry_autocommit", "0", "a retry would commit under an ID that the client was not told"),
     required("wsrep_ignore_apply_errors", "0", DIVERGE),

@@ -9,6 +9,8 @@ const SELECT: i32 = 0;
 const CREATE_TABLE: i32 = 1;
 const CREATE_INDEX: i32 = 2;
 const ALTER_TABLE: i32 = 3;
+const SHOW_VARIABLES: i32 = 15;
+const SHOW_STATUS: i32 = 16;
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
 
@@ -58,6 +60,11 @@ impl Thread {
     /// Whether the current statement is a `SELECT`.
     pub fn is_selecting(&self) -> bool {
         ask!(self, thd_sql_command) == SELECT
+    }
+
+    /// Whether the current statement is a `SHOW VARIABLES` or a `SHOW STATUS`.
+    pub fn is_showing_server_state(&self) -> bool {
+        [SHOW_VARIABLES, SHOW_STATUS].contains(&ask!(self, thd_sql_command))
     }
 
     /// Whether the current statement is a `CREATE TABLE`.

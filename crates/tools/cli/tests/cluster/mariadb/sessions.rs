@@ -87,3 +87,19 @@ async fn a_request_that_has_committed_never_ends_in_an_error_that_denies_it() {
     let mut session = cluster.connect(old).await;
     assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id ORDER BY id) FROM t").await, "1,2,3");
 }
+
+#[tokio::test]
+async fn show_is_a_strong_read_unless_it_is_about_the_server_itself() {
+    let cluster = mariadb(2).start().await;
+    let primary = cluster.primary().await;
+    let mut session = cluster.connect(primary).await;
+    let mut replica = cluster.connect(cluster.others(primary)[0]).await;
+    // A replica begins a schema change at about the time that its client is answered.
+    for table in 0..10 {
+        session.query(format!("CREATE TABLE t{table} (id INT PRIMARY KEY)")).await.unwrap();
+        assert_eq!(ask(&mut replica, &format!("SHOW CREATE TABLE t{table}")).await, format!("t{table}"));
+    }
+    cluster.kill_member(primary);
+    assert_eq!(ask(&mut replica, "SHOW GLOBAL STATUS LIKE 'Uptime'").await, "Uptime");
+    assert_eq!(ask(&mut replica, "SHOW VARIABLES LIKE 'read_only'").await, "read_only");
+}

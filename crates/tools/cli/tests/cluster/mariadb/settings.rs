@@ -27,7 +27,7 @@ async fn an_operators_settings_count_unless_they_would_break_a_promise() {
     as_owner(&cluster, 1, "SET GLOBAL wsrep_mode = '', GLOBAL wsrep_sync_wait = 0").await.ok();
     let restored = async || cluster.metric(store(1), "synod_mariadb_restored_settings_total").await;
     wait_until("both to be put back", async || restored().await >= 2.0).await;
-    wait_until("strong reads", async || ask(&mut session, "SELECT @@global.wsrep_sync_wait").await == "7")
+    wait_until("strong reads", async || ask(&mut session, "SELECT @@global.wsrep_sync_wait").await == "15")
         .await;
     assert_eq!(restored().await, 2.0);
 }
