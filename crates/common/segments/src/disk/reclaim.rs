@@ -117,11 +117,17 @@ fn shrink(file: &File, mut bytes: u64) -> io::Result<()> {
 }
 
 /// Linux grants a write lease only on a file that nobody else has open. Where there are no leases, every
-/// file counts as open. The file has no name, so nobody will open it later.
+/// file counts as open.
 fn is_open_elsewhere(file: &File) -> bool {
-    // SAFETY: the descriptor is open, and the call touches no memory.
-    let lease = |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) } == 0;
-    !(lease(libc::F_WRLCK) && lease(libc::F_UNLCK))
+    /// The `libc` crate lacks this one.
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: the descriptor is open, and none of these commands touches memory.
+    let set = |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) } == 0;
+    // The holder of a lease gets a signal if somebody opens the file meanwhile. SIGIO, which is the default,
+    // would end the process. SIGURG is ignored.
+    !(set(F_SETSIG, libc::SIGURG)
+        && set(libc::F_SETLEASE, libc::F_WRLCK)
+        && set(libc::F_SETLEASE, libc::F_UNLCK))
 }
 
 #[cfg(test)]
@@ -156,5 +162,16 @@ mod tests {
         assert_eq!(open.metadata().unwrap().len(), bytes.len() as u64);
         assert!(fs::read(checkpoint).unwrap() == bytes);
         assert_eq!(remove_file(&doomed).unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
+
+    #[test]
+    fn opening_a_file_while_it_is_being_checked_does_not_end_the_process() {
+        let file = tempfile::tempfile().unwrap();
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let reader = std::thread::spawn(move || (0..50_000).for_each(|_| drop(File::open(&path).unwrap())));
+        while !reader.is_finished() {
+            is_open_elsewhere(&file);
+        }
+        reader.join().unwrap();
     }
 }
