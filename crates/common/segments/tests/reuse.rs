@@ -190,3 +190,17 @@ fn a_backup_by_hard_links_is_not_zeroed() {
     append_to(&mut log, 30).unwrap();
     assert_eq!((std::fs::read(&backup).unwrap(), missing(&log)), (before, (1..=12).collect()));
 }
+
+#[test]
+fn a_file_that_a_backup_is_still_reading_is_not_zeroed() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Arc::new(RealFolder::open(directory.path()).unwrap());
+    let mut log = start(folder.clone());
+    let being_copied = folder.open(&folder.list().unwrap()[0].0).unwrap().unwrap();
+    let before = being_copied.read_all().unwrap();
+    trim_and_zero(&log, 12).unwrap();
+    assert!(being_copied.read_all().unwrap() == before);
+    assert!(log.segments().spare_bytes() > 0, "the file that nobody reads is kept");
+    append_to(&mut log, 30).unwrap();
+    assert!(being_copied.read_all().unwrap() == before);
+}

@@ -58,8 +58,8 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// The inode number and birth time, which tell this file from a copy of it.
     fn identity(&self) -> io::Result<FileIdentity>;
-    /// Whether it has more than one name.
-    fn has_other_names(&self) -> io::Result<bool> {
+    /// Whether it has another name, or is open elsewhere, so that somebody else may still want its bytes.
+    fn is_shared(&self) -> io::Result<bool> {
         Ok(false)
     }
     /// Drops a range from the page cache, so that the next read of it reaches the disk.

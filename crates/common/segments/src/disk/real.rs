@@ -143,8 +143,9 @@ impl File for RealFile {
         Ok(FileIdentity { inode: metadata.ino(), born: born.map_or(0, |since| since.as_nanos() as u64) })
     }
 
-    fn has_other_names(&self) -> io::Result<bool> {
-        Ok(self.file.metadata().map_err(failed("identify", &self.path))?.nlink() > 1)
+    fn is_shared(&self) -> io::Result<bool> {
+        let names = self.file.metadata().map_err(failed("identify", &self.path))?.nlink();
+        Ok(names > 1 || reclaim::is_open_elsewhere(&self.file))
     }
 
     fn uncache(&self, offset: u64, length: u64) {

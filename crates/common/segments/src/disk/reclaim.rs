@@ -118,7 +118,7 @@ fn shrink(file: &File, mut bytes: u64) -> io::Result<()> {
 
 /// Linux grants a write lease only on a file that nobody else has open. Where there are no leases, every
 /// file counts as open.
-fn is_open_elsewhere(file: &File) -> bool {
+pub(super) fn is_open_elsewhere(file: &File) -> bool {
     /// The `libc` crate lacks this one.
     const F_SETSIG: libc::c_int = 10;
     // SAFETY: the descriptor is open, and none of these commands touches memory.

@@ -3,8 +3,9 @@
 //! Recovery tells a torn record by the zeros where it did not land, so a spare is used only once it is
 //! durably zero. Only memory knows which are: opening a log removes every spare, however far it had got.
 //!
-//! A reader may still have the file open under its old name. It finds zeros, or records whose checksums
-//! belong to another segment, and reports a hole, which is what a trimmed record is.
+//! A file that is seen to be open elsewhere is not reused. One of our own readers would be safe even so: it
+//! finds zeros, or records whose checksums belong to another segment, and reports a hole, which is what a
+//! trimmed record is.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -115,11 +116,11 @@ impl Segments {
         if planted::is_on(Bug::SpareNotSynced) { Ok(()) } else { file.sync() }
     }
 
-    /// Opens a spare, unless someone has removed it, resized it or given it a second name, as a backup by
-    /// hard links does.
+    /// Opens a spare, unless someone has removed or resized it, or may still want it: a backup can have
+    /// it open, or have given it a second name.
     fn open_spare(&self, name: &str, bytes: u64) -> io::Result<Option<Arc<dyn File>>> {
         let Some(file) = self.folder.open(name)? else { return Ok(None) };
-        Ok((file.size()? == bytes && !file.has_other_names()?).then_some(file))
+        Ok((file.size()? == bytes && !file.is_shared()?).then_some(file))
     }
 
     /// Keeps a segment that has left the catalog as a spare, or else removes it.
