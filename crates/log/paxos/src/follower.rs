@@ -74,11 +74,19 @@ impl Core {
         self.follower.rehearsal =
             Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
         self.learn(heartbeat.chosen);
-        self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
+        if !self.may_be_given_up() {
+            self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
+        }
         if matches!(&self.state, State::Candidate(candidate) if candidate.is_needless(now, &self.local.leader_lease))
         {
             self.state = State::Follower;
         }
+    }
+
+    /// Whether a recovery was forced since this log's last entry, and the leader has not yet compared logs.
+    /// The same positions may then mean other transactions there, and this log may have the only copy of its own.
+    fn may_be_given_up(&self) -> bool {
+        self.follower.matched == Slot(0) && self.local.promised.is_forced_since(self.local.log.last_epoch())
     }
 
     /// Follows `leader`, promising its epoch if that is new. Returns false, and tells the sender, if

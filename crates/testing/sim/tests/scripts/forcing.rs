@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, Halt, Output};
+use synod_paxos::{Config, Core, Halt, Message, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{Base, MemberId, Position, Recovered, Recovery};
 
@@ -63,6 +63,32 @@ fn a_member_that_was_given_up_cuts_nothing_even_once_the_recovery_has_left_the_e
     cluster.restart(A);
     cluster.run_for(LEASE / 5, &[A, B]);
     assert!(is_given_up(&mut cluster, A));
+}
+
+/// Positions mean other transactions in the forced log, so what its stores have flushed says nothing of A's.
+#[test]
+fn a_member_that_was_given_up_takes_no_permission_to_trim_from_a_heartbeat() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.run_for(LEASE / 2, &[A, C]);
+    force_b_alone(&mut cluster);
+    cluster.run_for(LEASE, &[B]);
+    let flushed = cluster.append(B);
+    cluster.machine(B).store.as_mut().unwrap().flushed = flushed;
+    cluster.run_for(LEASE / 2, &[B]);
+    assert_eq!(
+        (cluster.core(B).retention().flushed, cluster.core(A).base().tip.position),
+        (flushed, flushed)
+    );
+
+    // Heartbeats and entries travel on different connections.
+    cluster.now += LEASE / 5;
+    cluster.poll(B);
+    let mut heartbeats = cluster.intercept(B, A);
+    heartbeats.retain(|envelope| matches!(envelope.message, Message::Heartbeat(_)));
+    cluster.receive(A, heartbeats);
+    assert_eq!(cluster.core(A).promised(), cluster.core(B).promised());
+    assert_eq!(cluster.core(A).retention().flushed, Position(0));
 }
 
 /// Only A holds a payment: B has been rolled back across a reboot, and C never had it. The operator
