@@ -68,5 +68,17 @@ The floor is that of threads that sleep, which is why a round can come so close 
 **What it does not help.** A hot row among unrelated commits: their rounds overlap, so nobody polls. Nor members that are
 milliseconds apart, where there is little to gain.
 
+**Under a CPU quota it did harm.** Yielding helps only when another thread wants the core. Under a quota the poller uses the
+quota up, and the kernel stops the whole member for the rest of its 100 ms. We gave each member one core's quota, and ran one SQL
+client for 8 s, with the folders in memory, on a busy machine:
+
+| | payments a second | slowest, ms | runs in which a [sick primary](sick-primaries.md) handed over |
+|---|--:|--:|--:|
+| polling | 3,763, 2,018, 2,060 | 59, 69, 69 | 2 of 3 |
+| none | 1,543, 1,593, 1,700 | 15, 12, 10 | 0 of 3 |
+
+So a process that may use fewer than four cores does not poll. It looks once, because reading the quota takes a lock in the kernel. A
+quota that is lowered later needs a restart, and one of four cores that several members share is not noticed.
+
 **A wrong guess.** I thought that a shallower pipeline would save the log node's CPU under load. Two batches in flight instead
 of four saved 0.6 µs of 20. With one, every round looks like a lone one, so everybody polled, and p99 went from 5 to 53 ms on eight cores.

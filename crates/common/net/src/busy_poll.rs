@@ -5,6 +5,7 @@
 //! before starting the next, as the writers of a locked row do. So a thread polls only while rounds come
 //! quickly *and* one at a time. Under heavy load they overlap, and an idle member has none.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 /// Rounds count as back to back if they are at most this far apart, and a thread polls for this long after
@@ -15,14 +16,32 @@ const WINDOW: Duration = Duration::from_millis(1);
 /// independently of each other seldom get this far, whatever their rate.
 const THRESHOLD: u8 = 16;
 
+/// A primary's machine polls on three cores. Under a smaller CPU quota than that and one core for the work,
+/// polling would use the quota up, and the kernel would stop the whole member until its next period.
+const MIN_CORES: usize = 4;
+
+/// The cores that this process may use, by its affinity and its CPU quota when it first asked.
+static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+
 /// Decides when a thread should poll.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct BusyPoll {
+    cores: usize,
     lead: u8,
     last_round: Option<Instant>,
 }
 
+impl Default for BusyPoll {
+    fn default() -> Self {
+        Self::on_cores(*CORES)
+    }
+}
+
 impl BusyPoll {
+    fn on_cores(cores: usize) -> Self {
+        Self { cores, lead: 0, last_round: None }
+    }
+
     /// Takes note of a round, and of whether another is under way at the same time.
     pub fn note_round(&mut self, now: Instant, overlaps: bool) {
         let is_quick = self.last_round.replace(now).is_some_and(|last| now - last <= WINDOW);
@@ -35,7 +54,8 @@ impl BusyPoll {
 
     /// How long to poll for, as things stand.
     pub fn window(&self) -> Polling {
-        Polling { until: self.last_round.filter(|_| self.lead >= THRESHOLD).map(|last| last + WINDOW) }
+        let pays_off = self.cores >= MIN_CORES && self.lead >= THRESHOLD;
+        Polling { until: self.last_round.filter(|_| pays_off).map(|last| last + WINDOW) }
     }
 }
 
@@ -75,7 +95,7 @@ mod tests {
 
     /// The share of rounds after which a thread would poll, if they began with these gaps between them.
     fn share_polled(gaps: impl Iterator<Item = Duration>) -> f64 {
-        let (mut busy, mut now, mut polled) = (BusyPoll::default(), Instant::now(), 0);
+        let (mut busy, mut now, mut polled) = (BusyPoll::on_cores(MIN_CORES), Instant::now(), 0);
         for gap in gaps.take(100_000) {
             now += gap;
             busy.note_round(now, gap < ROUND);
@@ -100,8 +120,15 @@ mod tests {
     }
 
     #[test]
+    fn a_process_with_few_cores_never_polls() {
+        let (mut busy, now) = (BusyPoll::on_cores(MIN_CORES - 1), Instant::now());
+        (0..100).for_each(|_| busy.note_round(now, false));
+        assert!(busy.window().until.is_none());
+    }
+
+    #[test]
     fn polling_ends_soon_after_the_last_round() {
-        let (mut busy, long_ago) = (BusyPoll::default(), Instant::now() - 2 * WINDOW);
+        let (mut busy, long_ago) = (BusyPoll::on_cores(MIN_CORES), Instant::now() - 2 * WINDOW);
         (0..100).for_each(|_| busy.note_round(long_ago, false));
         assert!(busy.window().until.is_some() && !busy.window().goes_on());
     }
