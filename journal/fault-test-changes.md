@@ -43,9 +43,9 @@ file lists those changes.
 | the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were over, but one run refunded 1,588. Old records of a seed cannot be replayed |
 | `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
 | simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
-| simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | pending |
+| simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | As strict: the simulator gained a counter and nothing else. Damage to a spare is wasted, since a restart removes it, but in seeds 0 to 4999 only 6 of 721 damaged files were spares. The counter would also count a spare that was discarded at a roll, so it is the two planted bugs that prove reuse |
 | `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | pending |
-| `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap` | It goes on to a third failover, of a frozen store. The first two and their checks are the same | pending |
+| `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap` | It goes on to a third failover, of a frozen store. The first two and their checks are the same | As strict: five lines were added and none changed. The cluster still settles after the second failover, and the check of the gap still looks at that one |
 | `a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full` | A leader with a stuck disk now hands over after about a period, on purpose. The followers' stores no longer stand in this script, so that it still shows what happens when nobody can take over. Steps, times and assertions are the same | pending |
 | `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | pending |
 | the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | pending |
