@@ -44,7 +44,8 @@ so there small steps help only if each is synced. We would have missed that on t
 1 MiB a step. The name is gone at once, so recovery and the simulator see an ordinary deletion.
 
 - A file that has another name, as in a checkpoint, is left whole. So is one that any process has open, which a write lease
-  reveals. An operator's `cp` never sees a file shrink.
+  reveals. An operator's `cp` never sees a file shrink. The lease is held for an instant, but an `open` in that instant made the
+  kernel send SIGIO, which ended the process. A test that opens the file through `/proc` showed it. The signal is now one that is ignored.
 - Steps grow with the backlog. Beyond 32 files, or an eighth of the free space, files are freed at once, as before. A filling
   disk needs its room more than its latency.
 
@@ -73,6 +74,9 @@ Up to four trimmed files become [spares](../crates/common/segments/src/log/spare
 opening a log removes them all, so recovery has no new state to understand. They get what the entries leave of the retention
 budget, which shrinks as the disk fills, and a log that has trimmed nothing for a minute gives them up. If none is ready, a tail
 is made as before. The binlog does not reuse files, since no commit waits for it.
+
+At first only a second name kept a file from being reused, so a `cp` that had a segment open when it was trimmed copied zeros. Reuse now
+makes the same check for readers as deletion does. Where the file system has no leases, nothing is reused.
 
 It costs up to 256 MiB of disk and of page cache. Opening a log reads the zeros to the end of a reused tail: with 2 MiB of records
 in it that took 50-83 ms instead of 6-7, on a busy machine. A roll now takes four syncs instead of five. We saw a way to three, but

@@ -67,6 +67,8 @@ start them together. A member that returns finds out by itself:
 - Its log node sees that the forced log branched off below its own. It moves *all* its files to `diverged-T` and starts
   again. Waiting for a conflict with a chosen entry was not enough: the chosen point is saved lazily, so the last second
   of acknowledged commits looks unchosen after a restart, and would simply have been cut.
+- It trims nothing until the leader has compared logs with it. A heartbeat can arrive before any entry, and at first its permission
+  to trim was taken, though the positions in it are those of another history. A script showed it; the simulator had not.
 - It answers `pending` for every ID until a leader has borne out its log.
 - Its store checks its last transaction against the epoch table. Before, a store that came back after the new log had been
   trimmed took its rows for merely old, and deleted them once it was rebuilt.

@@ -16,6 +16,7 @@ static ALLOCATOR_SETTINGS: &[u8; 78] =
 
 /// Takes the place of the C library's `unlink`, so that RocksDB's files are also freed a little at a time.
 /// RocksDB can do that itself, but its C interface fixes the step at 64 MiB, which stalls the log's syncs.
+/// Unlike the original it allocates, so it must not be called from a signal handler.
 ///
 /// # Safety
 ///
