@@ -125,3 +125,36 @@ async fn sharers_get_the_answers_that_they_would_get_one_at_a_time() {
         ["changed 0", "changed 1", "error 1062", "error 1264"].iter().all(|answer| seen.contains(*answer))
     );
 }
+
+/// The store works out a sharer's sum for itself, so it must agree with SQL on every type and at every edge.
+#[tokio::test]
+async fn any_amount_and_any_guard_give_the_same_answer_on_a_shared_row() {
+    let numbers = "1 -1 7 0 0.5 -1.25 2. 0.001 1e0 '3' NULL TRUE (1/3) (10/4) (2*1.5) COALESCE(1,2.5) 2147483647 \
+        -2147483648 9223372036854775807 -9223372036854775808 9223372036854775808 999.99 \
+        99999999999999999999999999999999999999 -99999999999999999999999999999999999999 \
+        0.00000000000000000000000000000000000001";
+    let (numbers, columns) = (numbers.split(' ').collect::<Vec<_>>(), ["i", "b", "d", "wide", "fine"]);
+    let (hot, serial) = (Server::hot().await, Server::start().await);
+    let (mut sharer, mut oracle) = (hot.client().await, serial.client().await);
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, i INT, b BIGINT, d DECIMAL(5, 2), wide DECIMAL(38, 0), \
+        fine DECIMAL(38, 38)); INSERT INTO t VALUES (1, 0, 0, 0, 0, 0)";
+    sharer.ok(schema).await;
+    oracle.ok(schema).await;
+
+    let rng = &mut StdRng::seed_from_u64(1);
+    for _ in 0..5000 {
+        let mut pick = |choices: &[&'static str]| *choices.choose(rng).unwrap();
+        let (column, amount, other, bound) = (pick(&columns), pick(&numbers), pick(&columns), pick(&numbers));
+        let change = match pick(&["+", "-", "+", "-", "reset"]) {
+            "reset" => format!("{column} = 0"),
+            sign => format!("{column} = {column} {sign} {amount}"),
+        };
+        let guard = match pick(&["", "", "<", "<=", ">", ">=", "="]) {
+            "" => String::new(),
+            comparison => format!("AND {other} {comparison} {bound}"),
+        };
+        for sql in [&format!("UPDATE t SET {change} WHERE id = 1 {guard}"), "SELECT * FROM t"] {
+            assert_eq!(sharer.ask(sql).await, oracle.ask(sql).await, "{change} {guard}");
+        }
+    }
+}
