@@ -47,7 +47,8 @@ impl Held {
         Ok((tables, record))
     }
 
-    /// Lets go of every row soon. Until then the rows stay locked, so nobody can see that it is not done.
+    /// Lets go of every row soon. Until then they stay locked, so the next to want one has to wait, even
+    /// if it is the same session.
     pub(super) fn release_off_thread(&mut self, sequenced: Option<Position>) {
         let release = Release { held: self.take(), sequenced };
         if let Ok(runtime) = Handle::try_current() {
