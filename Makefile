@@ -92,15 +92,16 @@ EPISODES ?= 10
 JOBS     ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: faults
-faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=10 FAULTS=--privileged)
-	@scripts/packages faults
+faults: build ## Check every promise on real processes under faults (SEEDS=1-4 EPISODES=10 FAULTS=--privileged ENGINE=mariadb)
+	@scripts/packages faults $(filter mariadb,$(ENGINE))
 	cargo build --release --package synod-faults
-	target/release/synod-faults soak --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
+	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
 
-STORIES := target/release/synod-faults stories --rounds 1
+STORIES := target/release/synod-faults stories --engine $(ENGINE) --rounds 1
 
 .PHONY: stories
 stories: build ## Play the faults that have one known right answer, and their control without the faults
+	$(if $(filter mariadb,$(ENGINE)),@scripts/packages mariadb)
 	cargo build --release --package synod-faults
 	$(STORIES) --seed 1
 	$(STORIES) --seed 2 --races

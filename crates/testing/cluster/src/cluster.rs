@@ -97,6 +97,7 @@ impl Cluster {
         let target = Arc::new(Target {
             synod: rig.setup.synod.clone(),
             selector: ["--dir".into(), dir.clone().into()],
+            engine: rig.setup.engine,
             user: USER.into(),
             password: PASSWORD.into(),
             database: "faults".into(),

@@ -12,6 +12,7 @@
 mod cluster;
 pub mod command;
 pub mod disk;
+mod engine;
 pub mod files;
 mod folder;
 mod home;
@@ -26,6 +27,7 @@ pub mod target;
 
 pub use self::cluster::{Cluster, Rig, Undo, enter_namespaces};
 pub use self::command::wait_until;
+pub use self::engine::Engine;
 pub use self::folder::Folder;
 pub use self::home::Home;
 pub use self::ports::{PortBlock, Ports};

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 
 use crate::command::{Output, TOOL_PATIENCE, finish};
-use crate::{Member, Ports, Processes};
+use crate::{Engine, Member, Ports, Processes};
 
 /// A cluster to be.
 #[derive(Clone, Debug)]
@@ -16,13 +16,20 @@ pub struct Setup {
     pub synod: PathBuf,
     /// How many founders.
     pub members: Member,
+    /// What serves SQL.
+    pub engine: Engine,
     options: Vec<String>,
 }
 
 impl Setup {
     /// With the defaults of `synod up`.
     pub fn new(synod: impl Into<PathBuf>, members: Member) -> Setup {
-        Setup { synod: synod.into(), members, options: Vec::new() }
+        Setup { synod: synod.into(), members, engine: Engine::default(), options: Vec::new() }
+    }
+
+    /// Chooses what serves SQL.
+    pub fn on(self, engine: Engine) -> Setup {
+        Setup { engine, ..self }.options(&["--engine", engine.name()])
     }
 
     /// Passes more words to `synod up`, as in `["--lease", "2s"]`.

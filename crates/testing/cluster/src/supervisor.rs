@@ -158,8 +158,10 @@ impl Supervisor {
     fn judge_exit(&self, process: Process, slot: &Slot, status: ExitStatus) {
         let asked = slot.holds > 0
             && (status.success() || matches!(status.signal(), Some(libc::SIGKILL | libc::SIGTERM)));
-        let excused =
-            slot.excuses > 0 && (status.code() == Some(1) || status.signal() == Some(libc::SIGKILL));
+        let innodb_gave_up =
+            || status.signal() == Some(libc::SIGABRT) && ends_in_failed_io(&self.output(process));
+        let excused = slot.excuses > 0
+            && (status.code() == Some(1) || status.signal() == Some(libc::SIGKILL) || innodb_gave_up());
         self.require(Check::NoCrash, asked || excused, || {
             format!(
                 "{process:?} ended with {status}: {}",
@@ -173,4 +175,15 @@ impl Supervisor {
         self.shim.preload(process, &mut command)?;
         self.processes.spawn(process, command)
     }
+}
+
+/// InnoDB has no way to exit with an error. When a write or an fsync fails, it says so and aborts.
+fn ends_in_failed_io(output: &str) -> bool {
+    let Some((before, _)) = output.rsplit_once("got signal 6") else { return false };
+    let last_life = before.rsplit("got signal").next().unwrap_or_default();
+    last_life
+        .lines()
+        .rev()
+        .take(5)
+        .any(|line| line.contains("[FATAL] InnoDB: ") && line.contains(" returned "))
 }

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use serde::Deserialize;
 
 use crate::command::{end_with_thread, finish};
-use crate::{Member, Position, wait_until};
+use crate::{Engine, Member, Position, wait_until};
 
 /// `synod status` promises an answer in 2 s; the rest is for a busy machine.
 const STATUS_PATIENCE: Duration = Duration::from_secs(20);
@@ -23,6 +23,8 @@ pub struct Target {
     pub synod: PathBuf,
     /// `--dir D` or `--config F`.
     pub selector: [OsString; 2],
+    /// What serves SQL.
+    pub engine: Engine,
     /// The SQL user.
     pub user: String,
     /// Its password.

@@ -75,15 +75,26 @@ pub enum Effect {
     Delete,
 }
 
-/// What an answer inside a writing transaction revealed about a row.
+/// What the log, or an answer inside a writing transaction, revealed about a row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
     /// A read returned this.
     Is(Option<Row>),
     /// A guarded update matched no row, so the amount is below this.
     Below(i64),
-    /// An insert met a duplicate key.
+    /// An insert met a duplicate key, or a before image has only the key.
     Exists,
+}
+
+impl Fact {
+    /// Whether it is true of a row, or of its absence.
+    pub fn holds_of(self, row: Option<Row>) -> bool {
+        match self {
+            Fact::Is(seen) => row == seen,
+            Fact::Below(amount) => row.is_some_and(|row| row.amount < amount),
+            Fact::Exists => row.is_some(),
+        }
+    }
 }
 
 /// A [`Fact`], and when it was learned.
@@ -108,6 +119,8 @@ pub enum Answer {
     Abandoned,
     /// A timeout, a lost connection or error 1180. Never taken for a failure.
     Unknown,
+    /// The connection closed without an answer, but the harness knows that it cannot rightly have committed.
+    Doomed,
 }
 
 /// One attempt to write.
@@ -142,6 +155,8 @@ pub struct Read {
     pub minimum: Position,
     /// The position that it reported.
     pub position: Position,
+    /// Whether that was reported beforehand, as on MariaDB, so that the rows may be from a later one.
+    pub is_lower_bound: bool,
     /// Each row asked for, with what came back.
     pub rows: Vec<(Key, Option<Row>)>,
 }
@@ -177,8 +192,8 @@ pub struct Lookup {
 pub struct Change {
     /// The row.
     pub key: Key,
-    /// None for an insert.
-    pub before: Option<Row>,
+    /// What the log says of the row until then. MariaDB logs only the key of a row that it changes.
+    pub before: Fact,
     /// None for a delete.
     pub after: Option<Row>,
 }

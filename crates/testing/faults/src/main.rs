@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use synod_cluster::target::Target;
-use synod_cluster::{Knob, Rig, Setup, enter_namespaces};
+use synod_cluster::{Engine, Knob, Rig, Setup, enter_namespaces};
 use synod_faults::report::Summary;
 use synod_faults::scenario::{self, Control, Failure, Sickness, Stage};
 use synod_faults::schedule::{self, Plan};
@@ -26,6 +26,9 @@ struct Cli {
     /// The binary under test [default: the synod beside this program]
     #[arg(long, global = true)]
     synod: Option<PathBuf>,
+    /// What serves SQL: rowstore or mariadb
+    #[arg(long, global = true, default_value = "rowstore")]
+    engine: Engine,
     /// The folder for results and evidence
     #[arg(long, global = true, default_value = "run/faults")]
     out: PathBuf,
@@ -174,6 +177,18 @@ struct Recording {
     duration: Duration,
 }
 
+/// What is put to the test.
+struct Subject {
+    synod: PathBuf,
+    engine: Engine,
+}
+
+impl Subject {
+    fn setup(&self, members: u8) -> Setup {
+        Setup::new(&self.synod, members).on(self.engine)
+    }
+}
+
 fn main() -> ExitCode {
     match perform(Cli::parse()) {
         Ok(true) => ExitCode::SUCCESS,
@@ -185,24 +200,24 @@ fn main() -> ExitCode {
     }
 }
 
-fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
-    let synod = || find_synod(synod.clone());
+fn perform(Cli { synod, engine, out, task }: Cli) -> Result<bool> {
+    let subject = || find_synod(synod.clone()).map(|synod| Subject { synod, engine });
     match task {
-        Task::Run { seed, shape } => run(&synod()?, &out, seed, &shape),
+        Task::Run { seed, shape } => run(&subject()?, &out, seed, &shape),
         Task::Soak { seeds, jobs, shape } => {
-            let (synod, seeds): (_, Vec<u64>) = (synod()?, seeds.into_iter().flatten().collect());
-            let result = soak(&seeds, jobs, &out, |seed| run_command(&synod, &out, seed, &shape))?;
+            let (subject, seeds): (_, Vec<u64>) = (subject()?, seeds.into_iter().flatten().collect());
+            let result = soak(&seeds, jobs, &out, |seed| run_command(&subject, &out, seed, &shape))?;
             print!("\n{} seeds, {}", seeds.len(), result.total);
-            result.failed.iter().for_each(|&seed| print_replay(&synod, &out, seed, &shape));
+            result.failed.iter().for_each(|&seed| print_replay(&subject, &out, seed, &shape));
             Ok(result.failed.is_empty())
         }
         Task::Scenario { members, rate, scenario } => {
-            let setup = Setup::new(synod()?, members).options(&["--lease", "1s"]);
+            let setup = subject()?.setup(members).options(&["--lease", "1s"]);
             let rig = Rig { setup, packets: true, images: false, reboots: false };
             play(Stage { rig, rate, out }, scenario).map(announce)
         }
-        Task::Stories(options) => play_stories(synod()?, &out, options),
-        Task::Record(recording) => record(synod()?, &out, recording).map(announce),
+        Task::Stories(options) => play_stories(&subject()?, &out, options),
+        Task::Record(recording) => record(subject()?, &out, recording).map(announce),
         Task::Check { history } => {
             let json =
                 std::fs::read(&history).with_context(|| format!("cannot read {}", history.display()))?;
@@ -211,14 +226,14 @@ fn perform(Cli { synod, out, task }: Cli) -> Result<bool> {
     }
 }
 
-fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
+fn run(subject: &Subject, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
     let plan = Plan::draw(seed, shape.episodes, shape.privileged);
     let Plan { members, packets, images, reboots, lease, mix, ref settings, .. } = plan;
     if packets || images {
         enter_namespaces()?;
     }
     let dir = out.join(format!("seed-{seed}"));
-    let setup = Setup::new(synod, members).options(&["--lease", lease]);
+    let setup = subject.setup(members).options(&["--lease", lease]);
     let setup = settings.iter().fold(setup, |setup, setting| setup.set(setting));
     let rig = Rig { setup, packets, images, reboots };
     let trial = Trial { title: format!("seed {seed}, {members} members"), dir: &dir, rig, mix, seed };
@@ -229,7 +244,7 @@ fn run(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Result<bool> {
     let passed = passed.map(announce);
     println!("The verdicts, the plot and any evidence are in {}", dir.display());
     if !matches!(passed, Ok(true)) {
-        print_replay(synod, out, seed, shape);
+        print_replay(subject, out, seed, shape);
     }
     passed
 }
@@ -258,7 +273,7 @@ fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
     }
 }
 
-fn play_stories(synod: PathBuf, out: &Path, options: Stories) -> Result<bool> {
+fn play_stories(subject: &Subject, out: &Path, options: Stories) -> Result<bool> {
     let Stories { seed, rounds, races, harmless } = options;
     let kind = if races.is_some() { "races" } else { "stories" };
     let dir = out.join(format!("{kind}-{seed}{}", if harmless { "-harmless" } else { "" }));
@@ -268,15 +283,16 @@ fn play_stories(synod: PathBuf, out: &Path, options: Stories) -> Result<bool> {
             .filter(|race| names.is_empty() || names.iter().any(|name| name == race.name))
             .collect()
     });
-    let setup = Setup::new(synod, if seed.is_multiple_of(2) { 5 } else { 3 });
+    let setup = subject.setup(if seed.is_multiple_of(2) { 5 } else { 3 });
     stories::play(&Programme { stories, rounds, seed, harmless }, setup, &dir)
 }
 
-fn record(synod: PathBuf, out: &Path, recording: Recording) -> Result<Summary> {
+fn record(Subject { synod, engine }: Subject, out: &Path, recording: Recording) -> Result<Summary> {
     let Recording { config, user, password, router, duration } = recording;
     let database = format!("faults_{}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
     let selector = ["--config".into(), config.into()];
-    let target = Target { synod, selector, user, password, database, router, members: Default::default() };
+    let target =
+        Target { synod, selector, engine, user, password, database, router, members: Default::default() };
     witness(target, duration, &out.join("recording"))
 }
 
@@ -285,17 +301,18 @@ fn announce(summary: Summary) -> bool {
     summary.passed()
 }
 
-fn run_command(synod: &Path, out: &Path, seed: u64, shape: &Shape) -> Command {
+fn run_command(subject: &Subject, out: &Path, seed: u64, shape: &Shape) -> Command {
     let mut command = Command::new(std::env::current_exe().unwrap_or_else(|_| "synod-faults".into()));
     command.args(["run", "--seed", &seed.to_string(), "--episodes", &shape.episodes.to_string()]);
     command.args(shape.lying_disks.then_some("--lying-disks"));
-    command.args(shape.privileged.then_some("--privileged")).arg("--synod").arg(synod).arg("--out").arg(out);
+    command.args(shape.privileged.then_some("--privileged"));
+    command.args(["--engine", subject.engine.name(), "--synod"]).arg(&subject.synod).arg("--out").arg(out);
     command
 }
 
 /// The replay gets a folder of its own, so that it spares the evidence.
-fn print_replay(synod: &Path, out: &Path, seed: u64, shape: &Shape) {
-    let command = run_command(synod, &out.join("replay"), seed, shape);
+fn print_replay(subject: &Subject, out: &Path, seed: u64, shape: &Shape) {
+    let command = run_command(subject, &out.join("replay"), seed, shape);
     let words = std::iter::once(command.get_program()).chain(command.get_args());
     println!("Replay: {}", words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" "));
 }

@@ -39,14 +39,22 @@ fn balances(position: Position) -> [Option<Row>; 2] {
 
 fn entry(position: Position) -> Entry {
     let (before, after) = (balances(position - 1), balances(position));
-    let change = |key, i: usize| Change { key, before: before[i], after: after[i] };
+    let change = |key, i: usize| Change { key, before: Fact::Is(before[i]), after: after[i] };
     let changes = vec![change(ALICE, 0), change(BOB, 1)];
     Entry { position, id: format!("1-{position}"), digest: 0, changes }
 }
 
 fn read(member: Member, began: Micros, position: Position) -> Read {
     let rows = [ALICE, BOB].into_iter().zip(balances(position)).collect();
-    Read { member: Some(member), span: span(began), strong: false, minimum: 0, position, rows }
+    Read {
+        member: Some(member),
+        span: span(began),
+        strong: false,
+        minimum: 0,
+        position,
+        is_lower_bound: false,
+        rows,
+    }
 }
 
 fn dump(member: Member, position: Position) -> Dump {
@@ -239,4 +247,54 @@ fn a_benchmark_without_logs_still_shows_a_lost_or_unrefused_insert() {
     assert_eq!(broken(Answer::Committed(Some(1)), true), []);
     assert_eq!(broken(Answer::Committed(Some(1)), false), [Promise::Durable]);
     assert_eq!(broken(Answer::Refused(1290), false), [Promise::Refused]);
+}
+
+/// The sound history as MariaDB gives it: a read's position is only a lower bound, and a before image has only the key.
+fn broken_on_mariadb_by(spoil: impl FnOnce(&mut History)) -> Vec<Promise> {
+    broken_by(|h| {
+        h.reads.iter_mut().for_each(|read| (read.position, read.is_lower_bound) = (0, true));
+        let changes = h.tails.iter_mut().flat_map(|tail| &mut tail.entries).flat_map(|it| &mut it.changes);
+        changes.filter(|it| it.before != Fact::Is(None)).for_each(|it| it.before = Fact::Exists);
+        spoil(h);
+    })
+}
+
+/// Shows the rows of `position`, and has been told nothing about it.
+fn unplaced(member: Member, began: Micros, position: Position) -> Read {
+    Read { position: 0, is_lower_bound: true, ..read(member, began, position) }
+}
+
+#[test]
+fn rows_that_name_no_position_are_placed_by_what_they_show() {
+    let broken = |read| broken_on_mariadb_by(|h| h.reads.push(read));
+    let report = |began, position| Read { rows: vec![], ..read(3, began, position) };
+    assert_eq!(broken(Read { strong: true, position: 1, minimum: 3, ..unplaced(3, 70, 3) }), []);
+    assert_eq!(broken(Read { strong: true, ..unplaced(3, 27, 1) }), [Promise::Fresh]);
+    assert_eq!(broken(Read { minimum: 3, ..unplaced(3, 70, 2) }), [Promise::Minimum]);
+    assert_eq!(broken(Read { position: 3, ..unplaced(3, 70, 2) }), [Promise::Monotonic]);
+    assert_eq!(broken(unplaced(2, 70, 2)), [Promise::Monotonic]);
+    assert_eq!(broken(unplaced(3, 70, 4)), [Promise::Agreed]);
+    assert_eq!(broken(unplaced(3, 20, 3)), [Promise::Agreed]);
+    assert_eq!(
+        broken_on_mariadb_by(|h| h.reads.extend([report(60, 3), report(70, 2)])),
+        [Promise::Monotonic]
+    );
+    assert_eq!(
+        broken_on_mariadb_by(|h| h.reads[2].rows[1].1 = balances(2)[1]),
+        [Promise::Atomic, Promise::Agreed]
+    );
+}
+
+#[test]
+fn a_log_without_before_images_still_shows_a_lost_update_and_a_row_from_nowhere() {
+    let lost = |log: &mut Vec<Entry>| log[2].changes[0].after = row(90, 3);
+    assert!(broken_on_mariadb_by(|h| in_every_log(h, lost)).contains(&Promise::Isolated));
+    let from_nowhere = |log: &mut Vec<Entry>| log[0].changes[0].before = Fact::Exists;
+    assert_eq!(broken_on_mariadb_by(|h| in_every_log(h, from_nowhere)), [Promise::Isolated]);
+}
+
+#[test]
+fn a_transaction_that_a_stale_primary_committed_without_answering() {
+    assert_eq!(broken_on_mariadb_by(|h| h.transactions[3].answer = Answer::Doomed), []);
+    assert_eq!(broken_on_mariadb_by(|h| h.transactions[2].answer = Answer::Doomed), [Promise::Refused]);
 }

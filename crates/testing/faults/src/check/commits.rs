@@ -36,7 +36,7 @@ fn check_answer(transaction: &Transaction, entry: Option<&Entry>, verdicts: &mut
     let (promise, held) = match transaction.answer {
         Answer::Committed(None) => (Promise::Durable, position.is_some()),
         Answer::Committed(reported) => (Promise::Durable, position == reported),
-        Answer::Refused(_) | Answer::Abandoned => (Promise::Refused, position.is_none()),
+        Answer::Refused(_) | Answer::Abandoned | Answer::Doomed => (Promise::Refused, position.is_none()),
         Answer::Unknown => return,
     };
     verdicts.require(promise, held, || format!("the log has {transaction:?} at {position:?}"));
@@ -46,11 +46,7 @@ fn check_answer(transaction: &Transaction, entry: Option<&Entry>, verdicts: &mut
 fn check_finding(finding: &Finding, log: &Log, timeline: &Timeline, verdicts: &mut Verdicts) {
     let (floor, ceiling) = (timeline.floor(finding.span.began), timeline.ceiling(finding.span.ended));
     let true_since = |first| {
-        log.versions_between(finding.key, first, ceiling).iter().any(|&(_, row)| match finding.fact {
-            Fact::Is(seen) => row == seen,
-            Fact::Below(amount) => row.is_some_and(|row| row.amount < amount),
-            Fact::Exists => row.is_some(),
-        })
+        log.versions_between(finding.key, first, ceiling).iter().any(|&(_, row)| finding.fact.holds_of(row))
     };
     let fresh = true_since(floor);
     if verdicts.require(Promise::Agreed, fresh || true_since(0), || format!("{finding:?} was never agreed")) {

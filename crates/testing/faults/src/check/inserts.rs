@@ -15,7 +15,9 @@ pub fn check(history: &History, verdicts: &mut Verdicts) {
                 transaction.writes.iter().map(|(key, _)| writers.get(key) == Some(&transaction.mark));
             let (promise, held) = match transaction.answer {
                 Answer::Committed(_) => (Promise::Durable, applied.all(|applied| applied)),
-                Answer::Refused(_) | Answer::Abandoned => (Promise::Refused, !applied.any(|applied| applied)),
+                Answer::Refused(_) | Answer::Abandoned | Answer::Doomed => {
+                    (Promise::Refused, !applied.any(|applied| applied))
+                }
                 Answer::Unknown => continue,
             };
             verdicts.require(promise, held, || {

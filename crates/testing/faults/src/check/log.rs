@@ -51,7 +51,7 @@ impl<'a> Log<'a> {
         for change in &entry.changes {
             let versions = self.versions.entry(change.key).or_insert_with(|| vec![(0, None)]);
             let current = versions[versions.len() - 1];
-            verdicts.require(Promise::Isolated, change.before == current.1, || {
+            verdicts.require(Promise::Isolated, change.before.holds_of(current.1), || {
                 format!("position {} logs {change:?}, but the row was {current:?}", entry.position)
             });
             versions.push((entry.position, change.after));
@@ -76,6 +76,25 @@ impl<'a> Log<'a> {
         let Some(versions) = self.versions.get(&key) else { return &[(0, None)] };
         let current_at = |position| versions.partition_point(|version| version.0 <= position) - 1;
         &versions[current_at(first)..=current_at(last.max(first))]
+    }
+
+    /// The first and the last position up to `last` at which the rows were all as given, if there is any.
+    pub fn positions_showing(
+        &self,
+        rows: &[(Key, Option<Row>)],
+        last: Position,
+    ) -> Option<(Position, Position)> {
+        let mut common = vec![(0, last)];
+        for &(key, row) in rows {
+            let within = |&(from, to): &(Position, Position)| {
+                let versions = self.versions_between(key, from, to);
+                let ends = versions[1..].iter().map(|next| next.0 - 1).chain([to]);
+                let lives = versions.iter().zip(ends).filter(move |(version, _)| version.1 == row);
+                lives.map(move |(version, end)| (version.0.max(from), end))
+            };
+            common = common.iter().flat_map(within).collect();
+        }
+        Some((common.first()?.0, common.last()?.1))
     }
 
     /// All rows at `position`.

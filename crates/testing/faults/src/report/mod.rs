@@ -40,7 +40,7 @@ impl Summary {
                 Answer::Committed(_) => "commits",
                 Answer::Refused(_) => "refusals",
                 Answer::Abandoned => "declined or rolled back",
-                Answer::Unknown => "lost answers",
+                Answer::Unknown | Answer::Doomed => "lost answers",
             };
             *summary.requests.entry(answer.into()).or_default() += 1;
         }

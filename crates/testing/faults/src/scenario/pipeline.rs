@@ -57,13 +57,13 @@ impl<'a> Pipeline<'a> {
         send_query(&mut self.socket, &sql)
     }
 
-    /// Waits for the answers, records each transaction, and returns the answers.
-    pub fn collect(mut self) -> Vec<Answer> {
+    /// Waits for the answers, records each transaction, and returns the answers. Those that get none count as `unanswered`.
+    pub fn collect(mut self, unanswered: Answer) -> Vec<Answer> {
         let (mut answers, mut lost) = (Vec::new(), false);
         while let Some(mut transaction) = self.in_flight.pop_front() {
             let response = if lost { None } else { self.receive().ok() };
             lost = response.is_none();
-            transaction.answer = response.unwrap_or(Answer::Unknown);
+            transaction.answer = response.unwrap_or(unanswered);
             transaction.span.ended = self.context.recorder.now();
             answers.push(transaction.answer);
             self.context.finished(transaction);

@@ -3,19 +3,22 @@
 //!
 //! Six thousand sessions each have a transaction open. The primary is cut off from its peers, all of them commit, and
 //! it is killed before its lease runs out.
+//!
+//! MariaDB commits nothing before it is chosen, so it has no count of discarded transactions to give. There the lookups
+//! of their IDs must show that as many were lost.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
 use synod_cluster::network::{Condition, Rule};
-use synod_cluster::{Cluster, Knob, Process, Undo, wait_until};
+use synod_cluster::{Cluster, Engine, Knob, Process, Undo, wait_until};
 
 use super::load::beside_load;
 use super::pipeline::{Pipeline, prepare_many};
 use super::{LEASE, Stage, primary};
-use crate::history::{Key, Member, Read, Row, Table};
+use crate::history::{Answer, Key, Member, Outcome, Read, Row, Table};
 use crate::promise::Promise;
 use crate::report::Summary;
 use crate::workload::session::Session;
@@ -51,6 +54,7 @@ fn crash_and_return(
 ) -> Result<()> {
     let recorder = &context.recorder;
     let doomed: Vec<Key> = pipelines.iter().map(|pipeline| pipeline.first().writes[0].0).collect();
+    let ids: Vec<String> = pipelines.iter().filter_map(|pipeline| pipeline.first().id.clone()).collect();
     let laggard = old % context.target.member_list().len() as Member + 1;
     let laggard_at = recorder.highest_acknowledged();
     // Its log node is back just in time to make a majority. Its store starts only when the old primary returns.
@@ -83,7 +87,10 @@ fn crash_and_return(
         recorder.require(Promise::Recovers, served, || format!("member {old} never served again"));
     }
 
-    let discarded = discarded_counts(&cluster.supervisor.output(store)[said_before..]);
+    let discarded = match context.target.engine {
+        Engine::Rowstore => discarded_counts(&cluster.supervisor.output(store)[said_before..]),
+        Engine::MariaDb => vec![count_aborted(context, &ids)],
+    };
     recorder.say(&format!("its store reports discarding {discarded:?}"));
     let enough = discarded.iter().any(|&count| count >= LEAST_UNAGREED);
     recorder.require(Promise::Refused, enough, || format!("it reports discarding only {discarded:?}"));
@@ -101,7 +108,7 @@ fn crash_with_unagreed<'a>(
     pipelines.iter_mut().try_for_each(Pipeline::send_commit)?;
     sleep(LEASE / 4);
     let down = cluster.kill(&Process::of(&[member]));
-    pipelines.into_iter().for_each(|pipeline| drop(pipeline.collect()));
+    pipelines.into_iter().for_each(|pipeline| drop(pipeline.collect(Answer::Unknown)));
     // What is still on its way to the peers dies with the machine.
     let _reset = cluster.impose(links(Condition::Reset))?;
     sleep(LEASE);
@@ -143,9 +150,23 @@ fn read_if_serving(context: &Context, member: Member, doomed: &[Key]) -> bool {
         strong: false,
         minimum: 0,
         position,
+        is_lower_bound: context.target.engine == Engine::MariaDb,
         rows,
     });
     true
+}
+
+/// How many of the transactions got no answer, and are called aborted once the cluster is well.
+fn count_aborted(context: &Context, ids: &[String]) -> u64 {
+    if context.demand_health() {
+        context.settle(ids);
+    }
+    let history = context.recorder.history();
+    let unanswered = history.transactions.iter().filter(|it| it.answer == Answer::Unknown);
+    let unanswered: HashSet<&String> = unanswered.filter_map(|it| it.id.as_ref()).collect();
+    let aborted = history.lookups.iter().filter(|lookup| lookup.outcome == Outcome::Aborted);
+    let aborted: HashSet<&String> = aborted.map(|lookup| &lookup.id).collect();
+    ids.iter().filter(|id| unanswered.contains(id) && aborted.contains(id)).count() as u64
 }
 
 /// The number after the word in each line that tells of discarding.

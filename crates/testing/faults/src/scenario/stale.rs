@@ -3,12 +3,15 @@
 //! The load's own sessions each wait for one answer, so they account for a thousand at most. The 60,000 come from
 //! clients that do not wait: they go on sending to the frozen primary at 30,000 a second, into its sockets. Every one
 //! is sent after the freeze began, so none can have been agreed, and each must get error 1290.
+//!
+//! MariaDB reads a session's next request only when it has answered the last, and it closes a deposed primary's sessions
+//! with the rest unread. There each must get 1290 or no answer, and none may be in the log.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use synod_cluster::{Cluster, Process};
+use synod_cluster::{Cluster, Engine, Process};
 
 use super::load::beside_load;
 use super::pipeline::{Pipeline, prepare_many};
@@ -61,11 +64,17 @@ fn freeze(
         send_for_the_pause(&mut pipelines)
     })?;
 
-    let answers: Vec<Answer> = pipelines.into_iter().flat_map(Pipeline::collect).collect();
-    let refused = answers.iter().filter(|&&answer| answer == Answer::Refused(NOT_PRIMARY)).count();
-    let other = answers.iter().find(|&&answer| answer != Answer::Refused(NOT_PRIMARY));
-    recorder.say(&format!("member {old} woke, and refused {refused} of {} transactions", answers.len()));
-    recorder.require(Promise::Refused, refused == IN_FLIGHT, || {
+    let unanswered = if context.target.engine == Engine::MariaDb { Answer::Doomed } else { Answer::Unknown };
+    let answers: Vec<Answer> = pipelines.into_iter().flat_map(|it| it.collect(unanswered)).collect();
+    let count = |wanted| answers.iter().filter(|&&answer| answer == wanted).count();
+    let (refused, unread) = (count(Answer::Refused(NOT_PRIMARY)), count(Answer::Doomed));
+    let other =
+        answers.iter().find(|answer| !matches!(answer, Answer::Refused(NOT_PRIMARY) | Answer::Doomed));
+    recorder.say(&format!(
+        "member {old} woke, refused {refused} of {} transactions, and left {unread} unanswered",
+        answers.len()
+    ));
+    recorder.require(Promise::Refused, refused + unread == IN_FLIGHT, || {
         format!("{refused} of {IN_FLIGHT} got error {NOT_PRIMARY}; another got {other:?}")
     });
 

@@ -13,9 +13,10 @@ use synod_cluster::{Member, Position};
 
 use super::client::{Answer, CLOSED, Client, ROUTER};
 use super::stage::{LEASE, Stage};
+use crate::workload::dialect::Dialect;
 use crate::workload::session::{BUSY, NOT_PRIMARY, SESSION_CLOSED, UNKNOWN_OUTCOME};
 
-/// What sessions set `synod_wait_ms` to.
+/// How long sessions ask to wait for the log.
 const WAIT: Duration = Duration::from_millis(1500);
 /// Allowed beyond a wait that the server is meant to end, for a busy machine.
 const SLACK: Duration = Duration::from_secs(1);
@@ -24,14 +25,14 @@ const LARGEST_TRANSACTION_ROWS: u64 = 100_000;
 const NO_SUCH_TABLE: u16 = 1146;
 
 pub fn majority_frozen(stage: &Stage, rng: &mut StdRng) -> Result<()> {
-    let record = &stage.record;
+    let (record, engine) = (&stage.record, stage.target.engine);
     let (primary, replicas) = stage.heal()?;
     let away = draw_majority(stage, &replicas, rng);
     let left = stage.all_but(&away);
     let mut payment = OpenPayment::begin(stage, Some(primary), rng)?;
     let mut readers = left.iter().map(|&member| stage.client(member)).collect::<Result<Vec<_>, _>>()?;
     for reader in &mut readers {
-        reader.value(&format!("SET synod_wait_ms = {}; SET synod_read = 'latest'", WAIT.as_millis()))?;
+        reader.value(&format!("{}; {}", engine.limit_waits(WAIT), engine.read_latest()))?;
     }
 
     let frozen = stage.freeze(&away)?;
@@ -46,7 +47,8 @@ pub fn majority_frozen(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     let names_id = commit.error == Some(UNKNOWN_OUTCOME) && commit.message.contains(&payment.id);
     record.require_effect("1180 has the ID", is_refused || names_id, &commit);
     record.require_effect("no strong read without a majority", !reads.iter().any(Answer::is_ok), &reads);
-    let on_time = reads.iter().chain([&commit]).all(|answer| answer.took <= WAIT + SLACK);
+    let on_time =
+        reads.iter().chain([&commit]).all(|answer| answer.took <= engine.limited_wait(WAIT) + SLACK);
     record.require("waits end on time", on_time, (&commit, &reads));
     check_status(stage, away.len())?;
     let healthy = [healthy_as(stage, &left, "primary")?, healthy_as(stage, &left, "replica")?].concat();
@@ -207,10 +209,9 @@ struct OpenPayment<'a> {
 
 impl<'a> OpenPayment<'a> {
     fn begin(stage: &'a Stage, member: Option<Member>, rng: &mut StdRng) -> Result<Self> {
-        let (mut client, key, wait) = (stage.client(member)?, new_key(rng), WAIT.as_millis());
-        let sql = format!(
-            "SET synod_wait_ms = {wait}; BEGIN; INSERT INTO marks VALUES ({key}); SELECT synod_txn_id()"
-        );
+        let (mut client, key, wait) =
+            (stage.client(member)?, new_key(rng), stage.target.engine.limit_waits(WAIT));
+        let sql = format!("{wait}; BEGIN; INSERT INTO marks VALUES ({key}); SELECT synod_txn_id()");
         Ok(OpenPayment { id: client.value(&sql)?, client, key })
     }
 }

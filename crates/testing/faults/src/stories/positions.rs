@@ -1,6 +1,7 @@
 //! A reader that holds the position which the protocol reports against the one in the row, whatever else is going on.
 //!
-//! It reads the packets itself, so that the check does not depend on what a client library makes of them.
+//! It reads the packets itself, so that the check does not depend on what a client library makes of them. MariaDB
+//! reports no position in the protocol, so there only the one in the row is checked.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,11 +9,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use mysql::consts::CapabilityFlags;
-use synod_cluster::{Member, Position};
+use synod_cluster::{Engine, Member, Position};
 
 use super::stage::Stage;
-use crate::workload::session::{read_packet, send_query};
+use crate::workload::dialect::Dialect;
+use crate::workload::session::{Failure, read_packet, send_query};
 
+const CLAIM: &str = "each read reports its position, never a lower";
 const OK: u8 = 0;
 const END_OF_ROWS: u8 = 0xfe;
 const ERROR: u8 = 0xff;
@@ -23,8 +26,30 @@ pub fn watch(stage: &Stage, member: Member, stopped: &AtomicBool) {
     let mut highest = 0;
     while !stopped.load(Relaxed) {
         sleep(Duration::from_millis(50));
-        let _ = watch_one_session(stage, member, &mut highest, stopped);
+        let _ = match stage.target.engine {
+            Engine::Rowstore => watch_one_session(stage, member, &mut highest, stopped),
+            Engine::MariaDb => {
+                watch_without_tracking(stage, member, &mut highest, stopped).map_err(io::Error::other)
+            }
+        };
     }
+}
+
+fn watch_without_tracking(
+    stage: &Stage,
+    member: Member,
+    highest: &mut Position,
+    stopped: &AtomicBool,
+) -> Result<(), Failure> {
+    let mut session = stage.session(Some(member), CapabilityFlags::empty())?;
+    session.query(stage.target.engine.read_local())?;
+    while !stopped.load(Relaxed) {
+        sleep(Duration::from_millis(20));
+        let shown = session.number("SELECT synod_position()")?;
+        stage.record.require(CLAIM, shown >= *highest, (member, *highest, shown));
+        *highest = shown;
+    }
+    Ok(())
 }
 
 fn watch_one_session(
@@ -48,11 +73,7 @@ fn watch_one_session(
         }
         let (shown, tracked) = (leading_number(&row), tracked_position(&end));
         let held = shown == tracked && shown >= Some(*highest);
-        stage.record.require(
-            "each read reports its position, never a lower",
-            held,
-            (member, *highest, row, end),
-        );
+        stage.record.require(CLAIM, held, (member, *highest, row, end));
         *highest = shown.unwrap_or(*highest);
     }
     Ok(())

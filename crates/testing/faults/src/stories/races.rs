@@ -12,16 +12,19 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use synod_cluster::command::{TOOL_PATIENCE, finish};
-use synod_cluster::disk;
+use synod_cluster::{Engine, disk};
 
 use super::SetOnDrop;
 use super::client::{Answer, CLOSED, Client, ROUTER};
 use super::stage::{LEASE, Stage};
+use crate::workload::dialect::Dialect;
 use crate::workload::session::UNKNOWN_OUTCOME;
 
 const CLIENTS: usize = 12;
 /// The errors that are documented to mean that nothing was committed.
 const NOT_COMMITTED: [u16; 10] = [1290, 1040, 1041, 1213, 1020, 1205, 1317, 3024, 1927, 1412];
+/// What MariaDB says in place of 3024, when a deadline passes.
+const MARIADB_DEADLINE: u16 = 1969;
 const INTERRUPTED: u16 = 1317;
 const HOLDS: u64 = 5000;
 
@@ -32,7 +35,8 @@ pub fn commit_then_read(stage: &Stage, rng: &mut StdRng) -> Result<()> {
         ["BEGIN; {}; COMMIT", "{}", "BEGIN; {}; BEGIN", "SET autocommit = 0; {}; SET autocommit = 1"];
     let select = format!("SELECT id FROM {} WHERE id = 0", inserts.table);
     let locking = format!("{select} FOR UPDATE");
-    let hopeless = format!("SET synod_wait_ms = 20; SET synod_min_position = {}; {select}", 1_u64 << 60);
+    let (engine, wait) = (stage.target.engine, Duration::from_millis(20));
+    let hopeless = format!("{}; {}; {select}", engine.limit_waits(wait), engine.read_from(1 << 60, wait));
     let mut reads = ["SELECT synod_txn_id()", &select, &locking].repeat(5);
     reads.push(&hopeless);
     let shapes =
@@ -55,8 +59,9 @@ pub fn commits_interrupted(stage: &Stage, rng: &mut StdRng) -> Result<()> {
         // The lock makes some of them wait for each other, so that they are interrupted before their commits too.
         let lock = format!("SELECT id FROM {table} WHERE id = -1 FOR UPDATE; ").repeat(key as usize % 2);
         let read = format!("; SELECT COUNT(*) FROM {table}").repeat(reads_after_commit(key).into());
-        let deadline = if key % 5 < 2 { 20 } else { 0 };
-        format!("SET max_execution_time = {deadline}; BEGIN; {insert}; {lock}COMMIT{read}")
+        let deadline =
+            stage.target.engine.limit_statements(Duration::from_millis(if key % 5 < 2 { 20 } else { 0 }));
+        format!("{deadline}; BEGIN; {insert}; {lock}COMMIT{read}")
     };
     let attempt = |client: &mut Client| {
         running.lock().insert(std::thread::current().id(), client.id);
@@ -101,7 +106,8 @@ pub fn range_refunds(stage: &Stage, rng: &mut StdRng) -> Result<()> {
     let attempts = AtomicU64::default();
     let attempt = |client: &mut Client| {
         let number = attempts.fetch_add(1, Relaxed);
-        let first = client.value(&format!("BEGIN; SELECT MIN(id) FROM {holds}"));
+        let first =
+            client.value(&format!("{}; SELECT MIN(id) FROM {holds}", stage.target.engine.begin_snapshot()));
         let Some(key) = first.ok().and_then(|key| key.parse::<u64>().ok()) else { return false };
         let condition = match number % 3 {
             0 => format!("id = {key}"),
@@ -252,7 +258,7 @@ impl Inserts {
             let (is_present, evidence) = (present.contains(key), (key, answer));
             match answer.error {
                 None => record.require("OK is final", is_present, evidence),
-                Some(error) if NOT_COMMITTED.contains(&error) => record.require(
+                Some(error) if means_not_committed(stage.target.engine, error) => record.require(
                     "an error that means no is true of the whole request",
                     !is_present,
                     evidence,
@@ -272,6 +278,10 @@ impl Inserts {
         println!("  answers: {errors:?}");
         Ok(errors)
     }
+}
+
+fn means_not_committed(engine: Engine, error: u16) -> bool {
+    NOT_COMMITTED.contains(&error) || (engine == Engine::MariaDb && error == MARIADB_DEADLINE)
 }
 
 fn new_table(stage: &Stage, rng: &mut StdRng, columns: &str) -> Result<String> {

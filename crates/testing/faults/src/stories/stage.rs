@@ -19,6 +19,7 @@ use synod_cluster::{Member, PortBlock, Process, Processes, Setup, Undo};
 use super::client::{ANSWER_PATIENCE, Answer, Client};
 use super::record::Record;
 use crate::workload::HEALTH_PATIENCE;
+use crate::workload::dialect::Dialect;
 use crate::workload::session::{Failure, Session};
 
 /// The default lease period, which the stories keep.
@@ -54,6 +55,7 @@ impl Stage {
         let target = Target {
             synod: setup.synod,
             selector: ["--dir".into(), dir.into()],
+            engine: setup.engine,
             user: "synod".into(),
             password: PASSWORD.into(),
             database: "synod".into(),
@@ -172,7 +174,7 @@ impl Stage {
 
     /// Each member's answer, as of every acknowledged commit.
     pub fn on_each(&self, sql: &str) -> Result<Vec<Answer>> {
-        let sql = format!("SET synod_read = 'latest'; {sql}");
+        let sql = format!("{}; {sql}", self.target.engine.read_latest());
         self.members().into_iter().map(|member| Ok(self.client(member)?.ask(&sql))).collect()
     }
 

@@ -1,6 +1,7 @@
 //! The clients whose record the checker judges. They know nothing of the faults, so anybody may inject those.
 
 mod bystander;
+pub mod dialect;
 mod reader;
 mod resolver;
 pub mod schema;
@@ -79,7 +80,7 @@ impl Context {
     pub fn finished(&self, transaction: Transaction) {
         if let Some(id) = transaction.id.clone() {
             match transaction.answer {
-                Answer::Unknown => self.questions.lock().unknown.push(id),
+                Answer::Unknown | Answer::Doomed => self.questions.lock().unknown.push(id),
                 Answer::Refused(session::NOT_PRIMARY) => self.questions.lock().known.push(id),
                 Answer::Committed(_) if transaction.mark.is_multiple_of(64) => {
                     self.questions.lock().known.push(id)

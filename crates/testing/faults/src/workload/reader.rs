@@ -5,8 +5,10 @@ use std::time::Duration;
 use mysql::Value;
 use rand::Rng;
 use rand::rngs::StdRng;
+use synod_cluster::Engine;
 
 use super::Context;
+use super::dialect::Dialect;
 use super::schema::{ACCOUNTS, payment_key};
 use super::session::{Failure, Session, integers, malformed};
 use crate::history::{Key, Mark, Member, Position, Read, Row, Table};
@@ -32,28 +34,52 @@ fn read_in_one_session(
     rng: &mut StdRng,
 ) -> Result<(), Failure> {
     let mut session = Session::open(&context.target, member, PATIENCE)?;
-    session.query(&format!("SET synod_wait_ms = {}", rng.random_range(20..1000)))?;
+    let (engine, wait) =
+        (context.target.engine, Duration::from_millis(rng.random_range(20..1000_u32).into()));
+    let is_lower_bound = engine == Engine::MariaDb;
+    session.query(&engine.limit_waits(wait))?;
     let strong = match rng.random_range(0..5) {
-        0 => session.query("SET synod_read = 'latest'").map(|_| true)?,
-        1 => session.query("SET synod_read = 'local'").map(|_| false)?,
+        0 => session.query(engine.read_latest()).map(|_| true)?,
+        1 => session.query(engine.read_local()).map(|_| false)?,
+        // The stand-in's replicas read locally by default, and MariaDB's do not.
+        2 | 3 if engine == Engine::MariaDb && member.is_some() && !session.is_primary()? => {
+            session.query(engine.read_local()).map(|_| false)?
+        }
+        _ if engine == Engine::MariaDb => true,
         // The default on a primary, and a session that was opened on one never turns into a replica's.
         _ => member.is_none() || session.is_primary()?,
     };
-    let mut minimum = 0;
+    let (mut minimum, mut bound) = (0, 0);
     for _ in 0..rng.random_range(1..500) {
+        // This comes before the pause, so that it is the read of rows that meets a deposed primary first.
+        if is_lower_bound {
+            let began = context.recorder.now();
+            bound = session.number("SELECT synod_position()")?;
+            let (span, position, rows) = (context.recorder.since(began), bound, Vec::new());
+            let report = Read { member, span, strong, minimum, position, is_lower_bound: false, rows };
+            context.recorder.history().reads.push(report);
+        }
         if !context.pause(pause, rng) {
             break;
         }
         // Asking in every session would hide a position that goes backward.
         if !strong && rng.random_ratio(1, 100) || minimum > 0 && rng.random() {
             minimum = context.recorder.highest_acknowledged() + rng.random_range(0..20);
-            session.query(&format!("SET synod_min_position = {minimum}"))?;
+            session.query(&engine.read_from(minimum, wait))?;
         }
         let began = context.recorder.now();
         match read(context, &mut session, rng) {
             Ok((position, rows)) => {
-                let span = context.recorder.since(began);
-                context.recorder.history().reads.push(Read { member, span, strong, minimum, position, rows });
+                let (span, position) = (context.recorder.since(began), position.max(bound));
+                context.recorder.history().reads.push(Read {
+                    member,
+                    span,
+                    strong,
+                    minimum,
+                    position,
+                    is_lower_bound,
+                    rows,
+                });
             }
             Err(failure) if context.survives(&failure, &mut session) => {}
             Err(_) => break,
@@ -64,10 +90,12 @@ fn read_in_one_session(
 
 type Rows = Vec<(Key, Option<Row>)>;
 
+/// Returns the position of the snapshot too, or 0 if the engine cannot tell it.
 fn read(context: &Context, session: &mut Session, rng: &mut StdRng) -> Result<(Position, Rows), Failure> {
+    let position = if context.target.engine == Engine::Rowstore { "synod_position()" } else { "0" };
     let select = |table: Table, filter: &str| {
         format!(
-            "SELECT synod_position(), id, amount, writer FROM {}.{} {filter}",
+            "SELECT {position}, id, amount, writer FROM {}.{} {filter}",
             context.target.database,
             table.name()
         )

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use synod_cluster::Engine;
 
 use super::Context as RunContext;
+use super::dialect::Dialect;
 use super::session::{Failure, Session, integers};
 use crate::history::{Answer, Dump, Effect, Key, Mark, Member, Position, Row, Table, Transaction};
 
@@ -15,6 +17,8 @@ pub const OPENING_BALANCE: i64 = 100;
 /// A transaction's payment rows have the IDs from `mark * PAYMENT_IDS` on.
 pub const PAYMENT_IDS: i64 = 1000;
 
+/// How long a member may take to reach a position that the others have. It is the stand-in's default.
+const CATCH_UP: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The first payment row of a transaction.
@@ -81,7 +85,7 @@ pub fn create(context: &RunContext) -> Result<()> {
 /// All of a member's own rows, from one snapshot at `minimum` or later.
 pub fn dump(context: &RunContext, member: Member, minimum: Position) -> Result<Dump, Failure> {
     let mut session = Session::open(&context.target, Some(member), PATIENCE)?;
-    session.query(&format!("SET synod_min_position = {minimum}"))?;
+    session.query(&context.target.engine.read_from(minimum, CATCH_UP))?;
     let position = begin_local_snapshot(context, &mut session)?;
     let mut rows = Vec::new();
     for table in Table::ALL {
@@ -90,12 +94,15 @@ pub fn dump(context: &RunContext, member: Member, minimum: Position) -> Result<D
     Ok(Dump { member, position, rows })
 }
 
-/// Starts a transaction that reads the member's own rows, and returns its position.
+/// Starts a transaction that reads the member's own rows, and returns its position. On MariaDB that is a lower bound,
+/// which is exact once the clients have stopped.
 pub fn begin_local_snapshot(context: &RunContext, session: &mut Session) -> Result<Position, Failure> {
-    let accounts = format!("{}.accounts", context.target.database);
-    session.number(&format!(
-        "SET synod_read = 'local'; BEGIN; SELECT synod_position() FROM {accounts} WHERE id = 1"
-    ))
+    let (engine, database) = (context.target.engine, &context.target.database);
+    let begin = match engine {
+        Engine::Rowstore => format!("BEGIN; SELECT synod_position() FROM {database}.accounts WHERE id = 1"),
+        Engine::MariaDb => "SELECT synod_position(); START TRANSACTION WITH CONSISTENT SNAPSHOT".into(),
+    };
+    session.number(&format!("{}; {begin}", engine.read_local()))
 }
 
 /// The rows of a table that pass `filter`.

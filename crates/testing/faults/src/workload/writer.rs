@@ -5,8 +5,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use synod_cluster::Engine;
 
 use super::Context;
+use super::dialect::Dialect;
 use super::schema::{self, ACCOUNTS, OPENING_BALANCE, PAYMENT_IDS};
 use super::session::{DUPLICATE_KEY, Failure, ROLLED_BACK, Session, integers, malformed};
 use crate::history::{Answer, Effect, Fact, Finding, Key, Mark, Member, Micros, Row, Table, Transaction};
@@ -76,7 +78,7 @@ fn connect(context: &Context, manner: Manner, rng: &mut StdRng) -> Result<Option
             // On a primary it must not ask: one that is deposed and does not know has to be safe by default.
             let mut session = open(Some(member))?;
             if !session.is_primary()? {
-                session.query("SET synod_read = 'latest'")?;
+                session.query(context.target.engine.read_latest())?;
             }
             Ok(Some(session))
         }
@@ -154,12 +156,15 @@ impl Attempt<'_> {
         self.commit_whole(writes)
     }
 
-    /// Carries on after a rollback, as a client that pipelines would. What follows must fail too.
+    /// Carries on after a rollback, as a client that pipelines would. What follows must fail too. MariaDB makes no such
+    /// promise: it would commit each further statement alone, so there the client stops.
     fn statement_by_statement(&mut self) -> Result<(), Failure> {
+        let carries_on = self.context.target.engine == Engine::Rowstore;
         self.session.query("BEGIN")?;
         for write in self.transfer() {
             match self.write(write) {
-                Err(failure) if failure.code().is_some_and(|code| ROLLED_BACK.contains(&code)) => {}
+                Err(failure)
+                    if carries_on && failure.code().is_some_and(|code| ROLLED_BACK.contains(&code)) => {}
                 other => other?,
             }
         }
@@ -169,7 +174,11 @@ impl Attempt<'_> {
     /// Works the new balances out itself, and declines the payment if the payer is short.
     fn read_then_write(&mut self, locking: &str) -> Result<(), Failure> {
         let (payer, payee, sum) = self.parties();
-        self.session.query("BEGIN")?;
+        self.session.query(if locking.is_empty() {
+            self.context.target.engine.begin_snapshot()
+        } else {
+            "BEGIN"
+        })?;
         let payer_has = self.read(payer, locking)?;
         if payer_has < sum {
             return self.decline();
@@ -268,6 +277,9 @@ impl Attempt<'_> {
     }
 
     fn learned(&mut self, began: Micros, key: Key, fact: Fact) {
+        // MariaDB confirms that it has every commit once for each transaction, when that begins.
+        let began =
+            if self.context.target.engine == Engine::MariaDb { self.record.span.began } else { began };
         self.record.findings.push(Finding { span: self.context.recorder.since(began), key, fact });
     }
 
