@@ -235,6 +235,10 @@ impl Member {
         sequencer.ok_or_else(|| self.not_primary())
     }
 
+    pub fn is_primary(&self) -> bool {
+        self.runtime().is_some_and(|runtime| runtime.role() == Role::Primary)
+    }
+
     pub fn not_primary(&self) -> Failure {
         let primary = self.runtime().and_then(Runtime::primary).filter(|it| it.member != self.config.member);
         let hint = primary.map(|it| format!("; member {} is, at {}", it.member, it.sql)).unwrap_or_default();

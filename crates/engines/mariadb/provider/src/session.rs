@@ -171,7 +171,7 @@ impl Local {
     }
 
     /// The error to give in place of the server's `code`, if that would mislead.
-    fn correct(&self, thread: &Thread, code: u32) -> Option<Failure> {
+    fn correct(&self, member: &Member, thread: &Thread, code: u32) -> Option<Failure> {
         match &self.request.refusal {
             Some(refusal) if failure::stands_for_refusal(code) => Some(refusal.clone()),
             // Without a query, that number has its usual meaning of an unknown command.
@@ -179,6 +179,10 @@ impl Local {
                 let why =
                     "this member is starting, stopping or being copied; try again, or use another member";
                 Some(self.make_truthful(Failure::new(failure::UNAVAILABLE, why)))
+            }
+            // The server's own refusal of a write does not say where the primary is.
+            _ if code == failure::NOT_PRIMARY && !thread.is_selecting() && !member.is_primary() => {
+                Some(self.make_truthful(member.not_primary()))
             }
             _ if self.request.committed.is_some() && failure::means_not_committed(code) => {
                 Some(self.make_truthful(Failure::new(code, "run only the rest of it again")))
@@ -234,7 +238,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::DroppedTable => create_select::check_drop(member, thread),
         Event::Failing(code) => {
             member.audits.note_error(code);
-            if let Some(failure) = with(thread, |local| local.correct(thread, code)) {
+            if let Some(failure) = with(thread, |local| local.correct(member, thread, code)) {
                 raise(thread, &failure);
             }
         }

@@ -13,7 +13,9 @@ async fn ids_positions_and_roles_are_as_on_the_stand_in() {
     let role = "SELECT CONCAT(synod_role(), @@read_only + 0)";
     assert_eq!([ask(&mut session, role).await, ask(&mut replica, role).await], ["primary0", "replica1"]);
     for write in ["INSERT INTO t VALUES (9)", "DROP TABLE t", "SELECT synod_txn_id()"] {
-        assert_eq!(error_of(&mut replica, write).await, Some(1290), "{write}");
+        let error = replica.query(write).await.err().unwrap();
+        let names_primary = error.to_string().contains(&format!("member {primary} is"));
+        assert!(error.code() == Some(1290) && names_primary, "{write}: {error}");
     }
 
     let committed = ask(&mut session, "SELECT synod_txn_id()").await;
