@@ -39,7 +39,7 @@ pub fn would_replace_table(request: &[u8]) -> bool {
 pub fn check_drop(member: &Member, thread: &Thread) {
     if thread.is_creating_table() && !thread.is_changing_schema() {
         // The marker keeps these rows from being used if the process dies before they are set aside.
-        let _ = Marker::Started(member.order.position()).write(".".as_ref());
+        let _ = Marker::Started(member.order.position()).write(".".as_ref(), None);
         member.fail(Fault::Diverged(
             "CREATE OR REPLACE TABLE ... SELECT has dropped a table here alone".into(),
         ));

@@ -13,8 +13,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
-use synod_mariadb_record::Draft;
-use synod_mariadb_server::Marker;
+use synod_mariadb_record::{Draft, statements};
+use synod_mariadb_server::{Footprint, Marker, Stamp};
 use synod_runtime::Fault;
 use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags, Thread};
@@ -44,6 +44,8 @@ pub struct Schema {
     last: Mutex<Option<(Position, Vec<u32>)>>,
     /// The change that a session runs now, and its term.
     running: Mutex<Option<(Tip, Arc<Sequencer>)>>,
+    /// That of the change that has begun, if it has one.
+    footprint: Mutex<Option<Footprint>>,
     /// The position of a change whose client has no answer unless the log goes beyond it, or 0.
     unacknowledged: AtomicU64,
     /// The position of the last change that has begun in this process, or 0.
@@ -59,6 +61,7 @@ impl Schema {
         Self {
             last: Mutex::new(last),
             running: Mutex::default(),
+            footprint: Mutex::default(),
             unacknowledged: 0.into(),
             last_begun: 0.into(),
         }
@@ -104,7 +107,7 @@ pub fn begin(
     let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
     block_on(member.order.reached(tip.position.previous()));
     member.order.claim(tip.position);
-    mark(member, &Marker::Started(tip.position));
+    start(member, tip, events);
     *member.schema.running.lock() = Some((tip, sequencer));
     Ok(tip)
 }
@@ -133,7 +136,7 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
     if ending.is_some_and(|ending| ending.is_void) {
         return skip(member, applier, tip);
     }
-    mark(member, &Marker::Started(tip.position));
+    start(member, tip, events);
     let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
     let errors = errors.map_or(Vec::new(), |description| error_numbers(&description));
     if let Some(ending) = ending {
@@ -169,22 +172,33 @@ fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
     }
 }
 
-/// Makes the change's position durable, and then says so in the marker.
+/// Records what a recovery will need, should the server crash during the change.
+fn start(member: &Member, tip: Tip, events: &[u8]) {
+    member.schema.last_begun.store(tip.position.0, SeqCst);
+    // Any statements before the last only prepare for it.
+    let (_, statement) = statements(events).pop().unwrap_or_default();
+    match Footprint::take(".".as_ref(), Stamp::of(tip), &statement) {
+        Ok(footprint) => *member.schema.footprint.lock() = footprint,
+        Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
+    }
+    mark(member, &Marker::Started(tip.position));
+}
+
+/// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
+/// leave a position beyond a change whose errors are lost.
 fn finish(member: &Member, position: Position, errors: Vec<u32>) {
+    mark(member, &Marker::Finished(position, errors.clone()));
     if let Err(why) = member.keeper.flush_now(member, position) {
         member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
     }
-    mark(member, &Marker::Finished(position, errors.clone()));
     *member.schema.last.lock() = Some((position, errors));
     member.counters.schema_changes.inc();
 }
 
 fn mark(member: &Member, marker: &Marker) {
-    if let Marker::Started(position) = marker {
-        member.schema.last_begun.store(position.0, SeqCst);
-    }
+    let footprint = member.schema.footprint.lock().clone();
     // The server's working directory is its data directory, even after the runtime has set that aside.
-    if let Err(error) = marker.write(".".as_ref()) {
+    if let Err(error) = marker.write(".".as_ref(), footprint.as_ref()) {
         member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
 }

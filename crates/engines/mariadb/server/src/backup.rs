@@ -33,7 +33,7 @@ pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
     // If the copy ends with a schema change, whoever starts on it must still compare that with its result.
     if let Some(marker) = Marker::read(&datadir).map_err(at(&datadir))?.filter(|it| it.vouches_for(position))
     {
-        marker.write(&draft).map_err(at(&draft))?;
+        marker.write(&draft, None).map_err(at(&draft))?;
     }
     sync_tree(&draft).and_then(|()| fs::rename(&draft, dir)).map_err(at(dir))?;
     Ok(position)

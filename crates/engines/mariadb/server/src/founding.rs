@@ -3,9 +3,11 @@
 //! InnoDB's own [`Stamp`] can be written only by a commit. Until the first one it has none, or that of the cluster
 //! which the rows came from. So the founding tip is kept in a file beside it, and stands in for any stamp that is
 //! not beyond it. A cluster is never founded below the position that its rows had before.
+//!
+//! A schema change that outlives a crash without its position is recorded in the same way: the rows start anew there.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 
 use crate::Stamp;
@@ -29,14 +31,23 @@ impl Founding {
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is garbled"))
     }
 
-    /// Writes the record into a data directory that is not in use yet.
+    /// Writes the record into a data directory that is not in use.
     pub fn write(self, dir: &Path) -> io::Result<()> {
-        fs::write(dir.join(FILE), format!("{}\n", self.0))?;
-        File::open(dir.join(FILE))?.sync_all()
+        replace_file(dir, FILE, &format!("{}\n", self.0))
     }
 
     /// Where rows stand for which InnoDB gives `recovered`.
     pub fn correct(self, recovered: Stamp) -> Stamp {
         if recovered.position <= self.0.position { self.0 } else { recovered }
     }
+}
+
+/// Replaces a file of the data directory `dir`, atomically and durably.
+pub(crate) fn replace_file(dir: &Path, name: &str, text: &str) -> io::Result<()> {
+    let draft = dir.join(name).with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, dir.join(name))?;
+    File::open(dir)?.sync_all()
 }

@@ -103,12 +103,12 @@ impl Launcher<'_> {
 
     /// Runs InnoDB's crash recovery on `dir`. The inner error says why the rows cannot be used.
     fn recover(&self, programs: &Programs, dir: &Path) -> Result<Result<Stamp, String>, Error> {
-        let marker = match Marker::read(dir) {
+        match Marker::read(dir) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return Ok(Err("the record of the last schema change is garbled".into()));
             }
-            marker => marker.map_err(at(dir))?,
-        };
+            marker => drop(marker.map_err(at(dir))?),
+        }
         let founding = match Founding::read(dir) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return Ok(Err("the record of the cluster's founding is garbled".into()));
@@ -124,13 +124,12 @@ impl Launcher<'_> {
         }
         let messages = String::from_utf8_lossy(&output.stderr);
         let stamp = messages.lines().find_map(|line| line.split_once("Recovered position: ")?.1.parse().ok());
-        Ok(match stamp.filter(|_| output.status.success()) {
-            None => Err(last_words(&output)),
-            Some(Stamp { position, .. }) if marker.is_some_and(|it| !it.vouches_for(position)) => {
-                Err("the server stopped in the middle of a schema change".into())
-            }
-            Some(stamp) => Ok(founding.map_or(stamp, |founding| founding.correct(stamp))),
-        })
+        let Some(stamp) = stamp.filter(|_| output.status.success()) else {
+            return Ok(Err(last_words(&output)));
+        };
+        let stamp = founding.map_or(stamp, |founding| founding.correct(stamp));
+        let settled = Marker::settle(dir, stamp).map_err(at(dir))?;
+        Ok(settled.ok_or_else(|| "the server stopped in the middle of a schema change".into()))
     }
 
     /// Makes a new data directory, durably.

@@ -16,6 +16,7 @@
 mod adopt;
 mod backup;
 mod error;
+mod footprint;
 mod founding;
 mod launch;
 mod marker;
@@ -27,6 +28,7 @@ mod users;
 pub use adopt::Adopted;
 pub use backup::checkpoint;
 pub use error::Error;
+pub use footprint::Footprint;
 pub use founding::Founding;
 pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};
 pub use marker::Marker;

@@ -2,13 +2,16 @@
 //!
 //! The server does not store a position atomically with a schema change, as it does with rows. After a crash in
 //! between, nobody can tell whether to run the statement again. So a marker is made durable before each one, and
-//! again once its position is durable too. A directory whose marker is still open is not used.
+//! again after it. A directory that a crash left in between is used only if the change's [`Footprint`] settles that.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use synod_types::Position;
+
+use crate::founding::replace_file;
+use crate::{Footprint, Founding, Stamp};
 
 const FILE: &str = "synod-schema-change";
 
@@ -24,12 +27,18 @@ pub enum Marker {
 impl Marker {
     /// The marker in the data directory `dir`, if it has one.
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
+        Ok(Self::read_with_footprint(dir)?.map(|(marker, _)| marker))
+    }
+
+    fn read_with_footprint(dir: &Path) -> io::Result<Option<(Self, Option<Footprint>)>> {
         let text = match fs::read_to_string(dir.join(FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
+        let (line, rest) = text.split_once('\n').unwrap_or_default();
+        let footprint = Footprint::parse(rest.trim_end());
         let parse = || {
-            let mut words = text.strip_suffix('\n')?.split(' ');
+            let mut words = line.split(' ');
             match (words.next()?, Position(words.next()?.parse().ok()?)) {
                 ("started", position) => Some(Self::Started(position)),
                 ("finished", position) => Some(Self::Finished(
@@ -39,23 +48,49 @@ impl Marker {
                 _ => None,
             }
         };
-        parse().map(Some).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is garbled"))
+        parse()
+            .map(|marker| Some((marker, footprint)))
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is garbled"))
     }
 
     /// Replaces the marker, atomically and durably.
-    pub fn write(&self, dir: &Path) -> io::Result<()> {
+    pub fn write(&self, dir: &Path, footprint: Option<&Footprint>) -> io::Result<()> {
         let text = match self {
             Self::Started(position) => format!("started {}", position.0),
             Self::Finished(position, errors) => errors
                 .iter()
                 .fold(format!("finished {}", position.0), |text, error| format!("{text} {error}")),
         };
-        let draft = dir.join(FILE).with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(format!("{text}\n").as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, dir.join(FILE))?;
-        File::open(dir)?.sync_all()
+        let footprint = footprint.map(|it| format!("{it}\n")).unwrap_or_default();
+        replace_file(dir, FILE, &format!("{text}\n{footprint}"))
+    }
+
+    /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
+    /// schema change was cut short, and nobody can tell how far it got.
+    pub fn settle(dir: &Path, recovered: Stamp) -> io::Result<Option<Stamp>> {
+        let (marker, footprint) = match Self::read_with_footprint(dir)? {
+            Some((marker, _)) if marker.vouches_for(recovered.position) => return Ok(Some(recovered)),
+            Some((marker, Some(footprint))) => (marker, footprint),
+            Some((_, None)) => return Ok(None),
+            None => return Ok(Some(recovered)),
+        };
+        let change = footprint.stamp.position;
+        match footprint.has_changed(dir)? {
+            // It is still to be run.
+            false if recovered.position < change => {
+                fs::remove_file(dir.join(FILE))?;
+                File::open(dir)?.sync_all().map(|()| Some(recovered))
+            }
+            // It is whole, so it has succeeded, and only its position may be missing.
+            true if [change.previous(), change].contains(&recovered.position) => {
+                Founding(footprint.stamp).write(dir)?;
+                if matches!(marker, Self::Started(_)) {
+                    Self::Finished(change, Vec::new()).write(dir, None)?;
+                }
+                Ok(Some(footprint.stamp))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Whether rows that were recovered at `position` are sure to be the log's up to there.
@@ -78,7 +113,7 @@ mod tests {
             (Marker::Finished(Position(6), vec![1051, 1050]), true),
             (Marker::Finished(Position(8), vec![]), false),
         ] {
-            marker.write(dir.path()).unwrap();
+            marker.write(dir.path(), None).unwrap();
             assert_eq!(marker.vouches_for(Position(7)), is_usable);
             assert_eq!(Marker::read(dir.path()).unwrap(), Some(marker));
         }

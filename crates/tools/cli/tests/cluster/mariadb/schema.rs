@@ -86,7 +86,8 @@ async fn a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys
     let pipe = cluster.data(store(primary)).join("engine/synod/u.TRG");
     run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
     let mut session = cluster.connect(primary).await;
-    session.send("RENAME TABLE t TO swap, u TO t, swap TO u");
+    // The comment hides what kind of statement this is, so nobody can tell later how far it got.
+    session.send("/* swap */ RENAME TABLE t TO swap, u TO t, swap TO u");
     session.flush().await.unwrap();
     let is_running =
         async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await == 1.0;
@@ -106,5 +107,30 @@ async fn a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys
     assert_no_rows_were_replaced(&cluster, &cluster.others(primary)).await;
     for member in cluster.members() {
         assert_eq!(ask(&mut cluster.connect(member).await, "SELECT id FROM t").await, "2");
+    }
+}
+
+/// The primary runs each change while the replicas run the one before, so one blow finds all of them inside a change.
+#[tokio::test]
+async fn a_crash_of_every_server_during_a_migration_costs_no_rows() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u (id INT PRIMARY KEY)").await;
+    cluster.write("INSERT INTO t VALUES (1); INSERT INTO u VALUES (2)").await;
+    // None of these may run twice, or be left out.
+    let steps = "RENAME TABLE t TO swap, u TO t, swap TO u; ALTER TABLE t ADD v INT; ALTER TABLE t DROP v; \
+                 CREATE TABLE w (id INT PRIMARY KEY); DROP TABLE w; ";
+    for round in 0..4 {
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let mut session = cluster.connect(primary).await;
+        session.query("ALTER TABLE t DROP IF EXISTS v; DROP TABLE IF EXISTS w").await.unwrap();
+        let changes = async || cluster.metric(store(primary), "synod_mariadb_schema_changes_total").await;
+        let enough = changes().await + f64::from(5 + round);
+        session.send(steps.repeat(1000));
+        session.flush().await.unwrap();
+        wait_until("the migration to be under way", async || changes().await >= enough).await;
+        cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+        cluster.synod("up").await.ok();
+        assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+        cluster.synod("verify").await.ok();
     }
 }

@@ -1,0 +1,139 @@
+//! Tells, after a crash, whether a schema change has taken effect.
+//!
+//! The server's own recovery leaves the common changes of tables either whole or undone, but does not say which. The
+//! tables' definitions do: each is a file, and each version of it holds a new UUID. So those that the statement may
+//! touch are summed before it runs, and again after the recovery.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fmt, fs, io};
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::Stamp;
+
+/// How the statements begin that the server makes atomic. Each changes a definition, or else can safely run twice.
+const ATOMIC: [&str; 9] = [
+    "alter table ",
+    "create index ",
+    "create table ",
+    "create unique index ",
+    "drop index ",
+    "drop table ",
+    "rename table ",
+    "rename tables ",
+    "truncate ",
+];
+/// With one of these, a statement may move rows between files and leave the definitions as they are.
+const UNSEEN: [&str; 3] = ["partition", "partitioning", "tablespace"];
+
+/// The definitions that a schema change may touch, as they were before it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Footprint {
+    /// The change.
+    pub stamp: Stamp,
+    /// The words of its statement. Its tables' names are among them.
+    words: BTreeSet<String>,
+    sum: u64,
+}
+
+impl Footprint {
+    /// Looks at the data directory `dir` before `statement` runs. Gives `None` if a crash could leave half of it.
+    pub fn take(dir: &Path, stamp: Stamp, statement: &[u8]) -> io::Result<Option<Self>> {
+        let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
+        let text = Vec::from_iter(text.split_whitespace()).join(" ");
+        let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|it| !it.is_empty());
+        let words: BTreeSet<String> = words.map(String::from).collect();
+        let drops_several = text.starts_with("drop table ") && text.contains(',');
+        let is_unseen = UNSEEN.iter().any(|&word| words.contains(word));
+        if !ATOMIC.iter().any(|start| text.starts_with(start)) || drops_several || is_unseen {
+            return Ok(None);
+        }
+        Ok(Some(Self { stamp, sum: sum(dir, &words)?, words }))
+    }
+
+    /// Whether any of the definitions has changed, come or gone.
+    pub fn has_changed(&self, dir: &Path) -> io::Result<bool> {
+        Ok(sum(dir, &self.words)? != self.sum)
+    }
+
+    /// Undoes `to_string`, unless the line is damaged.
+    pub(crate) fn parse(line: &str) -> Option<Self> {
+        let (checksum, body) = line.split_once(' ')?;
+        let mut parts = body.split(' ');
+        let (stamp, sum) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let is_whole = checksum.parse() == Ok(xxh3_64(body.as_bytes()));
+        is_whole.then(|| Self { stamp, sum, words: parts.map(String::from).collect() })
+    }
+}
+
+impl fmt::Display for Footprint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let body = self.words.iter().fold(format!("{} {}", self.stamp, self.sum), |text, it| text + " " + it);
+        write!(f, "{} {body}", xxh3_64(body.as_bytes()))
+    }
+}
+
+/// Leaves out the other tables, so that damage to one of those cannot pass for the statement's work.
+fn sum(dir: &Path, words: &BTreeSet<String>) -> io::Result<u64> {
+    let mut definitions = BTreeSet::new();
+    for database in fs::read_dir(dir)? {
+        let database = database?.path();
+        for file in database.is_dir().then(|| fs::read_dir(&database)).transpose()?.into_iter().flatten() {
+            let file = file?;
+            let name = file.file_name().to_string_lossy().to_ascii_lowercase();
+            // The server writes the other characters of a name as `@` and a code. `#` starts its own scratch tables.
+            let is_named =
+                |table: &str| words.contains(table) || (table.contains('@') && !table.starts_with('#'));
+            if name.strip_suffix(".frm").is_some_and(is_named) {
+                definitions.insert(file.path());
+            }
+        }
+    }
+    let mut sum = Xxh3::new();
+    for path in definitions {
+        sum.update(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
+        sum.update(&xxh3_64(&fs::read(&path)?).to_le_bytes());
+    }
+    Ok(sum.digest())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_swap_shows_and_another_tables_damage_does_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let define =
+            |table: &str, text| fs::write(dir.path().join(format!("bank/{table}.frm")), text).unwrap();
+        fs::create_dir(dir.path().join("bank")).unwrap();
+        [("A", "first"), ("b", "second"), ("other", "third")]
+            .into_iter()
+            .for_each(|(it, text)| define(it, text));
+        let swap = b"RENAME\n TABLE bank.`A` TO c, b TO A, c TO b";
+        let before = Footprint::take(dir.path(), Stamp::default(), swap).unwrap().unwrap();
+        assert_eq!(Footprint::parse(&before.to_string()).as_ref(), Some(&before));
+        assert_eq!(Footprint::parse(&before.to_string().replace("bank", "bunk")), None);
+
+        define("other", "damaged");
+        assert!(!before.has_changed(dir.path()).unwrap());
+        [("A", "second"), ("b", "first")].into_iter().for_each(|(it, text)| define(it, text));
+        assert!(before.has_changed(dir.path()).unwrap());
+    }
+
+    #[test]
+    fn a_statement_that_a_crash_can_split_has_none() {
+        let dir = tempfile::tempdir().unwrap();
+        for statement in [
+            "DROP TABLE a, b",
+            "DROP DATABASE bank",
+            "/* CREATE TABLE */ CREATE OR REPLACE TABLE a (id INT PRIMARY KEY)",
+            "ALTER TABLE a EXCHANGE PARTITION p WITH TABLE b",
+            "GRANT SELECT ON bank.* TO reader",
+        ] {
+            let footprint = Footprint::take(dir.path(), Stamp::default(), statement.as_bytes()).unwrap();
+            assert_eq!(footprint, None, "{statement}");
+        }
+    }
+}
