@@ -279,10 +279,7 @@ fn rows_that_name_no_position_are_placed_by_what_they_show() {
         broken_on_mariadb_by(|h| h.reads.extend([report(60, 3), report(70, 2)])),
         [Promise::Monotonic]
     );
-    assert_eq!(
-        broken_on_mariadb_by(|h| h.reads[2].rows[1].1 = balances(2)[1]),
-        [Promise::Atomic, Promise::Agreed]
-    );
+    assert_eq!(broken_on_mariadb_by(|h| h.reads[2].rows[1].1 = balances(2)[1]), [Promise::Atomic]);
 }
 
 #[test]
@@ -297,4 +294,20 @@ fn a_log_without_before_images_still_shows_a_lost_update_and_a_row_from_nowhere(
 fn a_transaction_that_a_stale_primary_committed_without_answering() {
     assert_eq!(broken_on_mariadb_by(|h| h.transactions[3].answer = Answer::Doomed), []);
     assert_eq!(broken_on_mariadb_by(|h| h.transactions[2].answer = Answer::Doomed), [Promise::Refused]);
+}
+
+/// The third transaction leaves Bob alone here, and the read has it without the second.
+#[test]
+fn a_snapshot_on_mariadb_may_miss_only_a_commit_that_overlaps_it() {
+    let broken = |span| {
+        broken_on_mariadb_by(|h| {
+            (h.reads, h.dumps) = (vec![], vec![]);
+            h.transactions[2].writes.truncate(1);
+            in_every_log(h, |log| log[2].changes.truncate(1));
+            let rows = vec![(ALICE, balances(3)[0]), (BOB, balances(1)[1])];
+            h.reads.push(Read { strong: true, span, rows, ..unplaced(1, 0, 1) });
+        })
+    };
+    assert_eq!(broken(Span { began: 24, ended: 40 }), []);
+    assert_eq!(broken(Span { began: 26, ended: 40 }), [Promise::Fresh]);
 }
