@@ -22,8 +22,11 @@ use super::{Carryover, Interruption, Supervisor};
 use crate::handle::confirm;
 use crate::{Engine, Fault};
 
-/// Free disk space is checked each time this much has been applied, so a short backlog never waits for room.
+/// Free disk space is checked each time this much has been applied.
 const MEASURE_DISK_EVERY_BYTES: usize = 1 << 20;
+/// A store waits for room only once this many checks in a row have found none. When all disks fill at once, the primary
+/// commits a little more before it refuses, and a replica that stopped short of that could never take over.
+const CHECKS_BEFORE_WAITING: u32 = 4;
 
 /// Follows the log until this store is granted the lease and has applied everything before it.
 pub(super) async fn until_granted<E: Engine>(
@@ -62,13 +65,16 @@ impl<E: Engine> Follower<'_, E> {
             let _ = self.chain_checked.set(());
         }
         let mut subscription = self.supervisor.log.subscribe(self.engine.position()).await?;
-        let mut unmeasured = 0;
+        let (mut unmeasured, mut checks_without_room) = (0, 0);
         loop {
             let batch = subscription.next().await?;
             unmeasured += batch.body().len();
             if unmeasured > MEASURE_DISK_EVERY_BYTES {
                 unmeasured = 0;
-                self.supervisor.wait_for_room("applying more of the log").await;
+                checks_without_room = if self.supervisor.has_room() { 0 } else { checks_without_room + 1 };
+                if checks_without_room >= CHECKS_BEFORE_WAITING {
+                    self.supervisor.wait_for_room("applying more of the log").await;
+                }
             }
             self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
             self.engine.apply(batch).await?;

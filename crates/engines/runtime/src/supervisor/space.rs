@@ -46,7 +46,7 @@ impl<E: Engine> Supervisor<E> {
         }
     }
 
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.measure_disk().is_none_or(DiskSpace::allows_catching_up)
     }
 }
