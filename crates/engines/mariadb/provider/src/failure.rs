@@ -2,7 +2,6 @@
 
 use synod_types::{MAX_TXN_BYTES, TxnId};
 
-pub const DISK_FULL: u32 = 1021;
 pub const UNAVAILABLE: u32 = 1040;
 pub const TOO_LARGE: u32 = 1041;
 pub const NO_PRIMARY_KEY: u32 = 1173;

@@ -128,7 +128,7 @@ impl Sequencer {
             return Err(Failure::fenced());
         }
         if state.throttle.admit(draft.bytes()).is_err() {
-            return Err(Failure::new(failure::DISK_FULL, "a disk is full, so nothing was committed"));
+            return Err(Failure::new(failure::UNAVAILABLE, "a disk is full, so nothing was committed"));
         }
         let position = state.batches.tip().position.next();
         let payload = match offer {
