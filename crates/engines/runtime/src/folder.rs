@@ -193,6 +193,20 @@ fn timestamp() -> String {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string()
 }
 
+/// How many files are synced at a time.
+pub(crate) const SIDE_BY_SIDE: usize = 64;
+
+/// Does `work` on many files at a time. Their fsyncs then share the disk's flushes, where a database of hundreds of small
+/// files would otherwise wait for one flush after another.
+pub fn side_by_side(paths: &[PathBuf], work: impl Fn(&Path) -> io::Result<()> + Sync) -> io::Result<()> {
+    paths.chunks(SIDE_BY_SIDE).try_for_each(|paths| {
+        std::thread::scope(|scope| {
+            let workers = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| work(path))));
+            workers.into_iter().try_for_each(|worker| worker.join().expect("file operations do not panic"))
+        })
+    })
+}
+
 /// Renames durably.
 pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;

@@ -41,7 +41,7 @@ mod verify;
 
 pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
 pub use error::Error;
-pub use folder::{Folder, Repairs, engine_folder};
+pub use folder::{Folder, Repairs, engine_folder, side_by_side};
 pub use handle::{PrimaryAddress, Recovering, Runtime, WaitError};
 pub use port::admin;
 pub use pressure::Throttling;

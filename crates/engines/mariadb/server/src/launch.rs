@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 use synod_config::Config;
-use synod_runtime::Folder;
+use synod_runtime::{Folder, side_by_side};
 
 use crate::error::at;
 use crate::programs::LIBRARY;
@@ -201,8 +201,13 @@ fn make_empty(dir: &Path) -> Result<(), Error> {
 }
 
 pub(crate) fn sync_tree(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    let mut paths = vec![path.to_owned()];
+    let mut next = 0;
+    while let Some(path) = paths.get(next) {
+        for entry in path.is_dir().then(|| fs::read_dir(path)).transpose()?.into_iter().flatten() {
+            paths.push(entry?.path());
+        }
+        next += 1;
     }
-    File::open(path)?.sync_all()
+    side_by_side(&paths, |path| File::open(path)?.sync_all())
 }

@@ -144,13 +144,21 @@ impl<E: Engine> Recipient<'_, E> {
         meter.set_left(total.saturating_sub(held));
         *self.state.no_donor_at.lock() = None;
         *self.state.rebuild.lock() = Some(Rebuild::new(manifest.position, meter));
+        let (mut fetched, mut unsynced) = (Vec::new(), 0);
         for (index, (name, size)) in manifest.files.iter().enumerate() {
             let path = self.dir().files().join(name);
             if !path.exists() {
                 self.wait_for_room().await;
-                self.fetch_file(&mut connection, index, path, *size).await?;
+                self.fetch_file(&mut connection, index, &path, *size).await?;
+                fetched.push(path);
+                unsynced += size;
+            }
+            if unsynced >= SYNC_EVERY_BYTES || fetched.len() == folder::SIDE_BY_SIDE {
+                complete(std::mem::take(&mut fetched)).await?;
+                unsynced = 0;
             }
         }
+        complete(fetched).await?;
         let scrubbed = self.scrub(&manifest).await;
         connection.sender.post(&Request::Done);
         scrubbed
@@ -213,10 +221,10 @@ impl<E: Engine> Recipient<'_, E> {
         &self,
         from: &mut Connection,
         index: usize,
-        path: PathBuf,
+        path: &Path,
         size: u64,
     ) -> Result<(), Failure> {
-        let part = part_of(&path);
+        let part = part_of(path);
         let file = Arc::new(File::options().create(true).read(true).append(true).open(&part)?);
         let (mut offset, reading) = (file.metadata()?.len(), file.clone());
         // The request goes first, so that both ends hash what was sent before at the same time.
@@ -243,7 +251,7 @@ impl<E: Engine> Recipient<'_, E> {
             fs::remove_file(&part)?;
             return Err(Failure::Unreachable(format!("{} arrived damaged", path.display())));
         }
-        Ok(blocking(move || file.sync_all().and_then(|()| folder::rename(&part, &path))).await?)
+        Ok(())
     }
 
     /// Makes room for a new checkpoint.
@@ -279,6 +287,17 @@ impl<E: Engine> Recipient<'_, E> {
     fn dir(&self) -> CheckpointDir {
         CheckpointDir(self.incoming.clone())
     }
+}
+
+/// Makes the parts of these files durable, and gives them their real names.
+async fn complete(paths: Vec<PathBuf>) -> io::Result<()> {
+    blocking(move || {
+        folder::side_by_side(&paths, |path| {
+            File::open(part_of(path))?.sync_all()?;
+            folder::rename(&part_of(path), path)
+        })
+    })
+    .await
 }
 
 fn part_of(path: &Path) -> PathBuf {
