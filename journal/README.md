@@ -44,6 +44,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [rejoin-and-binlog](rejoin-and-binlog.md): what the binlog is for, and how a store rejoins
 - [engine-runtime](engine-runtime.md): the line between an engine and what every engine needs
 - [mariadb](mariadb.md): a wsrep provider: the tip in InnoDB, schema changes, truthful errors, the commit order
+- [The fault harness on MariaDB](mariadb-faults.md): placing a read by its rows, a crash during a migration, and snapshots that never were
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past

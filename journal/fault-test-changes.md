@@ -50,3 +50,5 @@ file lists those changes.
 | `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | pending |
 | the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | pending |
 | simulator, seeds from 2 x 10^12 on | They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before | pending |
+| `synod-faults`, with `--engine mariadb` | New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though the checker was rearranged and a saved history has another shape | pending |
+| `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows` | A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | pending |

@@ -20,7 +20,8 @@ and hands the log's own tip to `promote`. The UUID in the *view* is fixed, becau
 
 ## Schema changes run on the primary first
 
-A schema change and its position are not atomic, so a member that crashes inside one is rebuilt. The first plan ran it on all
+A schema change and its position are not atomic, so a member that crashes inside one was always rebuilt
+([most no longer are](mariadb-faults.md#one-blow-during-a-migration)). The first plan ran it on all
 members at once, which is quickest. But a power cut would then cost every copy, and the log may be trimmed. So replicas wait until
 the primary has logged its result, by which time its own copy is durable again. They stop waiting if the primary's epoch ends. The
 price is a lag as long as the statement. Two faults can still do the damage: the primary's crash, and then a power cut while the
