@@ -10,7 +10,7 @@ use std::path::Path;
 
 use synod_types::Position;
 
-use crate::founding::replace_file;
+use crate::founding::{draft_of, replace_file};
 use crate::{Footprint, Founding, Stamp};
 
 const FILE: &str = "synod-schema-change";
@@ -27,11 +27,11 @@ pub enum Marker {
 impl Marker {
     /// The marker in the data directory `dir`, if it has one.
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
-        Ok(Self::read_with_footprint(dir)?.map(|(marker, _)| marker))
+        Ok(Self::read_with_footprint(&dir.join(FILE))?.map(|(marker, _)| marker))
     }
 
-    fn read_with_footprint(dir: &Path) -> io::Result<Option<(Self, Option<Footprint>)>> {
-        let text = match fs::read_to_string(dir.join(FILE)) {
+    fn read_with_footprint(file: &Path) -> io::Result<Option<(Self, Option<Footprint>)>> {
+        let text = match fs::read_to_string(file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
@@ -68,7 +68,14 @@ impl Marker {
     /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
     /// schema change was cut short, and nobody can tell how far it got.
     pub fn settle(dir: &Path, recovered: Stamp) -> io::Result<Option<Stamp>> {
-        let (marker, footprint) = match Self::read_with_footprint(dir)? {
+        // The server stores the position just before the marker is replaced. A draft that is whole is as true as the marker
+        // would have been, and nothing else tells how a statement that changed no definition has ended.
+        if let Ok(Some((finished @ Self::Finished(..), Some(footprint)))) =
+            Self::read_with_footprint(&draft_of(dir, FILE))
+        {
+            finished.write(dir, Some(&footprint))?;
+        }
+        let (marker, footprint) = match Self::read_with_footprint(&dir.join(FILE))? {
             Some((marker, _)) if marker.vouches_for(recovered.position) => return Ok(Some(recovered)),
             Some((marker, Some(footprint))) => (marker, footprint),
             Some((_, None)) => return Ok(None),
@@ -102,6 +109,23 @@ impl Marker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_crash_while_a_change_without_effect_is_recorded_costs_no_rows() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, stamp) = (dir.path(), Stamp { position: Position(7), ..Stamp::default() });
+        let footprint = Footprint::take(dir, stamp, b"DROP TABLE missing").unwrap();
+        let finished = Marker::Finished(Position(7), vec![1051]);
+        finished.write(dir, footprint.as_ref()).unwrap();
+        let draft = fs::read(dir.join(FILE)).unwrap();
+        Marker::Started(Position(7)).write(dir, footprint.as_ref()).unwrap();
+
+        fs::write(draft_of(dir, FILE), &draft[..draft.len() / 2]).unwrap();
+        assert_eq!(Marker::settle(dir, stamp).unwrap(), None);
+        fs::write(draft_of(dir, FILE), draft).unwrap();
+        assert_eq!(Marker::settle(dir, stamp).unwrap(), Some(stamp));
+        assert_eq!(Marker::read(dir).unwrap(), Some(finished));
+    }
 
     #[test]
     fn only_a_finished_change_at_or_below_the_rows_lets_them_be_used() {
