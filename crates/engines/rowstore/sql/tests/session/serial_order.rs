@@ -153,8 +153,10 @@ async fn any_amount_and_any_guard_give_the_same_answer_on_a_shared_row() {
             "" => String::new(),
             comparison => format!("AND {other} {comparison} {bound}"),
         };
-        for sql in [&format!("UPDATE t SET {change} WHERE id = 1 {guard}"), "SELECT * FROM t"] {
-            assert_eq!(sharer.ask(sql).await, oracle.ask(sql).await, "{change} {guard}");
-        }
+        // An update whose key is in a list is never taken for an increment.
+        let [added, assigned] =
+            ["= 1", "IN (1)"].map(|key| format!("UPDATE t SET {change} WHERE id {key} {guard}"));
+        assert_eq!(sharer.ask(&added).await, oracle.ask(&assigned).await, "{added}");
+        assert_eq!(sharer.ok("SELECT * FROM t").await, oracle.ok("SELECT * FROM t").await, "{added}");
     }
 }
