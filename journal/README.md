@@ -68,7 +68,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [baseline](baseline.md): the first version that did the main job, measured
 - [benchmark-method](benchmark-method.md): measuring without fooling ourselves
 - [speed-store](speed-store.md): the bottleneck as it moved
-- [sql-cpu](sql-cpu.md): the plan cache, and the designs for threads that lost
+- [sql-cpu](sql-cpu.md): the plan cache, a shorter path for small writes, and the designs for threads that lost
 - [hot-rows](hot-rows.md): when locks go, and who runs the transaction
 - [sharing-hot-rows](sharing-hot-rows.md): escrow for those who only add, and how long `FOR UPDATE` must hold its lock
 - [latency-at-peak](latency-at-peak.md): where the tail at 30,000 payments a second came from

@@ -1,7 +1,8 @@
 # The CPU of the SQL threads
 
 **Problem.** At 30,000 double-entry payments a second, the primary's store spent about 75 µs of CPU on a payment, and 60 of
-them in its SQL threads. We aimed at 25. **We missed that by far:** the steps here took off about 7 µs. The largest part
+them in its SQL threads. We aimed at 25. **We missed that by far:** the cache of plans took off about 7 µs, and a
+shorter path for small writes 3 more. The largest part
 that is left is the kernel's, and no arrangement of threads that we tried removed it.
 
 Times are from an idle 8-core virtual machine that ran three members and the load, with 1,000 connections and Zipf keys. Each
@@ -97,8 +98,47 @@ did not build that either. One thing did go: a write that leaves at once no long
 **A trap.** An incremental build is split into many more units, and inlines far less. It spent 20,000 instructions a payment on `memcpy` where an ordinary
 build spends 4,000. Never measure one.
 
+## 4. A shorter path for small writes
+
+We aimed at 20,000 instructions a payment, and **reached 53,300,** from 73,700.
+
+- An `UPDATE` that names one key makes no search. If it only adds, the sum is patched into the encoded row; if that does not
+  fit, the assignments are evaluated as before, and give the error (ea7405e). [Sharing hot rows](sharing-hot-rows.md) had avoided such a
+  second source of answers, so the test of cached plans now forces one side through the search. We broke the path in three places, two of
+  them at once, and tests failed each time.
+- Short keys are fixed arrays, and a row is allocated once (919765a). Lifting literals fell from 11,300 instructions to 8,400 (70e5eba).
+- Every read of the engine wrote to two read locks that all threads share, and fields that every statement reads lay beside locks that every
+  commit takes. The locks are now sharded, and the fields padded (5889237). We did not measure this alone.
+- Inserted rows pass through a small hash table of their own, instead of random places in one of a million slots (c944436). The row table's
+  share of the profile fell from about 13% to 11%.
+
+Five alternating runs of 20 s, at 40,000 a second:
+
+| | SQL threads, µs | p99, ms | largest store, MiB |
+|---|---|---|---|
+| 97b5b1a | 48.6, 51.6, 49.2, 46.0, 44.1 | 9.0, 18.7, 8.8, 6.8, 6.2 | 322-329 |
+| c944436 | 46.8, 45.3, 47.5, 41.1, 44.2 | 10.3, 9.3, 10.2, 6.1, 7.7 | 324-333 |
+
+**Our wrong guess** was that instructions are the cost. Removing 28% of them saved 6% of the SQL threads' time, which is hardly more than the noise.
+The profile's hottest instructions are single ones in the row table, which we take to be cache misses; the machine has no counters to prove it.
+So we did not compile statements to a synchronous program. It would repeat the session's rules in a second place, and the asynchronous layers that it
+would replace are about 6% of the profile.
+
+We also tried RocksDB's settings, in one run each with uniform keys:
+
+| | RocksDB's share of the SQL threads |
+|---|--:|
+| **as it is** | 11.7% |
+| index and filter partitions of 16 KiB instead of 4 | 11.3% |
+| a hash index in data blocks | 11.2% |
+| the clock cache instead of LRU | 11.4% |
+| filters that are not partitioned | 7.0% |
+
+Only the last matters, and we left it out. A file of small rows would have a filter of many megabytes, to be read whole at each miss once the
+data is [beyond memory](beyond-memory.md).
+
 ## What is left
 
-In the SQL threads, as shares of the whole store's CPU: the kernel 25%, transactions 18% (of which 6 are waits for hot locks), SQL 12%, RocksDB 9%,
+Before the steps of section 4, in the SQL threads, as shares of the whole store's CPU: the kernel 25%, transactions 18% (of which 6 are waits for hot locks), SQL 12%, RocksDB 9%,
 and copying, allocation, sockets and the runtime 16%. Apart from the kernel and the locks, no function has 2%. The load generator spends 70% of its
 time in the kernel too, and falls from 28 µs a payment to 15 when it is busy, so we left it alone.
