@@ -4,10 +4,14 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-/// Every file at or below `path`. Files may come and go meanwhile.
+/// Every file at or below `path`. Files may come and go meanwhile. Links are left out, because they lead to files that
+/// are not the cluster's to spoil, such as MariaDB's installed plugins.
 pub fn files_in(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().flat_map(|entry| files_in(&entry.path())).collect(),
+        Ok(entries) => {
+            let paths = entries.flatten().map(|entry| entry.path());
+            paths.filter(|path| !path.is_symlink()).flat_map(|path| files_in(&path)).collect()
+        }
         Err(_) => Vec::from_iter(path.is_file().then(|| path.into())),
     }
 }
@@ -50,4 +54,20 @@ pub fn truncate(path: &Path) {
 /// Removes a file.
 pub fn delete(path: &Path) {
     fs::remove_file(path).unwrap();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_outside_the_folder_is_listed() {
+        let [folder, outside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let own = folder.path().join("own");
+        fs::write(&own, "bytes").unwrap();
+        fs::write(outside.path().join("plugin"), "bytes").unwrap();
+        std::os::unix::fs::symlink(outside.path().join("plugin"), folder.path().join("file")).unwrap();
+        std::os::unix::fs::symlink(outside.path(), folder.path().join("folder")).unwrap();
+        assert_eq!(files_in(folder.path()), [own]);
+    }
 }
