@@ -17,6 +17,11 @@ pub const CONFIG_VARIABLE: &str = "SYNOD_STORE_CONFIG";
 /// The one with the path of the `synod` binary, which the provider runs again in order to restart.
 pub const BINARY_VARIABLE: &str = "SYNOD_STORE_BINARY";
 
+/// The system tables that hold accounts, functions and the like. They are not InnoDB's, so no scrub reads them.
+const SYSTEM_TABLES: &str = "columns_priv column_stats db event func global_priv index_stats plugin proc procs_priv \
+    proxies_priv roles_mapping servers tables_priv table_stats time_zone time_zone_leap_second time_zone_name \
+    time_zone_transition time_zone_transition_type";
+
 /// Whether `dir` holds a MariaDB server's files.
 pub fn is_data_directory(dir: &Path) -> bool {
     dir.join("ibdata1").exists() || dir.join("mysql").is_dir()
@@ -127,9 +132,36 @@ impl Launcher<'_> {
         let Some(stamp) = stamp.filter(|_| output.status.success()) else {
             return Ok(Err(last_words(&output)));
         };
+        if let Some(damage) = self.read_system_tables(programs, dir)? {
+            return Ok(Err(damage));
+        }
         let stamp = founding.map_or(stamp, |founding| founding.correct(stamp));
         let settled = Marker::settle(dir, stamp).map_err(at(dir))?;
         Ok(settled.ok_or_else(|| "the server stopped in the middle of a schema change".into()))
+    }
+
+    /// Reads each, also by its index, and says why if one cannot be read. With such a table the server either never starts,
+    /// or serves without some accounts or without Synod's functions.
+    fn read_system_tables(&self, programs: &Programs, dir: &Path) -> Result<Option<String>, Error> {
+        let read = |table| {
+            let index = if table == "roles_mapping" { "Host" } else { "PRIMARY" };
+            let all = |order| format!("HANDLER {table} READ {order} FIRST LIMIT {};\n", u32::MAX);
+            format!("HANDLER {table} OPEN;\n{}{}", all(""), all(&format!("`{index}`")))
+        };
+        // An adopted database may keep some of them in InnoDB.
+        let is_aria = |table: &&str| !dir.join(format!("mysql/{table}.ibd")).exists();
+        let script = self.path("tmp/read.sql");
+        let statements: String = SYSTEM_TABLES.split_whitespace().filter(is_aria).map(read).collect();
+        fs::write(&script, format!("USE mysql;\n{statements}")).map_err(at(&script))?;
+        let mut server = self.server(programs);
+        server.arg(format!("--datadir={}", dir.display())).stdin(File::open(&script).map_err(at(&script))?);
+        server.args(["--bootstrap", "--wsrep-on=OFF", "--skip-log-error", "--enforce-storage-engine="]);
+        server.args(["--innodb=OFF", "--default-storage-engine=Aria"]);
+        let output = self.run(server)?;
+        if was_stopped(&output) {
+            return Err(Error::Server { task: "read its system tables", output: "it was killed".into() });
+        }
+        Ok((!output.status.success()).then(|| last_words(&output)))
     }
 
     /// Makes a new data directory, durably.

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use synod_cluster::files::{delete, truncate};
 use synod_types::Position;
 
-use super::{as_owner, mariadb};
+use super::{as_owner, ask, mariadb};
 use crate::support::*;
 
 const PAGE_BYTES: usize = 16 << 10;
@@ -317,4 +318,25 @@ async fn init_gives_each_founder_the_adopted_rows_and_one_without_them_is_refuse
         create(member).await.ok();
     }
     create(3).await.fails(1, "every founder needs them");
+}
+
+#[tokio::test]
+async fn a_member_with_a_damaged_system_table_is_rebuilt() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let member = cluster.others(cluster.primary().await)[0];
+    let harms = [("func.frm", truncate as fn(&_)), ("event.MAD", truncate), ("global_priv.MAI", delete)];
+    for (before, (file, harm)) in harms.into_iter().enumerate() {
+        cluster.stop(store(member)).await;
+        harm(&cluster.data(store(member)).join("engine/mysql").join(file));
+        cluster.restart(store(member)).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(
+            cluster.output(store(member)).matches("the rows are damaged").count(),
+            before + 1,
+            "{file}"
+        );
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT synod_role() FROM t").await, "replica");
+    }
+    cluster.synod("verify").await.ok();
 }
