@@ -18,6 +18,7 @@ const POSITION_FILE: &str = "xtrabackup_galera_info";
 /// position. Commits wait only during the last step, while the system tables are copied.
 pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
     let datadir = synod_runtime::engine_folder(config);
+    check_room(&datadir, config.store.disk_reserve)?;
     // The program outlives a server that is killed. Under a name of its own, it cannot spoil the next copy.
     let draft = dir.with_extension(format!("{:x}", rand::random::<u64>()));
     let mut copy = command(config, "--backup", &draft)?;
@@ -37,6 +38,26 @@ pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
     }
     sync_tree(&draft).and_then(|()| fs::rename(&draft, dir)).map_err(at(dir))?;
     Ok(position)
+}
+
+/// A copy that filled the disk would stop this member too, just when another is missing.
+fn check_room(datadir: &Path, reserve: u64) -> Result<(), Error> {
+    let disk = rustix::fs::statvfs(datadir).map_err(|error| at(datadir)(error.into()))?;
+    let reserve = reserve.min(disk.f_blocks * disk.f_frsize / 8);
+    let (free, needed) = ((disk.f_bavail * disk.f_frsize).saturating_sub(reserve), size_of_tree(datadir));
+    if free >= needed {
+        return Ok(());
+    }
+    let output = format!("that takes {} MiB, and the disk has {} MiB to spare", needed >> 20, free >> 20);
+    Err(Error::Backup { task: "copy the rows", output })
+}
+
+/// Files may be dropped meanwhile, so what cannot be read counts for nothing.
+fn size_of_tree(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| size_of_tree(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
 }
 
 /// Turns the backup in `dir` into a data directory, by replaying the redo log that was copied with it. Returns
@@ -85,4 +106,20 @@ fn run(task: &'static str, mut command: Command) -> Result<(), Error> {
     let complaints: Vec<_> =
         messages.lines().filter(is_complaint).take(5).chain(messages.lines().last()).collect();
     Err(Error::Backup { task, output: complaints.join("\n") })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_would_not_fit_is_not_begun() {
+        let datadir = tempfile::tempdir().unwrap();
+        fs::create_dir(datadir.path().join("bank")).unwrap();
+        let table = fs::File::create(datadir.path().join("bank/accounts.ibd")).unwrap();
+        assert!(check_room(datadir.path(), 0).is_ok());
+        let disk = rustix::fs::statvfs(datadir.path()).unwrap();
+        table.set_len(disk.f_blocks * disk.f_frsize).unwrap();
+        assert!(check_room(datadir.path(), 0).unwrap_err().to_string().contains("MiB to spare"));
+    }
 }
