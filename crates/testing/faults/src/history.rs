@@ -192,7 +192,7 @@ pub struct Lookup {
 pub struct Change {
     /// The row.
     pub key: Key,
-    /// What the log says of the row until then. MariaDB logs only the key of a row that it changes.
+    /// What the log says of the row until then.
     pub before: Fact,
     /// None for a delete.
     pub after: Option<Row>,

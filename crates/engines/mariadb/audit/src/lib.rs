@@ -2,6 +2,7 @@
 //!
 //! - [`serve_snapshot`] gives `synod verify` the rows, definitions and accounts at one position.
 //! - [`find_missing_file`] and [`find_damaged_page`] are the scrub.
+//! - [`tables_with_exact_keys`] says where replicas may apply transactions side by side.
 //! - [`check_tables`] names what cannot be replicated, before a database is adopted.
 //!
 //! All SQL goes through a [`Session`], so the same code runs inside the server and in the `synod` command.
@@ -11,11 +12,13 @@
 mod client;
 mod eligibility;
 mod files;
+mod keys;
 mod rows;
 mod session;
 
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file};
+pub use keys::tables_with_exact_keys;
 pub use rows::{Rows, begin_snapshot, serve_snapshot};
 pub use session::{QueryError, Row, Session};

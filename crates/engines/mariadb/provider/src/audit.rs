@@ -1,4 +1,4 @@
-//! Looking the server over from the inside: the snapshot for `synod verify`, and the scrub.
+//! Looking the server over from the inside: the snapshot for `synod verify`, the scrub, and the catalog.
 
 use std::io;
 use std::path::Path;
@@ -21,6 +21,9 @@ const SIGNS_OF_DAMAGE: [u32; 6] = [1030, 1034, 1712, 1812, 1877, 1932];
 /// raise those errors at will.
 const URGENT_PAUSE: Duration = Duration::from_millis(4);
 const SUSPICION_REST: Duration = Duration::from_secs(60);
+
+/// How soon a primary reads the catalog after a schema change. A migration of many steps costs one reading in this time.
+const CATALOG_REST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Audits {
@@ -129,5 +132,23 @@ pub async fn scrub_on_suspicion(member: &'static Member) {
             tracing::warn!("the scrub stopped early: {error}");
         }
         tokio::time::sleep(SUSPICION_REST).await;
+    }
+}
+
+/// Keeps a primary's conflict table informed of the tables' keys. Until it is, replicas only apply more slowly.
+pub async fn follow_catalog(member: &'static Member) {
+    let read = move || {
+        in_session(member, "synod-catalog", audit::tables_with_exact_keys)?
+            .join()
+            .expect("a panic ends the process")
+    };
+    while !member.closed.initialized() {
+        let sequencer = member.runtime().and_then(|runtime| runtime.admit().ok()?.primary().cloned());
+        if let Some(sequencer) = sequencer
+            && let Ok(Err(error)) = tokio::task::spawn_blocking(move || sequencer.read_catalog(read)).await
+        {
+            tracing::warn!("cannot read the tables' keys: {error}");
+        }
+        tokio::time::sleep(CATALOG_REST).await;
     }
 }

@@ -1,4 +1,10 @@
 //! Works out, on the primary, which earlier transaction each one must wait for on a replica.
+//!
+//! The server names each row by the bytes of its unique keys. That shows all conflicts only in a table whose keys are
+//! [exact](synod_mariadb_audit::tables_with_exact_keys). Any other table counts as one row, and so does every table
+//! until the catalog has been read, which is done again after each schema change.
+
+use std::collections::BTreeSet;
 
 use synod_types::Position;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -13,17 +19,35 @@ const MAX_KEYS: usize = 4096;
 /// The rows and tables that a transaction has touched.
 #[derive(Default)]
 pub struct Keys {
-    slots: Vec<(u32, bool)>,
+    keys: Vec<Key>,
+    /// That of the last row, since a statement names one table again and again.
+    last_table: Option<Key>,
     is_serial: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Key {
+    hash: u64,
+    is_write: bool,
+    /// It stands for the table of a row, and not for the row.
+    is_of_table: bool,
+}
+
+fn hash<'a>(seed: u64, parts: impl Iterator<Item = &'a [u8]>) -> u64 {
+    parts.fold(seed, |seed, part| xxh3_64_with_seed(part, seed))
+}
+
 impl Keys {
-    pub fn add<'a>(&mut self, parts: impl Iterator<Item = &'a [u8]>, is_write: bool) {
-        if self.slots.len() == MAX_KEYS {
+    /// The parts are a database, a table and a row. Without a row, they stand for the whole table.
+    pub fn add<'a>(&mut self, mut parts: impl Iterator<Item = &'a [u8]>, is_write: bool) {
+        if self.keys.len() >= MAX_KEYS {
             return self.set_serial();
         }
-        let hash = parts.fold(0, |seed, part| xxh3_64_with_seed(part, seed));
-        self.slots.push(((hash % SLOTS as u64) as u32, is_write));
+        let table = Key { hash: hash(0, parts.by_ref().take(2)), is_write, is_of_table: true };
+        if self.last_table.replace(table) != Some(table) {
+            self.keys.push(table);
+        }
+        self.keys.push(Key { hash: hash(table.hash, parts), is_write, is_of_table: false });
     }
 
     /// Makes it conflict with everything.
@@ -37,16 +61,34 @@ pub struct Conflicts {
     slots: Vec<[u64; 2]>,
     /// The last position that conflicts with everything.
     barrier: Position,
+    /// The last schema change, or the start.
+    catalog: Position,
+    /// The hashes of the tables with exact keys, if they have been read since then.
+    exact: Option<BTreeSet<u64>>,
 }
 
 impl Conflicts {
     /// Nothing is known about the keys up to `start`.
     pub fn new(start: Position) -> Self {
-        Self { slots: vec![[0; 2]; SLOTS], barrier: start }
+        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, exact: None }
     }
 
-    pub fn set_barrier(&mut self, position: Position) {
-        self.barrier = position;
+    /// A schema change has ended at `position`.
+    pub fn change_schema(&mut self, position: Position) {
+        (self.barrier, self.catalog, self.exact) = (position, position, None);
+    }
+
+    /// The version of the catalog, if that has yet to be read.
+    pub fn unread_catalog(&self) -> Option<Position> {
+        self.exact.is_none().then_some(self.catalog)
+    }
+
+    /// Takes what was read from that version, unless there is a newer one by now.
+    pub fn set_exact_tables(&mut self, catalog: Position, tables: &[[String; 2]]) {
+        if catalog == self.catalog {
+            self.exact =
+                Some(tables.iter().map(|names| hash(0, names.iter().map(String::as_bytes))).collect());
+        }
     }
 
     /// Records the transaction at `position`, and returns the last earlier one that it conflicts with.
@@ -55,10 +97,14 @@ impl Conflicts {
             self.barrier = position;
             return position.previous();
         }
-        let conflict = |&(slot, is_write): &(u32, bool)| self.slots[slot as usize][usize::from(is_write)];
-        let depends_on = keys.slots.iter().map(conflict).fold(self.barrier.0, u64::max);
-        for &(slot, is_write) in &keys.slots {
-            let [written, touched] = &mut self.slots[slot as usize];
+        let is_exact = |table| self.exact.as_ref().is_some_and(|exact| exact.contains(table));
+        let uses = keys.keys.iter().map(|key| {
+            ((key.hash % SLOTS as u64) as usize, key.is_write && !(key.is_of_table && is_exact(&key.hash)))
+        });
+        let conflict = |(slot, is_write): (usize, bool)| self.slots[slot][usize::from(is_write)];
+        let depends_on = uses.clone().map(conflict).fold(self.barrier.0, u64::max);
+        for (slot, is_write) in uses {
+            let [written, touched] = &mut self.slots[slot];
             *touched = position.0;
             if is_write {
                 *written = position.0;
@@ -75,9 +121,16 @@ mod tests {
     #[test]
     fn readers_wait_for_writers_and_writers_for_both() {
         let (mut conflicts, mut position) = (Conflicts::new(Position(10)), Position(10));
+        conflicts.set_exact_tables(position, &[["bank".into(), "exact".into()]]);
         let mut add = |touched: &[(&str, bool)]| {
             let mut keys = Keys::default();
-            touched.iter().for_each(|(key, is_write)| keys.add([key.as_bytes()].into_iter(), *is_write));
+            for (key, is_write) in touched {
+                let (table, row) = key.split_once('.').unwrap_or(("exact", key));
+                keys.add(
+                    ["bank", table, row].map(str::as_bytes).into_iter().filter(|it| !it.is_empty()),
+                    *is_write,
+                );
+            }
             position = position.next();
             conflicts.add(position, &keys).0
         };
@@ -88,5 +141,9 @@ mod tests {
         assert_eq!(add(&[("c", true)]), 10);
         assert_eq!(add(&[("d", true); MAX_KEYS + 1]), 15);
         assert_eq!(add(&[("e", true)]), 16);
+        assert_eq!(add(&[("text.a", true)]), 16);
+        assert_eq!(add(&[("text.b", true)]), 18);
+        assert_eq!(add(&[("exact.", true)]), 17);
+        assert_eq!(add(&[("f", true)]), 20);
     }
 }

@@ -1,9 +1,9 @@
 //! Keeps `CREATE TABLE ... SELECT` out.
 //!
 //! The server offers that statement as rows, after it has made the table, so none of a schema change's safeguards
-//! cover it. It is refused at its commit, and the server then removes the new table. But with `OR REPLACE` the old
+//! cover it. It is stopped then, and the server removes the new table. But with `OR REPLACE` the old
 //! table is gone by then, on this member alone. So that form is looked for in each request's text. If it gets past
-//! that, as one that is put together for `PREPARE` can, the member's rows count as diverged.
+//! that, as dynamic SQL in a stored program can, the member's rows count as diverged.
 
 use synod_mariadb_server::Marker;
 use synod_runtime::Fault;
@@ -11,6 +11,7 @@ use wsrep::Thread;
 
 use crate::failure::{self, Failure};
 use crate::member::Member;
+use crate::session;
 use crate::tokens::tokens;
 
 pub fn refusal() -> Failure {
@@ -18,21 +19,30 @@ pub fn refusal() -> Failure {
     Failure::new(failure::NOT_SUPPORTED, advice)
 }
 
-/// Whether a statement in `request` is a `CREATE OR REPLACE TABLE ... SELECT`.
+/// Whether a statement in `request` is a `CREATE OR REPLACE TABLE ... SELECT`, or `... VALUES`.
 pub fn would_replace_table(request: &[u8]) -> bool {
-    const WORDS: [&[u8]; 5] = [b"create", b"or", b"replace", b"table", b"select"];
-    let mut matched = 0;
-    for word in tokens(request) {
-        if word.eq_ignore_ascii_case(WORDS[matched]) {
-            matched += 1;
-        } else if word == b";" || matched < WORDS.len() - 1 {
-            matched = 0;
-        }
-        if matched == WORDS.len() {
-            return true;
-        }
+    const START: [&[u8]; 4] = [b"create", b"or", b"replace", b"table"];
+    let (mut matched, mut previous) = (0, &b""[..]);
+    tokens(request).any(|word| {
+        // A partition's `VALUES` is followed by another word.
+        let has_rows = word.eq_ignore_ascii_case(b"select")
+            || (word == b"(" && previous.eq_ignore_ascii_case(b"values"));
+        previous = word;
+        matched = match START.get(matched) {
+            Some(wanted) if word.eq_ignore_ascii_case(wanted) => matched + 1,
+            None if word != b";" => matched,
+            _ => 0,
+        };
+        matched == START.len() && has_rows
+    })
+}
+
+/// The thread has created a table. If that is not InnoDB's, the server would never ask before it commits.
+pub fn check_creation(thread: &Thread) {
+    if thread.is_creating_table() && !thread.is_changing_schema() && thread.is_remote() {
+        session::refuse(thread, refusal());
+        thread.interrupt();
     }
-    false
 }
 
 /// The thread has dropped a table.

@@ -49,7 +49,7 @@ impl Hooks {
         if thread.is_creating_table() {
             return Err(create_select::refusal());
         }
-        if flags.must_be_serial() {
+        if session::with(thread, |local| local.unchecked.must_be_serial(thread))? || flags.must_be_serial() {
             rows.keys.set_serial();
         }
         let offer = Offer::Rows { transaction, keys: &rows.keys, flags };

@@ -1,5 +1,6 @@
 //! The work that needs SQL, on a thread of its own: learning how far InnoDB is durable, closing the sessions of a
-//! former role, putting settings back, and loading new certificates. That it gets done shows that the server lives.
+//! former role and those that hold up the log, putting settings back, and loading new certificates. That it gets done
+//! shows that the server lives.
 
 use std::collections::HashMap;
 use std::fs;
@@ -53,8 +54,13 @@ impl Keeper {
 
     pub fn start(&self, member: &'static Member) -> std::io::Result<()> {
         let mut running = self.running.lock();
-        let rounds =
-            Rounds { member, sample: None, closing: HashMap::new(), certificate: certificate_time(member) };
+        let rounds = Rounds {
+            member,
+            sample: None,
+            blocked_at: None,
+            closing: HashMap::new(),
+            certificate: certificate_time(member),
+        };
         let handle = Sql::spawn(&member.server, "synod-keeper", |sql| rounds.run(sql))?;
         let _ = self.thread.set(handle.thread().clone());
         *running = Some(handle);
@@ -95,6 +101,8 @@ struct Rounds {
     member: &'static Member,
     /// A committed position, and a place in InnoDB's redo log that is beyond it.
     sample: Option<(Position, u64)>,
+    /// Where the commit order stood in the last round, if it was waiting for a table lock then.
+    blocked_at: Option<Position>,
     /// Since when each session has been waiting to be closed.
     closing: HashMap<u64, Instant>,
     certificate: Option<SystemTime>,
@@ -121,6 +129,7 @@ impl Rounds {
         self.restore_settings(sql)?;
         self.reload_certificate(sql);
         self.measure_flushed(sql)?;
+        self.evict_lock_holders(sql)?;
         // This goes through InnoDB, and so stands still if that does.
         sql.query("SELECT COUNT(*) FROM mysql.wsrep_cluster")?;
         if self.member.schema.running().is_some() {
@@ -140,6 +149,34 @@ impl Rounds {
             let durable = if written <= flushed { Some(position) } else { durable };
             keeper.flushed.fetch_max(durable.unwrap_or_default().0, SeqCst);
             self.sample.get_or_insert((position, written));
+        }
+        Ok(())
+    }
+
+    /// The server aborts a transaction that is in the way of a schema change or an applier, but waits for ever for
+    /// `LOCK TABLES` and the like. It does not say whose lock it waits for, so all who may hold one are closed.
+    fn evict_lock_holders(&mut self, sql: &mut Sql) -> Result<(), SqlError> {
+        let (member, changer) = (self.member, self.member.schema.connection());
+        let holders =
+            member.sessions.matching(|it| it.is_remote && it.holds_locks() && Some(it.connection) != changer);
+        let waiters = format!(
+            "SELECT ID FROM information_schema.PROCESSLIST \
+             WHERE STATE LIKE 'Waiting%' AND STATE NOT LIKE '%backup%' AND (USER = 'system user' OR ID = {})",
+            changer.unwrap_or(u64::MAX)
+        );
+        let is_blocked = !holders.is_empty() && !sql.query(&waiters)?.is_empty();
+        let blocked_at = is_blocked.then(|| member.order.position());
+        if std::mem::replace(&mut self.blocked_at, blocked_at) == blocked_at && is_blocked {
+            for session in holders.iter().filter(|it| !it.is_evicted()) {
+                tracing::warn!(
+                    "closing session {} of {}: a table lock holds up the log",
+                    session.connection,
+                    session.user
+                );
+                session.evict();
+                member.counters.evicted.inc();
+            }
+            self.close_sessions(sql);
         }
         Ok(())
     }

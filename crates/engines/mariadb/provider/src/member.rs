@@ -66,6 +66,7 @@ pub struct Counters {
     pub merged: Histogram,
     pub schema_changes: Counter,
     pub aborted: Counter,
+    pub evicted: Counter,
     pub restored_settings: Counter,
 }
 
@@ -100,6 +101,10 @@ impl Member {
                     "aborted_transactions",
                     "Open transactions aborted by a schema change or KILL",
                 ),
+                evicted: counter(
+                    "evicted_sessions",
+                    "Sessions closed because their table locks held up the log",
+                ),
                 restored_settings: counter(
                     "restored_settings",
                     "Global variables found changed, and put back",
@@ -133,7 +138,14 @@ impl Member {
 
     /// Runs the store, from the moment at which the server has started.
     pub async fn run(&'static self) {
+        let mut told_to_stop = None;
         while !self.server.has_started() || !self.joined.initialized() {
+            // A SIGTERM that comes while the server starts its appliers can leave it waiting for them for ever.
+            if self.server.is_shutting_down()
+                && told_to_stop.get_or_insert_with(Instant::now).elapsed() > WAIT
+            {
+                exit(&"the server was stopped while it started");
+            }
             if self.is_stopped() {
                 return drop(self.runtime.set(None));
             }
@@ -146,6 +158,7 @@ impl Member {
         let runtime = self.runtime().expect("it has just been set");
         tokio::spawn(reads::confirm_rounds(self, runtime));
         tokio::spawn(audit::scrub_on_suspicion(self));
+        tokio::spawn(audit::follow_catalog(self));
         tokio::spawn(self.follow_roles(runtime));
         exit(&runtime.failed().await)
     }

@@ -57,7 +57,9 @@ pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Fai
             .or_else(|| thread.is_interrupted().then(Failure::interrupted))
             .or_else(|| (began.elapsed() > WAIT).then(|| Failure::new(failure::TIMED_OUT, why)))
     })?;
-    role_changed().map_or(Ok(position), Err)
+    role_changed().map_or(Ok(()), Err)?;
+    session::with(thread, |local| local.freshness.note_wait());
+    Ok(position)
 }
 
 /// Whether `query` is a `SELECT` of nothing but variables, plain literals, and those of Synod's functions that read

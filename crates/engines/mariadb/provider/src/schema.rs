@@ -9,8 +9,8 @@
 //! its own result.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, statements};
@@ -23,11 +23,15 @@ use crate::failure::Failure;
 use crate::member::Member;
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
-use crate::{apply, session};
+use crate::{apply, determinism, session};
 
-/// The errors for a lack of privileges. The server logs some statements before it checks those. They change nothing
-/// on the primary, but would succeed in an applier, which has every privilege.
-const DENIED: [u32; 6] = [1044, 1045, 1142, 1143, 1227, 1370];
+/// The errors that come from the session and not from the statement, so that an applier would not get them. The server
+/// logs a statement before it has looked for most of these, and then fails it before it has changed anything.
+const OF_THE_SESSION: [&[u32]; 3] = [
+    &[1044, 1045, 1142, 1143, 1227, 1370], // It lacks a privilege.
+    &[1099, 1100, 1192, 1223],             // It has locked tables.
+    &[1205, 1290, 1317, 1927, 1969],       // It has run out of time or memory, or was killed.
+];
 
 /// How a schema change ended on the primary.
 #[derive(Clone, Copy)]
@@ -46,6 +50,10 @@ pub struct Schema {
     running: Mutex<Option<(Tip, Arc<Sequencer>)>>,
     /// That of the change that has begun, if it has one.
     footprint: Mutex<Option<Footprint>>,
+    /// The connection that runs it, or ran the last.
+    connection: AtomicU64,
+    /// Whether that change has dropped a table.
+    has_dropped: AtomicBool,
     /// The position of a change whose client has no answer unless the log goes beyond it, or 0.
     unacknowledged: AtomicU64,
     /// The position of the last change that has begun in this process, or 0.
@@ -62,6 +70,8 @@ impl Schema {
             last: Mutex::new(last),
             running: Mutex::default(),
             footprint: Mutex::default(),
+            connection: 0.into(),
+            has_dropped: false.into(),
             unacknowledged: 0.into(),
             last_begun: 0.into(),
         }
@@ -69,6 +79,15 @@ impl Schema {
 
     pub fn last_begun(&self) -> Position {
         Position(self.last_begun.load(SeqCst))
+    }
+
+    /// The connection that runs a change now.
+    pub fn connection(&self) -> Option<u64> {
+        self.running().map(|_| self.connection.load(SeqCst))
+    }
+
+    pub fn note_drop(&self, thread: &Thread) {
+        self.has_dropped.fetch_or(thread.is_changing_schema(), SeqCst);
     }
 
     pub fn set_unacknowledged(&self, position: Position) {
@@ -102,12 +121,16 @@ pub fn begin(
     sequencer: Arc<Sequencer>,
     events: &[u8],
 ) -> Result<Tip, Failure> {
+    determinism::check(thread)?;
+    let exact = synod_mariadb_record::with_microseconds(events, thread.microseconds());
     let mut draft = Draft::default();
-    draft.append(events);
+    draft.append(&exact.expect("the server's own events are well formed"));
     let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
     block_on(member.order.reached(tip.position.previous()));
     member.order.claim(tip.position);
     start(member, tip, events);
+    member.schema.connection.store(thread.connection(), SeqCst);
+    member.schema.has_dropped.store(false, SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
     Ok(tip)
 }
@@ -116,9 +139,15 @@ pub fn begin(
 pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     let error = thread.error();
+    let is_of_the_session = OF_THE_SESSION.concat().contains(&error);
+    if is_of_the_session && member.schema.has_dropped.load(SeqCst) {
+        // No replica would stop at the same point, and it is better to lose one copy than all the others.
+        member
+            .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
+    }
     finish(member, tip.position, Vec::from_iter((error != 0).then_some(error)));
     *member.schema.running.lock() = None;
-    let is_void = error != 0 && (DENIED.contains(&error) || thread.is_altering_table());
+    let is_void = is_of_the_session || (error != 0 && thread.is_altering_table());
     let result = sequencer.finish_schema_change(tip.position, Ending { error, is_void }, true);
     member.order.advance(tip.position.previous(), tip);
     // Without a chosen result, the next primary's counts, and it may differ.

@@ -168,6 +168,9 @@ impl Sequencer {
             {
                 return Err(Failure::aborted());
             }
+            if session::with(thread, |local| local.session.is_evicted()) {
+                return Err(Failure::aborted());
+            }
             if thread.is_interrupted() {
                 return Err(Failure::interrupted());
             }
@@ -224,12 +227,20 @@ impl Sequencer {
             self.member.server.set_read_only(true);
             return None;
         }
-        state.conflicts.set_barrier(change.next());
+        state.conflicts.change_schema(change.next());
         let payload =
             Bytes::copy_from_slice(Draft::default().schema_result(change, ending.error, ending.is_void));
         let ticket = is_awaited.then(Ticket::new);
         let tip = self.push(state, None, &payload, ticket.clone(), Some(payload.clone()));
         ticket.map(|ticket| Sent { tip, ticket })
+    }
+
+    /// Tells the conflict table which tables have exact keys, if it does not know. `read` finds them.
+    pub fn read_catalog<E>(&self, read: impl FnOnce() -> Result<Vec<[String; 2]>, E>) -> Result<(), E> {
+        let Some(catalog) = self.state.lock().conflicts.unread_catalog() else { return Ok(()) };
+        let tables = read()?;
+        self.state.lock().conflicts.set_exact_tables(catalog, &tables);
+        Ok(())
     }
 
     fn depose(&self) {

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -12,11 +12,13 @@ use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
 use wsrep::{Event, Refusal, Thread};
 
-use crate::create_select;
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
+use crate::freshness::{self, Freshness};
 use crate::member::Member;
 use crate::sequencer::Reservation;
+use crate::unchecked::Unchecked;
+use crate::{create_select, determinism};
 
 /// The part of a session that other threads look at.
 pub struct Session {
@@ -26,6 +28,9 @@ pub struct Session {
     pub is_remote: bool,
     admission: OnceLock<Admission<MariaDb>>,
     is_fenced: AtomicBool,
+    /// It may hold a lock that the server does not break for a schema change or an applier.
+    holds_locks: AtomicBool,
+    is_evicted: AtomicBool,
     is_busy: AtomicBool,
     /// The current request has tried to commit, so the client needs its answer.
     is_owed_answer: AtomicBool,
@@ -50,6 +55,19 @@ impl Session {
         self.is_fenced.load(SeqCst)
     }
 
+    pub fn holds_locks(&self) -> bool {
+        self.holds_locks.load(SeqCst)
+    }
+
+    /// Has it closed, to free its locks.
+    pub fn evict(&self) {
+        self.is_evicted.store(true, SeqCst);
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted.load(SeqCst)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.is_busy.load(SeqCst)
     }
@@ -64,7 +82,7 @@ impl Session {
 
     /// Whether it must be closed.
     pub fn is_over(&self) -> bool {
-        self.is_fenced() || self.admission.get().is_some_and(Admission::is_over)
+        self.is_fenced() || self.is_evicted() || self.admission.get().is_some_and(Admission::is_over)
     }
 }
 
@@ -92,8 +110,12 @@ pub struct Local {
     /// The ID of the open transaction, or else of the next, if the client has asked for it.
     pub reservation: Option<Reservation>,
     pub last_commit: Position,
+    pub freshness: Freshness,
+    pub unchecked: Unchecked,
     /// Whether a `BEGIN` was in force when the last statement ended.
     had_begun: bool,
+    /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
+    has_pinned_table: bool,
     request: Request,
 }
 
@@ -134,11 +156,22 @@ impl Local {
             is_remote: thread.is_remote(),
             admission: OnceLock::new(),
             is_fenced: false.into(),
+            holds_locks: false.into(),
+            is_evicted: false.into(),
             is_busy: false.into(),
             is_owed_answer: false.into(),
         };
         let (session, request) = (Arc::new(session), Request::default());
-        Self { session, reservation: None, last_commit: Position(0), had_begun: false, request }
+        Self {
+            session,
+            reservation: None,
+            last_commit: Position(0),
+            freshness: Freshness::default(),
+            unchecked: Unchecked::default(),
+            had_begun: false,
+            has_pinned_table: false,
+            request,
+        }
     }
 
     pub fn note_commit(&mut self, tip: Tip) {
@@ -146,12 +179,16 @@ impl Local {
     }
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
+        self.unchecked.observe(thread);
+        self.has_pinned_table |= !failed && thread.is_pinning_table();
+        self.session.holds_locks.store(self.has_pinned_table || thread.has_locked_tables(), Release);
         // An ID is spent when its transaction ends. One that has written rows is released by the server. These
         // are the others: one that `BEGIN` opened, and a single statement that failed before its first row.
         let has_ended = std::mem::replace(&mut self.had_begun, thread.has_begun()) && !self.had_begun;
         if has_ended || (failed && thread.is_autocommitting() && !thread.is_selecting()) {
             self.reservation = None;
         }
+        self.freshness.end_statement(thread, failed || ends_request);
         if ends_request {
             match failed {
                 true => self.request.failed_at = Some(thread.statement()),
@@ -225,19 +262,25 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::Began => {
             let is_refused =
                 thread.with_query(create_select::would_replace_table) && !thread.is_changing_schema();
-            with(thread, |local| {
-                local.session.is_busy.store(true, SeqCst);
-                if is_refused {
-                    local.request.refusal = Some(create_select::refusal());
-                }
-            });
-            if is_refused {
+            with(thread, |local| local.session.is_busy.store(true, SeqCst));
+            let refusal = is_refused
+                .then(create_select::refusal)
+                .or_else(|| freshness::before_request(member, thread).err());
+            if refusal.is_some() {
+                with(thread, |local| local.request.refusal = refusal);
                 thread.interrupt();
             }
         }
-        Event::DroppedTable => create_select::check_drop(member, thread),
+        Event::UsingTable => freshness::before_table(member, thread),
+        Event::AlteringTable => determinism::check_unlogged(thread),
+        Event::CreatedTable => create_select::check_creation(thread),
+        Event::DroppedTable => {
+            member.schema.note_drop(thread);
+            create_select::check_drop(member, thread);
+        }
         Event::Failing(code) => {
             member.audits.note_error(code);
+            with(thread, |local| local.unchecked.note_error(thread));
             if let Some(failure) = with(thread, |local| local.correct(member, thread, code)) {
                 raise(thread, &failure);
             }
@@ -245,7 +288,10 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::StatementEnded { failed, ends_request } => {
             with(thread, |local| local.end_statement(thread, failed, ends_request));
         }
-        Event::Reset => with(thread, |local| (local.reservation, local.last_commit) = (None, Position(0))),
+        Event::Reset => with(thread, |local| {
+            (local.reservation, local.last_commit, local.has_pinned_table) = (None, Position(0), false);
+            local.freshness.note_reset();
+        }),
         Event::Disconnected => {
             member.sessions.forget(thread.connection());
             LOCAL.with_borrow_mut(|local| local.take_if(|it| it.session.connection == thread.connection()));

@@ -10,6 +10,6 @@ mod binlog;
 mod format;
 mod json;
 
-pub use binlog::statements;
+pub use binlog::{statements, with_microseconds};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

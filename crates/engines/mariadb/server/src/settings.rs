@@ -29,7 +29,7 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 }
 
 /// The server starts with these, and the provider puts back any that changes.
-pub const REQUIRED: [Required; 14] = [
+pub const REQUIRED: [Required; 15] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
@@ -42,13 +42,15 @@ pub const REQUIRED: [Required; 14] = [
     required("wsrep_certify_nonpk", "1", DIVERGE),
     required("wsrep_slave_fk_checks", "1", DIVERGE),
     required("binlog_format", "ROW", DIVERGE),
+    // With less, a `REPLACE` that leaves columns out resets them on the primary, and keeps them on the replicas.
+    required("binlog_row_image", "FULL", DIVERGE),
     required("slave_exec_mode", "STRICT", DIVERGE),
     required("slave_run_triggers_for_rbr", "NO", DIVERGE),
     required("innodb_undo_log_truncate", "0", "InnoDB keeps the position in its undo logs"),
 ];
 
 /// Options that an operator's file must not name. One that ends in `_` stands for all that start so.
-const FORBIDDEN: [(&str, &str); 27] = [
+const FORBIDDEN: [(&str, &str); 28] = [
     ("wsrep_", "Synod is the server's wsrep provider"),
     ("grant_tables", BYPASS),
     ("log_bin", "the server's own binlog would take over the commit order"),
@@ -56,6 +58,10 @@ const FORBIDDEN: [(&str, &str); 27] = [
     ("binlog_ignore_db", BYPASS),
     ("replicate_", DIVERGE),
     ("slave_skip_errors", DIVERGE),
+    (
+        "max_statement_time",
+        "it would stop a replica in the middle of a schema change; set it in each session",
+    ),
     ("innodb_force_recovery", DIVERGE),
     ("innodb_read_only", "a member must be able to apply the log"),
     ("innodb_autoinc_lock_mode", "appliers that run side by side could then deadlock"),
@@ -149,7 +155,6 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("innodb_buffer_pool_size", &store.memory.max(32 << 20));
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
     set("wsrep_slave_threads", &store.thread_count().min(4));
-    set("binlog_row_image", &"MINIMAL");
     // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
     set("binlog_row_metadata", &"FULL");
     set("log_bin_trust_function_creators", &1);

@@ -20,7 +20,10 @@ const DISCONNECT: u32 = 1;
 const CHANGE_USER: u32 = 2;
 
 const TABLE: u32 = 15;
+const LOCK: u32 = 0;
+const CREATE: u32 = 1;
 const DROP: u32 = 2;
+const ALTER: u32 = 4;
 
 static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
 
@@ -52,6 +55,9 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,
             (CONNECTION, DISCONNECT) => Event::Disconnected,
             (CONNECTION, CHANGE_USER) => Event::Reset,
+            (TABLE, LOCK) => Event::UsingTable,
+            (TABLE, CREATE) => Event::CreatedTable,
+            (TABLE, ALTER) => Event::AlteringTable,
             (TABLE, DROP) => Event::DroppedTable,
             _ => return,
         };

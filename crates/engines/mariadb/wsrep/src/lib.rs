@@ -29,6 +29,7 @@ mod server;
 mod sql;
 mod symbols;
 mod thread;
+mod variable;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -41,6 +42,7 @@ pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, replace_process};
 pub use sql::{Sql, SqlError};
 pub use thread::Thread;
+pub use variable::Variable;
 
 /// The exit status after a panic.
 pub const EXIT_BUG: i32 = 70;

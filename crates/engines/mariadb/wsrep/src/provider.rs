@@ -61,6 +61,12 @@ pub enum Event {
         /// Whether the request is over with it.
         ends_request: bool,
     },
+    /// The statement is about to read or write a table that is not temporary.
+    UsingTable,
+    /// The statement has created a table that is not temporary.
+    CreatedTable,
+    /// The statement is about to alter a table.
+    AlteringTable,
     /// The statement has dropped a table.
     DroppedTable,
     /// The client has asked for a fresh session on the same connection.

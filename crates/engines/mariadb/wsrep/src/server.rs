@@ -40,6 +40,11 @@ impl Server {
         symbols().mysqld_server_started.load(SeqCst) != 0
     }
 
+    /// Whether it has been told to shut down.
+    pub fn is_shutting_down(&self) -> bool {
+        symbols().abort_loop.load(SeqCst) != 0
+    }
+
     /// Sets `@@read_only`. Unlike `SET GLOBAL`, this waits for no statement and no lock.
     pub fn set_read_only(&self, is_read_only: bool) {
         symbols().read_only.store(is_read_only.into(), SeqCst);

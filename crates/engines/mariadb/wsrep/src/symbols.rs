@@ -1,5 +1,5 @@
 //! The functions and variables of the server that this library uses. All belong to its interface for plugins,
-//! but for `_current_thd`, `thd_kill_timeout` and the variables.
+//! but for `_current_thd`, `thd_kill_timeout`, those with C++ names, and the variables.
 //!
 //! They are looked up at run time, so that a missing one gives a clear message, and so that tests can link this
 //! crate without a server.
@@ -12,7 +12,7 @@ use crate::abi::{Buffer, Opaque};
 use crate::sql::Service;
 
 macro_rules! symbols {
-    ($($name:ident: $type:ty,)*) => {
+    ($($name:ident $(= $symbol:literal)?: $type:ty,)*) => {
         pub(crate) struct Symbols {
             $(pub $name: $type,)*
         }
@@ -22,7 +22,7 @@ macro_rules! symbols {
         pub(crate) fn find() -> Result<(), String> {
             // SAFETY: each symbol has the type that is given for it below.
             let found = unsafe {
-                Symbols { $($name: std::mem::transmute::<Opaque, $type>(address(stringify!($name))?),)* }
+                Symbols { $($name: std::mem::transmute::<Opaque, $type>(address([$($symbol,)? stringify!($name)][0])?),)* }
             };
             let _ = SYMBOLS.set(found);
             Ok(())
@@ -45,6 +45,14 @@ symbols! {
     wsrep_thd_is_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_client_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
+    wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
+    thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
+    has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
+    find_variable = "_Z12find_sys_varP3THDPKcmb": unsafe extern "C" fn(Opaque, *const u8, usize, bool) -> Opaque,
+    variable_value = "_ZNK7sys_var9value_ptrEP3THD13enum_var_typePK25st_mysql_const_lex_string":
+        unsafe extern "C" fn(Opaque, Opaque, c_int, *const Buffer) -> *const u8,
+    // Only its address is used, which is that of a `pthread_mutex_t`.
+    variables_lock = "LOCK_global_system_variables": &'static AtomicU8,
     my_printf_error: unsafe extern "C" fn(c_uint, *const c_char, c_ulong, ...),
     my_thread_init: unsafe extern "C" fn() -> c_char,
     my_thread_end: unsafe extern "C" fn(),
@@ -52,6 +60,7 @@ symbols! {
     // The server reads these without a lock, one whole variable at a time.
     opt_readonly: &'static AtomicU8,
     read_only: &'static AtomicU8,
+    abort_loop: &'static AtomicU8,
     mysqld_server_started: &'static AtomicI32,
 }
 

@@ -9,13 +9,22 @@ const SELECT: i32 = 0;
 const CREATE_TABLE: i32 = 1;
 const CREATE_INDEX: i32 = 2;
 const ALTER_TABLE: i32 = 3;
+/// `UPDATE`, `INSERT`, `INSERT ... SELECT` and `DELETE`.
+const WRITES: std::ops::RangeInclusive<i32> = 4..=7;
+const DROP_TABLE: i32 = 9;
 const SHOW_VARIABLES: i32 = 15;
 const SHOW_STATUS: i32 = 16;
+const DROP_DATABASE: i32 = 37;
+const RENAME_TABLE: i32 = 61;
+const OPEN_HANDLER: i32 = 67;
+const BACKUP_LOCK: i32 = 160;
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
+const TABLES_LOCKED: i64 = 1 << 21;
+const NO_FOREIGN_KEY_OR_UNIQUE_CHECKS: i64 = 1 << 26 | 1 << 27;
 
 /// A connection or an applier, lent for the length of one call from the server.
-pub struct Thread(Opaque);
+pub struct Thread(pub(crate) Opaque);
 
 /// Calls one of the server's functions whose first argument is a thread.
 macro_rules! ask {
@@ -75,6 +84,52 @@ impl Thread {
     /// Whether the current statement is an `ALTER TABLE` or a `CREATE INDEX`. Those take effect wholly or not at all.
     pub fn is_altering_table(&self) -> bool {
         [CREATE_INDEX, ALTER_TABLE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a plain `SELECT`, `INSERT`, `UPDATE` or `DELETE`.
+    pub fn is_plain_statement(&self) -> bool {
+        let command = ask!(self, thd_sql_command);
+        command == SELECT || WRITES.contains(&command)
+    }
+
+    /// Whether the current statement is a `DROP TABLE` or a `DROP DATABASE`.
+    pub fn is_dropping_tables(&self) -> bool {
+        [DROP_TABLE, DROP_DATABASE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `RENAME TABLE`.
+    pub fn is_renaming_tables(&self) -> bool {
+        ask!(self, thd_sql_command) == RENAME_TABLE
+    }
+
+    /// Whether the current statement is a `HANDLER ... OPEN` or a `BACKUP LOCK`, whose lock outlasts it.
+    pub fn is_pinning_table(&self) -> bool {
+        [OPEN_HANDLER, BACKUP_LOCK].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether a `LOCK TABLES` is in force.
+    pub fn has_locked_tables(&self) -> bool {
+        ask!(self, thd_test_options, TABLES_LOCKED) != 0
+    }
+
+    /// Whether the session has any temporary table.
+    pub fn has_temporary_tables(&self) -> bool {
+        ask!(self, has_temporary_tables)
+    }
+
+    /// Whether both `unique_checks` and `foreign_key_checks` are off.
+    pub fn skips_checks(&self) -> bool {
+        ask!(self, thd_test_options, NO_FOREIGN_KEY_OR_UNIQUE_CHECKS) == NO_FOREIGN_KEY_OR_UNIQUE_CHECKS
+    }
+
+    /// The server's number for the open transaction, if there is one.
+    pub fn transaction(&self) -> Option<u64> {
+        Some(ask!(self, wsrep_thd_transaction_id)).filter(|&number| number != u64::MAX)
+    }
+
+    /// The fraction of a second in the current statement's `NOW(6)`.
+    pub fn microseconds(&self) -> u32 {
+        (ask!(self, thd_start_utime) % 1_000_000) as u32
     }
 
     /// Whether it runs a statement that every member runs, as a session or as an applier.

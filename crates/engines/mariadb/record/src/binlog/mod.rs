@@ -4,6 +4,7 @@
 //! The `mysql_common` crate reads MySQL's events, and gets some of MariaDB's wrong: see
 //! `journal/decoding-write-sets.md`. Nothing here trusts its input, so bad bytes give `None`.
 
+mod clock;
 mod cursor;
 mod decimal;
 mod table;
@@ -13,6 +14,7 @@ mod value;
 
 use serde_json::{Map, Value as Json};
 
+pub use self::clock::with_microseconds;
 use self::cursor::{Cursor, bit};
 pub(crate) use self::table::Table;
 

@@ -242,9 +242,13 @@ async fn tail_prints_rows_by_name_and_schema_changes_as_statements() {
     assert_eq!((&result["schema"]["of"], &result["schema"]["error"]), (&created["position"], &json!(0)));
     let key = json!({ "id": u32::MAX });
     let change = |op, before: &Value, after| json!({ "op": op, "table": "synod.t", "key": key, "before": before, "after": after });
-    let inserted = change("insert", &Value::Null, json!({ "id": u32::MAX, "price": "1.50", "size": "m" }));
-    assert_eq!(written["changes"], json!([inserted, change("update", &key, json!({ "price": null }))]));
-    assert_eq!(deleted["changes"], json!([change("delete", &key, Value::Null)]));
+    let row = |price: Value| json!({ "id": u32::MAX, "price": price, "size": "m" });
+    let inserted = change("insert", &Value::Null, row("1.50".into()));
+    assert_eq!(
+        written["changes"],
+        json!([inserted, change("update", &row("1.50".into()), row(Value::Null))])
+    );
+    assert_eq!(deleted["changes"], json!([change("delete", &row(Value::Null), Value::Null)]));
 }
 
 #[tokio::test]
@@ -339,4 +343,54 @@ async fn a_member_with_a_damaged_system_table_is_rebuilt() {
         assert_eq!(ask(&mut cluster.connect(member).await, "SELECT synod_role() FROM t").await, "replica");
     }
     cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn a_rebuild_outlives_its_donor_and_the_primary_can_be_one() {
+    let cluster = start().await;
+    let payments = cluster.pay().await;
+    outgrow_the_log(&cluster).await;
+    let primary = cluster.primary().await;
+    let [emptied, donor] = cluster.others(primary)[..] else { unreachable!() };
+    cluster.kill(store(emptied));
+    std::fs::remove_dir_all(cluster.data(store(emptied))).unwrap();
+    cluster.spawn(store(emptied));
+    let outgoing = cluster.data(store(donor)).join("outgoing");
+    let has_begun = async || outgoing.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    wait_until("the donor to begin", has_begun).await;
+    cluster.kill(store(donor));
+    cluster.wait_for_output(store(emptied), "the checkpoint has arrived").await;
+    assert!(cluster.output(store(emptied)).contains(&format!("from member {primary}")));
+
+    cluster.restart(store(donor)).await;
+    cluster.wait_until_settled().await;
+    payments.wait_for_more(20).await;
+    payments.finish().await.check(&cluster).await;
+}
+
+/// A named pipe stalls the statement, and its comment hides what kind it is, so nobody can tell how far it got.
+#[tokio::test]
+async fn the_documented_command_brings_back_the_last_copy_after_a_crash_in_a_schema_change() {
+    let cluster = mariadb(1).trimming().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    cluster.write("CREATE TABLE u (id INT PRIMARY KEY)").await;
+    outgrow_the_log(&cluster).await;
+    let pipe = datadir(&cluster, 1).join(DATABASE).join("u.TRG");
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    let mut session = cluster.connect(1).await;
+    session.send("INSERT INTO t VALUES (2); /* swap */ RENAME TABLE t TO swap, u TO t, swap TO u");
+    session.flush().await.unwrap();
+    let is_halfway = async || pipe.with_file_name("swap.frm").exists();
+    wait_until("the first step", is_halfway).await;
+    cluster.kill(store(1));
+    std::fs::remove_file(pipe).unwrap();
+    cluster.restart(store(1)).await;
+    assert!(cluster.output(store(1)).contains("in the middle of a schema change"));
+    cluster.stop(store(1)).await;
+
+    let guide = include_str!("../../../../../../docs/mariadb.md");
+    let command = guide.lines().find(|line| line.contains("rm engine/synod-schema-change")).unwrap();
+    run("sh", &["-c", &format!("cd {}/.. && {command}", cluster.data(store(1)).display())]).await.ok();
+    cluster.restart(store(1)).await;
+    assert_eq!(cluster.write("SELECT id FROM u FOR UPDATE").await.text(), [["1"], ["2"]]);
 }

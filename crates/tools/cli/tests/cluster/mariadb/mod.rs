@@ -3,10 +3,12 @@
 mod commands;
 mod commits;
 mod copies;
+mod hostile;
 mod schema;
 mod sessions;
 mod settings;
 mod software;
+mod traps;
 
 use synod_mysql_protocol::client::Connection;
 

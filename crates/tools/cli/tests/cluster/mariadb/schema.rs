@@ -38,12 +38,13 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
     for (statement, error) in [
         ("CREATE TABLE t (id INT PRIMARY KEY)", 1050),
         ("DROP TABLE u, missing", 1051),
-        ("SET STATEMENT max_statement_time = 0.005 FOR ALTER TABLE t ADD INDEX (v), ALGORITHM = COPY", 1969),
+        ("SET max_statement_time = 0.005; ALTER TABLE t ADD INDEX (v), ALGORITHM = COPY", 1969),
         ("CREATE DEFINER = root@localhost TRIGGER r BEFORE INSERT ON t FOR EACH ROW SET NEW.v = 0", 1227),
         ("CREATE TABLE w (PRIMARY KEY (id)) SELECT 1 AS id", 1235),
         ("DO 0; CREATE OR REPLACE TABLE t (PRIMARY KEY (id)) SELECT 1 AS id", 1235),
     ] {
         assert_eq!(error_of(&mut session, statement).await, Some(error), "{statement}");
+        session.reset().await.unwrap();
     }
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
     let indexes = "SELECT GROUP_CONCAT(TABLE_NAME, '.', INDEX_NAME) FROM information_schema.STATISTICS \
@@ -57,7 +58,7 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
     // This one cannot be seen coming, so the primary pays for it with its rows.
     let primary = cluster.primary().await;
     let hidden = "CONCAT('CREATE OR REPLACE', ' TABLE t (PRIMARY KEY (id)) SELECT 1 AS id')";
-    assert!(session.query(format!("EXECUTE IMMEDIATE {hidden}")).await.is_err());
+    assert!(session.query(format!("BEGIN NOT ATOMIC EXECUTE IMMEDIATE {hidden}; END")).await.is_err());
     cluster.wait_until_settled().await;
     assert_eq!(ask(&mut cluster.connect(primary).await, "SELECT COUNT(*) FROM t").await, "100000");
 }

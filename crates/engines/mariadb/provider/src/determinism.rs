@@ -1,0 +1,147 @@
+//! Refuses a schema change that would not do the same on every member.
+//!
+//! Rows are replicated as rows, but a schema change as its text, and a replica runs that without the session that
+//! sent it. Whatever the statement takes from its session, its machine or chance would make members differ, or have
+//! the replicas throw their rows away.
+
+use wsrep::{Thread, Variable};
+
+use crate::failure::{self, Failure};
+use crate::session;
+use crate::tokens::tokens;
+
+/// The functions that may be a column's default, and that give another value on each member. `NOW()` is not one,
+/// since the statement's time is logged with it.
+const UNREPEATABLE: [&str; 20] = [
+    "@",
+    "connection_id",
+    "current_role",
+    "current_user",
+    "database",
+    "des_encrypt",
+    "encrypt",
+    "lastval",
+    "next",
+    "nextval",
+    "previous",
+    "rand",
+    "random_bytes",
+    "session_user",
+    "sys_guid",
+    "sysdate",
+    "system_user",
+    "user",
+    "uuid",
+    "uuid_short",
+];
+
+/// Checks the schema change that the thread is about to log.
+pub fn check(thread: &Thread) -> Result<(), Failure> {
+    let words = words_of(thread);
+    let words: Vec<&str> = words.iter().map(String::as_str).collect();
+    let is_about_table = thread.is_creating_table() || thread.is_altering_table();
+    let objection = (objection_to_text(&words, is_about_table).map(String::from))
+        .or_else(|| objection_to_session(thread, &words, is_about_table));
+    objection.map_or(Ok(()), |why| Err(refusal(&why)))
+}
+
+/// Stops `DISCARD TABLESPACE` and `IMPORT TABLESPACE`, which the server would run here alone, without asking.
+pub fn check_unlogged(thread: &Thread) {
+    if thread.is_remote()
+        && !thread.is_changing_schema()
+        && words_of(thread).iter().any(|word| word == "tablespace")
+    {
+        session::refuse(thread, refusal("it works on the files of one member"));
+        thread.interrupt();
+    }
+}
+
+fn refusal(why: &str) -> Failure {
+    Failure::new(failure::NOT_SUPPORTED, format!("this cannot be replicated: {why}"))
+}
+
+fn words_of(thread: &Thread) -> Vec<String> {
+    thread.with_query(|query| {
+        tokens(query).map(|token| String::from_utf8_lossy(token).to_lowercase()).collect()
+    })
+}
+
+fn objection_to_session(thread: &Thread, words: &[&str], is_about_table: bool) -> Option<String> {
+    if thread.is_renaming_tables() && thread.has_temporary_tables() {
+        return Some(
+            "replicas lack this session's temporary tables; drop them, or use ALTER TABLE ... RENAME".into(),
+        );
+    }
+    // A limit in the text would hold on the replicas too. And a statement that drops tables may be stopped halfway.
+    let may_drop =
+        thread.is_dropping_tables() || (thread.is_creating_table() && has(words, &["or", "replace"]));
+    if thread.has_time_limit() && (may_drop || words.contains(&"max_statement_time")) {
+        return Some("it might time out on some members only; first SET max_statement_time = 0".into());
+    }
+    let is_left_behind = |it: &Variable| it.is_overridden(thread) && !has(words, &[it.name(), "="]);
+    let name = Variable::UNLOGGED.into_iter().filter(|_| is_about_table).find(is_left_behind)?.name();
+    Some(format!("replicas lack this session's {name}; use SET STATEMENT {name} = ... FOR"))
+}
+
+fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static str> {
+    if !is_about_table {
+        let schedule = words.split(|word| *word == "do").next().filter(|head| head.contains(&"event"))?;
+        let mut schedule = schedule.iter().skip_while(|word| **word != "schedule");
+        return schedule
+            .any(|word| ["@", "?"].contains(word))
+            .then_some("give the event's schedule as constants");
+    }
+    if words.contains(&"?") {
+        return Some("replicas would not get the parameters; put their values in the statement");
+    }
+    if has(words, &["data", "directory"]) {
+        return Some("it names a folder of one member");
+    }
+    clauses(words)
+        .find_map(|clause| {
+            let default = clause.iter().skip_while(|word| **word != "default");
+            let mut default = default.take_while(|word| !["references", "after", "check"].contains(word));
+            let is_added = clause.contains(&"add") && default.any(|word| UNREPEATABLE.contains(word));
+            is_added.then_some(
+                "each member would fill the column otherwise; add it, UPDATE it, and then SET DEFAULT",
+            )
+        })
+        .or_else(|| {
+            let mut columns = words.split(|word| *word == ",");
+            let is_by_id =
+                columns.any(|column| column.contains(&"bigint") && has(column, &["as", "row", "start"]));
+            is_by_id.then_some("transaction IDs differ between members; version the table by timestamps")
+        })
+}
+
+/// Splits at the commas that are outside parentheses.
+fn clauses<'a>(words: &'a [&'a str]) -> impl Iterator<Item = &'a [&'a str]> {
+    let mut depth = 0;
+    words.split(move |word| {
+        depth += i32::from(*word == "(") - i32::from(*word == ")");
+        depth == 0 && *word == ","
+    })
+}
+
+fn has(words: &[&str], phrase: &[&str]) -> bool {
+    words.windows(phrase.len()).any(|window| window == phrase)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_default_that_fills_no_rows_is_allowed() {
+        for statement in [
+            "create table t (id uuid default uuid() primary key)",
+            "alter table t add u uuid, alter u set default uuid()",
+            "alter table t add user int default 0 references user (id), add v text default 'rand()' after user",
+            "alter table t modify u uuid default uuid(), add at datetime(6) default now(6)",
+        ] {
+            let words: Vec<_> =
+                tokens(statement.as_bytes()).map(|word| str::from_utf8(word).unwrap()).collect();
+            assert_eq!(objection_to_text(&words, true), None, "{statement}");
+        }
+    }
+}

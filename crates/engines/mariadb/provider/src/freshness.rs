@@ -1,0 +1,78 @@
+//! Makes reads strong where the server does not ask for that.
+//!
+//! It asks before most statements, but not before `SET`, `DO`, `IF`, `HANDLER` or `LOCK TABLES`. And it never asks
+//! again on a connection that has been reset or has changed its user, which is what many pools do after each use.
+
+use wsrep::Thread;
+
+use crate::failure::Failure;
+use crate::member::Member;
+use crate::tokens::tokens;
+use crate::{reads, session};
+
+/// What a session has already waited for.
+#[derive(Default)]
+pub struct Freshness {
+    was_reset: bool,
+    /// Its current request has waited for every commit that was acknowledged before it.
+    is_request_fresh: bool,
+    /// The last transaction that such a request left open.
+    fresh_transaction: Option<u64>,
+}
+
+impl Freshness {
+    pub fn note_reset(&mut self) {
+        *self = Self { was_reset: true, ..Self::default() };
+    }
+
+    pub fn note_wait(&mut self) {
+        self.is_request_fresh = true;
+    }
+
+    /// A statement has ended. One that fails may end its request unannounced, so `is_last` must be true then too.
+    pub fn end_statement(&mut self, thread: &Thread, is_last: bool) {
+        if is_last && std::mem::take(&mut self.is_request_fresh) {
+            self.fresh_transaction = thread.transaction().filter(|_| !thread.is_autocommitting());
+        }
+    }
+
+    fn is_fresh(&self, thread: &Thread) -> bool {
+        self.is_request_fresh
+            || self.fresh_transaction.is_some_and(|fresh| thread.transaction() == Some(fresh))
+    }
+}
+
+/// A request is about to run. One that only sets or shows variables must work without a majority.
+pub fn before_request(member: &Member, thread: &Thread) -> Result<(), Failure> {
+    let is_about_variables = |query: &[u8]| {
+        let is = |word: &[u8], wanted: &str| word.eq_ignore_ascii_case(wanted.as_bytes());
+        let mut words = tokens(query).take(3);
+        let first = words.next().unwrap_or_default();
+        let shows = is(first, "show") && words.any(|word| is(word, "variables") || is(word, "status"));
+        shows || (is(first, "set") && !query.contains(&b';'))
+    };
+    let is_exempt = |query: &[u8]| is_about_variables(query) || reads::reads_no_rows(query);
+    if session::with(thread, |local| local.freshness.was_reset) && !thread.with_query(is_exempt) {
+        return catch_up(member, thread);
+    }
+    Ok(())
+}
+
+/// A statement is about to use a table.
+pub fn before_table(member: &Member, thread: &Thread) {
+    let has_server_asked = (thread.is_plain_statement() || thread.has_begun())
+        && session::with(thread, |local| !local.freshness.was_reset);
+    if !has_server_asked && let Err(failure) = catch_up(member, thread) {
+        session::refuse(thread, failure);
+        thread.interrupt();
+    }
+}
+
+fn catch_up(member: &Member, thread: &Thread) -> Result<(), Failure> {
+    let may_be_stale =
+        session::with(thread, |local| local.session.is_remote && !local.freshness.is_fresh(thread));
+    if may_be_stale && !thread.is_changing_schema() && thread.wants_strong_reads() {
+        reads::wait_for_latest(member, thread)?;
+    }
+    Ok(())
+}

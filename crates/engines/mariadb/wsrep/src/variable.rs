@@ -1,0 +1,82 @@
+//! Reads the server's system variables, for a session and globally.
+
+use std::ffi::CStr;
+use std::ptr::null;
+
+use crate::Thread;
+use crate::abi::Buffer;
+use crate::symbols::symbols;
+
+const SESSION: i32 = 1;
+const GLOBAL: i32 = 2;
+
+/// The variables that can be read. The server does not say how a value is stored, so the list is fixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Variable {
+    name: &'static str,
+    storage: Storage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Storage {
+    Bytes(usize),
+    Text,
+}
+
+impl Variable {
+    /// Those that change what `CREATE TABLE` or `ALTER TABLE` does, and that the server does not log with it.
+    pub const UNLOGGED: [Self; 6] = [
+        Self { name: "default_week_format", storage: Storage::Bytes(8) },
+        Self { name: "div_precision_increment", storage: Storage::Bytes(8) },
+        Self { name: "innodb_compression_default", storage: Storage::Bytes(1) },
+        Self { name: "innodb_strict_mode", storage: Storage::Bytes(1) },
+        Self { name: "old_mode", storage: Storage::Text },
+        Self { name: "system_versioning_alter_history", storage: Storage::Text },
+    ];
+
+    const SYNC_WAIT: Self = Self { name: "wsrep_sync_wait", storage: Storage::Bytes(4) };
+    const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
+
+    /// Its name in SQL.
+    pub fn name(self) -> &'static str {
+        self.name
+    }
+
+    /// Whether the thread's session has a value other than the global one.
+    pub fn is_overridden(self, thread: &Thread) -> bool {
+        self.read(thread, SESSION) != self.read(thread, GLOBAL)
+    }
+
+    fn read(self, thread: &Thread, scope: i32) -> Vec<u8> {
+        let (server, no_prefix) = (symbols(), Buffer { start: null(), length: 0 });
+        // SAFETY: the thread is the current one, and holds none of the server's locks on variables. The value is
+        // stored as `storage` says, and is copied under the lock that guards it.
+        unsafe {
+            let variable = (server.find_variable)(thread.0, self.name.as_ptr(), self.name.len(), false);
+            assert!(!variable.is_null(), "MariaDB 10.11 has `{}`", self.name);
+            let lock = server.variables_lock.as_ptr().cast();
+            libc::pthread_mutex_lock(lock);
+            let at = (server.variable_value)(variable, thread.0, scope, &no_prefix);
+            let value = match self.storage {
+                _ if at.is_null() => Vec::new(),
+                Storage::Bytes(length) => std::slice::from_raw_parts(at, length).into(),
+                Storage::Text => CStr::from_ptr(at.cast()).to_bytes().into(),
+            };
+            libc::pthread_mutex_unlock(lock);
+            value
+        }
+    }
+}
+
+impl Thread {
+    /// Whether the session's `wsrep_sync_wait` covers reads.
+    pub fn wants_strong_reads(&self) -> bool {
+        let mask = Variable::SYNC_WAIT.read(self, SESSION);
+        mask.try_into().is_ok_and(|mask| u32::from_ne_bytes(mask) & 1 != 0)
+    }
+
+    /// Whether the current statement has a `max_statement_time`.
+    pub fn has_time_limit(&self) -> bool {
+        Variable::TIME_LIMIT.read(self, SESSION) != 0f64.to_ne_bytes()
+    }
+}

@@ -1,0 +1,174 @@
+//! What an ordinary user may try, that once made members differ, cost them their rows, or held up the log.
+
+use super::schema::assert_no_rows_were_replaced;
+use super::{ask, error_of, mariadb};
+use crate::support::{Cluster, log, store, wait_until};
+
+const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 1), (2, 2)";
+
+async fn assert_members_agree(cluster: &Cluster) {
+    assert_no_rows_were_replaced(cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(TABLE).await;
+    for (request, error) in [
+        ("ALTER TABLE t ADD at DATETIME(6) DEFAULT NOW(6)", None),
+        ("ALTER TABLE t ADD u UUID DEFAULT UUID()", Some(1235)),
+        ("ALTER TABLE t ADD (u DOUBLE DEFAULT (2 * RAND()))", Some(1235)),
+        ("ALTER TABLE t ADD u INT DEFAULT (@@port)", Some(1235)),
+        ("CREATE SEQUENCE s NOCACHE; ALTER TABLE t ADD u INT DEFAULT NEXTVAL(s)", Some(1235)),
+        ("EXECUTE IMMEDIATE 'ALTER TABLE t ADD u INT DEFAULT ?' USING 5", Some(1235)),
+        ("SET @n = 3; CREATE EVENT e ON SCHEDULE EVERY @n DAY DO DO 1", Some(1235)),
+        ("ALTER TABLE t DISCARD TABLESPACE", Some(1235)),
+        ("CREATE TABLE w (id INT PRIMARY KEY) DATA DIRECTORY = '/nowhere'", Some(1235)),
+        ("CREATE TABLE w (PRIMARY KEY (id)) ENGINE = MyISAM SELECT id FROM t", Some(1235)),
+        ("CREATE /* */ OR REPLACE TABLE t (id SERIAL PRIMARY KEY) VALUES (1), (2)", Some(1235)),
+        ("CREATE TEMPORARY TABLE t (id INT PRIMARY KEY); RENAME TABLE t TO w", Some(1235)),
+        ("SET innodb_strict_mode = 0; CREATE TABLE w (id INT PRIMARY KEY) KEY_BLOCK_SIZE = 3", Some(1235)),
+        ("SET old_mode = ''; CREATE TABLE w (id INT PRIMARY KEY, s TEXT CHARSET utf8)", Some(1235)),
+        ("ALTER TABLE t ADD SYSTEM VERSIONING", None),
+        ("SET system_versioning_alter_history = KEEP; ALTER TABLE t ADD u INT", Some(1235)),
+        ("SET STATEMENT system_versioning_alter_history = KEEP FOR ALTER TABLE t ADD u INT", None),
+        ("LOCK TABLES t READ; CREATE TABLE w (id INT PRIMARY KEY)", Some(1100)),
+        ("LOCK TABLES t READ; CREATE VIEW w AS SELECT 1", Some(1192)),
+        ("SET max_statement_time = 60; DROP TABLE t", Some(1235)),
+        ("SET STATEMENT max_statement_time = 60 FOR ALTER TABLE t FORCE", Some(1235)),
+    ] {
+        let answer = cluster.connect_primary().await.query(request).await;
+        assert_eq!(answer.err().map(|error| error.code().unwrap()), error, "{request}");
+    }
+    // These limits run out at different points: before the statement is logged, while it waits, and while it runs.
+    let mut session = cluster.connect_primary().await;
+    for step in 1..=20 {
+        let create = format!("CREATE TABLE w{step} (id INT PRIMARY KEY)");
+        let _ = session.query(format!("SET max_statement_time = {step} / 4000; {create}")).await;
+    }
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_write_set_holds_just_what_the_primary_committed() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, v INT DEFAULT 5, k INT UNIQUE)";
+    session
+        .query(format!("{table}; INSERT INTO t VALUES (1, 1, 1); REPLACE INTO t (id, k) VALUES (9, 1)"))
+        .await
+        .unwrap();
+
+    // The duplicate makes InnoDB undo the first insert too.
+    let bulk =
+        "CREATE TABLE u (id INT PRIMARY KEY, k INT UNIQUE); SET unique_checks = 0, foreign_key_checks = 0";
+    session.query(format!("{bulk}; BEGIN; INSERT INTO u VALUES (1, 1)")).await.unwrap();
+    assert_eq!(error_of(&mut session, "INSERT INTO u VALUES (2, 1)").await, Some(1062));
+    assert_eq!(error_of(&mut session, "COMMIT").await, Some(1213));
+    session.query("BEGIN; INSERT INTO u VALUES (3, 3); COMMIT").await.unwrap();
+    assert_members_agree(&cluster).await;
+}
+
+/// The rows are too large to be merged, and the replicas find them all waiting, so they go to different appliers.
+#[tokio::test]
+async fn rows_that_collide_with_different_bytes_are_applied_in_order() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let period = "s DATE DEFAULT '2020-01-01', e DATE, PERIOD FOR p (s, e), k INT DEFAULT 0, UNIQUE (k, p WITHOUT OVERLAPS)";
+    for (columns, column, value) in [
+        ("k VARCHAR(99) UNIQUE", "k", "RPAD('a', i)"),
+        ("k TEXT UNIQUE", "k", "'a'"),
+        (period, "e", "'2021-01-01' + INTERVAL i DAY"),
+    ] {
+        session
+            .query(format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, pad LONGBLOB, {columns})"))
+            .await
+            .unwrap();
+        let insert = format!("INSERT INTO t (id, pad, {column}) VALUES (i, REPEAT('x', 300000), {value})");
+        let replica = cluster.others(cluster.primary().await)[0];
+        cluster.freeze(store(replica));
+        session.query(format!("FOR i IN 1..20 DO {insert}; DELETE FROM t; END FOR")).await.unwrap();
+        cluster.wake(store(replica));
+        cluster.wait_until_settled().await;
+    }
+    let bulk = "SET STATEMENT unique_checks = 0, foreign_key_checks = 0 FOR INSERT INTO u SELECT seq, 0 FROM seq_1_to_40000";
+    for _ in 0..3 {
+        session.query("CREATE OR REPLACE TABLE u (id INT PRIMARY KEY, v INT)").await.unwrap();
+        session.query(format!("{bulk}; UPDATE u SET v = 1 WHERE id = 40000")).await.unwrap();
+    }
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_session_whose_table_lock_holds_up_the_log_is_closed() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(TABLE).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let replica = cluster.others(primary)[0];
+    let mut bystander = cluster.connect(primary).await;
+    for (member, lock, write) in [
+        (replica, "SET autocommit = 0; LOCK TABLES t READ", "UPDATE t SET v = 7"),
+        (replica, "HANDLER t OPEN", "ALTER TABLE t ADD a INT"),
+        (primary, "BACKUP LOCK t", "ALTER TABLE t ADD b INT"),
+        (primary, "LOCK TABLES t WRITE", "ALTER TABLE t ADD c INT"),
+    ] {
+        let mut holder = cluster.connect(member).await;
+        holder.query(lock).await.unwrap();
+        let before = cluster.metric(store(member), "synod_mariadb_evicted_sessions_total").await;
+        let mut writer = cluster.connect(primary).await;
+        writer.send(write);
+        writer.flush().await.unwrap();
+        let evicted = async || cluster.metric(store(member), "synod_mariadb_evicted_sessions_total").await;
+        wait_until(lock, async || evicted().await > before).await;
+        holder.closed().await;
+        assert!(writer.receive().await.unwrap().error.is_none(), "{write}");
+    }
+    // This is how a dump is restored.
+    bystander.query("LOCK TABLES t WRITE; ALTER TABLE t DISABLE KEYS; UNLOCK TABLES").await.unwrap();
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn no_kind_of_statement_reads_stale_rows_unless_the_session_asks_for_that() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(&format!("{TABLE}; CREATE FUNCTION f() RETURNS INT RETURN (SELECT SUM(v) FROM t)")).await;
+    let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    let mut sessions = Vec::new();
+    // A connection that has been reset, as by a pool, is another matter to the server.
+    for is_reset in [false, true] {
+        for (before, read) in [
+            ("DO 0", "SELECT v FROM t"),
+            ("DO 0", "SET @v = (SELECT SUM(v) FROM t)"),
+            ("DO 0", "DO @v := f()"),
+            ("DO 0", "IF f() = 3 THEN SET @v = 3; END IF"),
+            ("DO 0", "HANDLER t OPEN; HANDLER t READ FIRST"),
+            ("DO 0", "SHOW TABLES"),
+            ("DO 0", "START TRANSACTION WITH CONSISTENT SNAPSHOT"),
+            ("SET autocommit = 0", "LOCK TABLES t READ"),
+            ("SET autocommit = 0; SELECT v FROM t; COMMIT", "SELECT v FROM t"),
+            ("BEGIN; SELECT v FROM t", "COMMIT; SELECT v FROM t"),
+        ] {
+            let mut session = cluster.connect(replica).await;
+            if is_reset {
+                session.reset().await.unwrap();
+            }
+            session.query(before).await.unwrap();
+            sessions.push((read, session));
+        }
+    }
+    let mut weak = cluster.connect(replica).await;
+    weak.reset().await.unwrap();
+    cluster.freeze(log(replica));
+    cluster.write("UPDATE t SET v = 7").await;
+    for (read, session) in &mut sessions {
+        session.send(*read);
+        session.flush().await.unwrap();
+    }
+    weak.query("SHOW VARIABLES LIKE 'port'").await.unwrap();
+    weak.query("SET wsrep_sync_wait = 0").await.unwrap();
+    assert_eq!(ask(&mut weak, "SET @v = f(); SELECT @v").await, "3");
+    for (read, session) in &mut sessions {
+        assert_eq!(session.receive().await.unwrap().error.map(|error| error.code), Some(1205), "{read}");
+    }
+}

@@ -1,0 +1,59 @@
+# Attacking MariaDB
+
+The payments of the tests use integer keys, whole rows and plain schema changes, so they never met any of this. About 120 short
+scripts were run as an ordinary user on three real servers, each followed by `synod verify`. More than a third did harm. The rule
+for mending them: do the right thing where that is cheap, and otherwise refuse the statement and say what to do instead.
+
+## Rows
+
+| what | harm | now |
+|---|---|---|
+| `REPLACE` that leaves a column out | The primary reset it and the replicas kept it, in silence | `binlog_row_image = FULL` is required. It was `MINIMAL`, to keep the log small |
+| A failed statement while `unique_checks` and `foreign_key_checks` are off | InnoDB undid earlier inserts too, and the replicas got them | That transaction cannot commit |
+| A bulk insert, and then an update of one of its rows | Both replicas rebuilt | The insert conflicts with the whole table |
+| Delete `'a'` and insert `'a '`; a `UNIQUE` on `TEXT`; `WITHOUT OVERLAPS` | Both replicas rebuilt, or their appliers hung | See below |
+
+The server's keys are bytes, and do not show every collision. Galera lives with that because it can retry. Three ways out were weighed:
+
+- One applier. It is the simplest, and gives up parallel apply for every schema.
+- Retry alone after a failure. The server stores the position of what it failed to apply, so this needs a restart, and does not help appliers that hang.
+- **Trust the keys only where they are integers or fixed binary strings.** Any other table counts as one row. The primary reads the
+  catalog in the background after each schema change, and until then trusts no table. Merging is not affected.
+
+The cost of whole rows and of the coarser conflicts has not been measured.
+
+## Schema changes
+
+A replica runs the text without the session. `ADD COLUMN ... DEFAULT NOW(6)` differed in silence, because the server logs the
+microseconds only once a statement has used them, and it logs this one before it runs. They are now added to the event. Refused are:
+other defaults that differ, parameters, `RENAME TABLE` beside temporary tables, and session variables that the event lacks. Carrying
+those variables along would be kinder, but `SET STATEMENT` already does it. `DISCARD TABLESPACE` and a `CREATE ... SELECT` into MyISAM
+never asked the provider at all, so the audit plugin stops them.
+
+A statement that failed for a reason of its session, such as `LOCK TABLES` or a timeout, succeeded on both replicas, which then
+threw their rows away. It is now void. If it had dropped a table by then, the primary gives up its own rows instead.
+
+These checks read words, and are no parser. They stop accidents, and a determined user may get past them.
+
+## Locks and reads
+
+`LOCK TABLES`, an open `HANDLER` or `BACKUP LOCK` stopped a replica's appliers for ever, and on the primary a schema change and so
+all writes. Such sessions are now closed. The server does not say who holds a lock without a further plugin, so all that might are.
+
+`SET @v = (SELECT ...)`, `DO`, `IF`, `HANDLER` and a transaction that began with `LOCK TABLES` read stale rows on a member that was
+cut off. They now wait when they lock their first table.
+
+The test for that reset its connections, and so found worse by accident: **after `COM_RESET_CONNECTION` the server never asks for a
+strong read again**, because the reset clears the flag that marks a client's thread. Many pools reset after each use. No exported
+function sets that flag, and its place differs between builds, so the audit plugin now makes these sessions wait.
+
+## What held
+
+Savepoints, also across temporary tables; triggers and functions that write; cascades two deep; generated columns; partitions;
+`LOAD DATA`; events; sequences in transactions; XA; and every way tried to switch `wsrep_on` or the binlog off. `KILL`, a timeout
+and a shutdown during a commit gave no false answer.
+
+## Left
+
+- `CREATE OR REPLACE TABLE ... SELECT` in dynamic SQL *inside a stored program* still costs the primary a rebuild. The server shows its text to no hook.
+- A page of zeros passes the scrub. InnoDB's allocation map could tell, but a page that is allocated and not yet flushed looks the same, and a false alarm costs a copy.
