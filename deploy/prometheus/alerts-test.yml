@@ -69,6 +69,18 @@ tests:
           - exp_labels: {cluster: a, peer: "2", severity: ticket}
             exp_annotations: {summary: "Member 2 of a is much slower than its peers. `synod status` says why."}
 
+  - name: only a long schema change pages
+    interval: 15s
+    input_series:
+      - {series: 'synod_mariadb_schema_change_running{instance="db1"}', values: "1 1 0 1x8"}
+    alert_rule_test:
+      - {alertname: SynodSchemaChangeHoldsWrites, eval_time: 75s, exp_alerts: []}
+      - alertname: SynodSchemaChangeHoldsWrites
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: db1, severity: page}
+            exp_annotations: {summary: "A schema change on db1 has held up all writes for a minute. See docs/mariadb.md."}
+
   - name: a certificate is announced thirty days before it expires
     interval: 1m
     input_series:

@@ -103,6 +103,25 @@ groups:
         annotations:
           summary: "A statement met a bug on {{ $labels.instance }}, and its session was closed. See the store's log."
 
+      - alert: SynodSchemaChangeHoldsWrites
+        expr: synod_mariadb_schema_change_running == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A schema change on {{ $labels.instance }} has held up all writes for a minute. See docs/mariadb.md."
+
+      - alert: SynodSettingChanged
+        expr: increase(synod_mariadb_restored_settings_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Somebody set an unsafe global variable on {{ $labels.instance }}. It was put back; run `synod verify`."
+
+      - alert: SynodSessionEvicted
+        expr: increase(synod_mariadb_evicted_sessions_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A table lock held up the log on {{ $labels.instance }}, and sessions were closed. The store's log names them."
+
       - alert: SynodCertificateExpiring
         expr: synod_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -46,6 +46,8 @@ async fn promtool_accepts_the_metrics_and_the_alerts_use_only_real_ones() {
         run("sh", &["-c", &format!("promtool check metrics < {}", file.display())]).await.ok();
         served += &text;
     }
+    let mariadb = Cluster::of(1).options(&["--engine", "mariadb"]).start().await;
+    served += &mariadb.get(store(1), "/metrics").await.1;
     fn names(text: &str) -> BTreeSet<&str> {
         let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
         words.filter(|word| word.starts_with("synod_") || word.starts_with("process_")).collect()
