@@ -44,11 +44,13 @@ file lists those changes.
 | `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
 | simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
 | simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | As strict: the simulator gained a counter and nothing else. Damage to a spare is wasted, since a restart removes it, but in seeds 0 to 4999 only 6 of 721 damaged files were spares. The counter would also count a spare that was discarded at a roll, so it is the two planted bugs that prove reuse |
-| `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | pending |
+| `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | As strict, from the diffs: the old test's body is now a function that both tests call, and the manifest only gained a field. `check_member` makes the same comparisons on both engines, and still asks the stand-in for strong reads |
 | `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap` | It goes on to a third failover, of a frozen store. The first two and their checks are the same | As strict: five lines were added and none changed. The cluster still settles after the second failover, and the check of the gap still looks at that one |
-| `a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full` | A leader with a stuck disk now hands over after about a period, on purpose. The followers' stores no longer stand in this script, so that it still shows what happens when nobody can take over. Steps, times and assertions are the same | pending |
-| `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | pending |
-| the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | pending |
-| simulator, seeds from 2 x 10^12 on | They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before | pending |
-| `synod-faults`, with `--engine mariadb` | New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though the checker was rearranged and a saved history has another shape | pending |
-| `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows` | A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | pending |
+| `a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full` | A leader with a stuck disk now hands over after about a period, on purpose. The followers' stores no longer stand in this script, so that it still shows what happens when nobody can take over. Steps, times and assertions are the same | As strict for what it still covers: one line of set-up differs. The case that it no longer has, with followers that can take over, is in the harness as a stuck log disk, and in `sickness.rs` as a slow one |
+| `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | Stricter: steps were only added at the story's end, and every earlier kind is still required |
+| the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | As strict: only the relay's own queue grew, and the relay is no part of the system. Connections that it passes on still meet the real backlogs of the router and the stores |
+| simulator, seeds from 2 x 10^12 on | They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before | As strict for lower seeds: the new step returns before it draws a number. Their runs do differ once a primary hands over, since the simulated primary then releases its lease. The new seeds have a tenth as many other faults, so they add to the old and replace none |
+| `synod-faults`, with `--engine mariadb` | New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though the checker was rearranged and a saved history has another shape | Only the snapshot allowance was read. It is **weaker than on the stand-in**, and narrows a promise, as the row says: a read no longer has to match one position. It is reached only by reads that name no position, so not on the stand-in. A half-shown transaction, a row that the log never had, and a missing commit from before the read still fail, and the checker's own tests show the first and the last. The rest is unchecked |
+| `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows` | A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | As strict: one string differs, and the test still requires the rebuild. The plain statement has a new test of its own |
+| `protocol::hanging_logins_take_nobodys_place` | `store.max_connections` is 5 and was 4, because one connection is now kept for an administrator | As strict: there are still 400 hanging logins, exactly four ordinary sessions get in, and the fifth gets 1040 |
+| `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | Its time limit is now the session's, since one in the statement's text is refused. The hidden `CREATE OR REPLACE` is now inside a stored program, the only place where it still gets as far as a rebuild. Errors and checks are the same | pending |
