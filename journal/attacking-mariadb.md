@@ -1,7 +1,7 @@
 # Attacking MariaDB
 
-The payments of the tests use integer keys, whole rows and plain schema changes, so they never met any of this. About 120 short
-scripts were run as an ordinary user on three real servers, each followed by `synod verify`. More than a third did harm. The rule
+The payments of the tests use integer keys, whole rows and plain schema changes, so they never met any of this. About 130 short
+scripts were run as an ordinary user on three real servers, each followed by `synod verify`. About a third did harm. The rule
 for mending them: do the right thing where that is cheap, and otherwise refuse the statement and say what to do instead.
 
 ## Rows
@@ -56,4 +56,5 @@ and a shutdown during a commit gave no false answer.
 ## Left
 
 - `CREATE OR REPLACE TABLE ... SELECT` in dynamic SQL *inside a stored program* still costs the primary a rebuild. The server shows its text to no hook.
+- `SET` and `DO` wait only once their tables are open, so on a replica they can miss a table that has just been created.
 - A page of zeros passes the scrub. InnoDB's allocation map could tell, but a page that is allocated and not yet flushed looks the same, and a false alarm costs a copy.

@@ -67,10 +67,9 @@ fn words_of(thread: &Thread) -> Vec<String> {
 }
 
 fn objection_to_session(thread: &Thread, words: &[&str], is_about_table: bool) -> Option<String> {
-    if thread.is_renaming_tables() && thread.has_temporary_tables() {
-        return Some(
-            "replicas lack this session's temporary tables; drop them, or use ALTER TABLE ... RENAME".into(),
-        );
+    let names_sequence = is_about_table && (words.contains(&"nextval") || has(words, &["value", "for"]));
+    if (thread.is_renaming_tables() || names_sequence) && thread.has_temporary_tables() {
+        return Some("replicas lack this session's temporary tables; drop them first".into());
     }
     // A limit in the text would hold on the replicas too. And a statement that drops tables may be stopped halfway.
     let may_drop =
@@ -88,7 +87,7 @@ fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static st
         let schedule = words.split(|word| *word == "do").next().filter(|head| head.contains(&"event"))?;
         let mut schedule = schedule.iter().skip_while(|word| **word != "schedule");
         return schedule
-            .any(|word| ["@", "?"].contains(word))
+            .any(|word| *word == "?" || is_unrepeatable(word))
             .then_some("give the event's schedule as constants");
     }
     if words.contains(&"?") {
@@ -101,7 +100,7 @@ fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static st
         .find_map(|clause| {
             let default = clause.iter().skip_while(|word| **word != "default");
             let mut default = default.take_while(|word| !["references", "after", "check"].contains(word));
-            let is_added = clause.contains(&"add") && default.any(|word| UNREPEATABLE.contains(word));
+            let is_added = clause.contains(&"add") && default.any(|word| is_unrepeatable(word));
             is_added.then_some(
                 "each member would fill the column otherwise; add it, UPDATE it, and then SET DEFAULT",
             )
@@ -112,6 +111,11 @@ fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static st
                 columns.any(|column| column.contains(&"bigint") && has(column, &["as", "row", "start"]));
             is_by_id.then_some("transaction IDs differ between members; version the table by timestamps")
         })
+}
+
+/// A function's name may be quoted too.
+fn is_unrepeatable(word: &str) -> bool {
+    UNREPEATABLE.contains(&word.trim_matches('`'))
 }
 
 /// Splits at the commas that are outside parentheses.

@@ -27,9 +27,10 @@ use crate::{apply, determinism, session};
 
 /// The errors that come from the session and not from the statement, so that an applier would not get them. The server
 /// logs a statement before it has looked for most of these, and then fails it before it has changed anything.
-const OF_THE_SESSION: [&[u32]; 3] = [
+const OF_THE_SESSION: [&[u32]; 4] = [
     &[1044, 1045, 1142, 1143, 1227, 1370], // It lacks a privilege.
     &[1099, 1100, 1192, 1223],             // It has locked tables.
+    &[1361],                               // A temporary table hides the one that a trigger is for.
     &[1205, 1290, 1317, 1927, 1969],       // It has run out of time or memory, or was killed.
 ];
 

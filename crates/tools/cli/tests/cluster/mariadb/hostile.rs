@@ -23,6 +23,13 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("CREATE SEQUENCE s NOCACHE; ALTER TABLE t ADD u INT DEFAULT NEXTVAL(s)", Some(1235)),
         ("EXECUTE IMMEDIATE 'ALTER TABLE t ADD u INT DEFAULT ?' USING 5", Some(1235)),
         ("SET @n = 3; CREATE EVENT e ON SCHEDULE EVERY @n DAY DO DO 1", Some(1235)),
+        ("CREATE EVENT e ON SCHEDULE AT NOW() + INTERVAL 1 + 999 * RAND() DAY DO DO 1", Some(1235)),
+        ("ALTER TABLE t ADD u UUID DEFAULT `uuid`()", Some(1235)),
+        (
+            "CREATE TEMPORARY TABLE t (id INT); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1",
+            Some(1361),
+        ),
+        ("CREATE TEMPORARY SEQUENCE q NOCACHE; CREATE TABLE w (id INT KEY DEFAULT NEXTVAL(q))", Some(1235)),
         ("ALTER TABLE t DISCARD TABLESPACE", Some(1235)),
         ("CREATE TABLE w (id INT PRIMARY KEY) DATA DIRECTORY = '/nowhere'", Some(1235)),
         ("CREATE TABLE w (PRIMARY KEY (id)) ENGINE = MyISAM SELECT id FROM t", Some(1235)),
