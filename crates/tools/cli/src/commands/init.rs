@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use synod_config::{PasswordHash, Ports};
+use synod_config::{EngineKind, PasswordHash, Ports};
 use synod_types::MemberId;
 
 use super::Usage;
@@ -48,6 +48,9 @@ pub fn run(args: Args) -> Result<()> {
         say!("  {} to {host}", folder.member_folder(member).display());
     }
     say!("Keep the rest of {folder} off the members: it has the authority's and the administrator's keys.");
+    if plan.engine == EngineKind::MariaDb {
+        say!("Each machine needs mariadb-server-core, mariadb-backup, and libsynod_wsrep.so beside `synod`.");
+    }
     say!("In each copy, run:");
     say!("  synod log --config synod.toml --create    # once, and never again");
     say!("  synod log --config synod.toml");
