@@ -110,10 +110,16 @@ impl Setting {
         }
         let (table, key) = match self.key.split_once('.') {
             None => (table, self.key.as_str()),
-            Some((section, key)) => match table.get_mut(section) {
-                Some(Value::Table(inner)) => (inner, key),
-                _ => return Err(format!("`{}`: there is no [{section}]; try `log.` or `store.`", self.key)),
-            },
+            Some((section, key)) => {
+                // This section is left out of a file for as long as it has only defaults.
+                if section == "mariadb" {
+                    table.entry(section).or_insert_with(|| Table::new().into());
+                }
+                let Some(Value::Table(inner)) = table.get_mut(section) else {
+                    return Err(format!("`{}`: there is no [{section}]; try `log.` or `store.`", self.key));
+                };
+                (inner, key)
+            }
         };
         table.insert(key.into(), self.value.clone());
         Ok(())
