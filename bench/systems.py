@@ -85,6 +85,11 @@ class Synod(System):
             raise Failure("the cluster failed over under the load")
 
 
+class SynodOnMariaDB(Synod):
+    title = "Synod on MariaDB"
+    up = ["--engine=mariadb", f"--set=mariadb.options_file={ROOT / 'bench/peers/innodb.cnf'}"]
+
+
 class OtherBuild(Synod):
     @staticmethod
     def binary(options):
@@ -166,6 +171,7 @@ class Galera(MariaDB):
 
 SYSTEMS = {
     "synod": Synod,
+    "synod-mariadb": SynodOnMariaDB,
     "other": OtherBuild,
     "postgres": Postgres,
     "semisync": SemiSync,

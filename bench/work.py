@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import search
 from shell import PATIENCE_SECONDS, Failure, cpu_seconds, disk_megabytes, resident_megabytes, run, say
-from systems import Synod
+from systems import Synod, SynodOnMariaDB
 
 P99_LIMIT_MS = 10
 STOP_EARLY = f"--stop-above-p99={P99_LIMIT_MS}ms"
@@ -38,8 +38,12 @@ PAYMENTS = {
     "five-trips": Work("Zipf transfers in five round trips", "--skew=zipf --style=interactive"),
     "for-update": Work("Zipf transfers that read FOR UPDATE", "--skew=zipf --style=interactive --for-update"),
 }
-SYNOD_ONLY = ["round", "steady"]
-ROWS = [*PAYMENTS, *SYNOD_ONLY]
+ROWS = [*PAYMENTS, "round", "steady"]
+
+
+def applies(row, kind):
+    """Peers have only the rows of payments. A round of the log is measured without any engine, so once is enough."""
+    return row in PAYMENTS or (issubclass(kind, Synod) and (row, kind) != ("round", SynodOnMariaDB))
 
 
 def measure(kind, row, options, hint):
