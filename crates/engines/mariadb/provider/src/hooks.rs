@@ -124,6 +124,7 @@ impl Provider for Hooks {
 
     fn leave_commit_order(&self, seqno: u64, error: &[u8]) {
         apply::leave(self.member, Position(seqno), error);
+        wsrep::end_loan();
     }
 
     fn release(&self, thread: &Thread, transaction: u64, has_written: bool) {

@@ -10,13 +10,14 @@
 //! ```
 //!
 //! Read `hooks`, which is what the server calls, and `engine`, which is what the runtime calls. They meet in the
-//! `member`. A session's thread does its own commit: it takes the `sequencer`'s lock once, sleeps until its
-//! transaction is chosen and its turn in the `order` is near, and is woken once.
+//! `member`. To commit, a session takes the `sequencer`'s lock once and sleeps. When its transaction is chosen, the
+//! `committer` commits it at its turn in the `order`, and only then is the session woken.
 
 #![forbid(unsafe_code)]
 
 mod apply;
 mod audit;
+mod committer;
 mod conflicts;
 mod create_select;
 mod determinism;

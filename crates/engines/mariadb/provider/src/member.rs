@@ -16,6 +16,7 @@ use tokio::sync::SetOnce;
 use wsrep::{Server, Thread};
 
 use crate::audit::{self, Audits};
+use crate::committer::Committer;
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::keeper::Keeper;
@@ -39,6 +40,7 @@ pub struct Member {
     pub config: Config,
     pub server: Server,
     pub order: Order,
+    pub committer: Committer,
     pub queue: Queue,
     pub schema: Schema,
     pub reads: Reads,
@@ -87,6 +89,7 @@ impl Member {
             config,
             server,
             order: Order::new(tip),
+            committer: Committer::start().map_err(|error| error.to_string())?,
             queue: Queue::new(tip),
             schema: Schema::new(marker),
             reads: Reads::default(),

@@ -9,18 +9,11 @@ use std::pin::Pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use synod_types::{Position, Tip};
 
 use crate::park::block_on;
-
-/// A session is woken when this many commits are still ahead of it, because waking a thread takes several times as
-/// long as a commit.
-const WAKE_AHEAD: u64 = 3;
-/// For this long it then yields instead of sleeping again.
-const SPIN_FOR: Duration = Duration::from_micros(200);
 
 pub struct Order {
     /// The position of the tip, for those who need no more than that.
@@ -74,19 +67,8 @@ impl Order {
         due.into_iter().for_each(Waker::wake);
     }
 
-    /// When to wake the session that is to commit `position`.
-    pub fn alarm_for(position: Position) -> Position {
-        Position(position.0.saturating_sub(1 + WAKE_AHEAD))
-    }
-
     /// Waits until `previous` is committed.
     pub fn wait_for_turn(&self, previous: Position) {
-        if previous.since(self.position()) <= WAKE_AHEAD {
-            let began = Instant::now();
-            while self.position() < previous && began.elapsed() < SPIN_FOR {
-                std::thread::yield_now();
-            }
-        }
         block_on(self.reached(previous));
     }
 

@@ -70,6 +70,16 @@ impl<T: Copy> Ticket<T> {
         self.waker.clone()
     }
 
+    /// Sleeps until it is answered and woken, without looking up. Only the ticket's own thread may call this.
+    pub fn wait(&self) -> T {
+        loop {
+            match self.answer.get() {
+                Some(&answer) => return answer,
+                None => thread::park(),
+            }
+        }
+    }
+
     /// Ready once there is an answer that `accept` takes. Only the ticket's own thread may wait for this.
     pub fn answered(&self, accept: impl Fn(T) -> bool) -> impl Future<Output = T> {
         std::future::poll_fn(move |_| {

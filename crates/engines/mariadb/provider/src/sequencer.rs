@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -13,14 +13,13 @@ use synod_mariadb_record::Draft;
 use synod_runtime::{Fault, Term};
 use synod_types::{Batch, BatchBuilder, Epoch, MAX_TXN_BYTES, Position, Throttle, Timestamp, Tip, TxnId};
 use tokio::sync::Notify;
-use wsrep::{Flags, Thread};
+use wsrep::{Flags, Loan, Thread};
 
 use crate::conflicts::{Conflicts, Keys};
 use crate::failure::{self, Failure};
 use crate::ids::Ids;
 use crate::member::{Member, WAIT};
-use crate::order::Order;
-use crate::park::{PATIENCE, Ticket, block_on_unless};
+use crate::park::{PATIENCE, Ticket};
 use crate::schema::Ending;
 use crate::session::{self, Session};
 use crate::victims::Fate;
@@ -46,6 +45,8 @@ enum Verdict {
 struct Pending {
     tip: Tip,
     ticket: Option<Arc<Ticket<Verdict>>>,
+    /// The session's thread, if it is for the committer to run.
+    loan: Option<Loan>,
     /// The payload, if it is for an applier to commit and not for a session.
     to_apply: Option<Bytes>,
 }
@@ -73,7 +74,7 @@ struct State {
     throttle: Throttle,
     /// The schema change that nothing may follow until it has finished.
     schema_change: Option<Position>,
-    deposed_at: Option<Instant>,
+    is_deposed: bool,
 }
 
 /// An ID that a session holds ahead of its commit.
@@ -100,7 +101,7 @@ impl Sequencer {
             conflicts: Conflicts::new(tip.position),
             throttle: Throttle::default(),
             schema_change: None,
-            deposed_at: None,
+            is_deposed: false,
         });
         member.server.set_read_only(false);
         Arc::new(Self { member, epoch, state, gate: Condvar::new(), has_batch: Notify::new() })
@@ -111,7 +112,8 @@ impl Sequencer {
         Reservation { id, sequencer: Some(self.clone()) }
     }
 
-    /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it.
+    /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it,
+    /// and if it is rows, end the loan under which the committer is running the thread.
     pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
         let (session, mut reservation) =
             session::with(thread, |local| (local.session.clone(), local.reservation.take()));
@@ -145,7 +147,11 @@ impl Sequencer {
             }
         };
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id.number));
-        let tip = self.push(state, reserved, payload, Some(ticket.clone()), None);
+        let (lender, loan) = matches!(offer, Offer::Rows { .. }).then(wsrep::lend).unzip();
+        let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, None);
+        if let Some(lender) = lender {
+            lender.sleep();
+        }
         self.wait(Sent { tip, ticket })
     }
 
@@ -154,7 +160,7 @@ impl Sequencer {
     fn wait_for_room(&self, thread: &Thread, offer: &Offer) -> Result<MutexGuard<'_, State>, Failure> {
         loop {
             let mut state = self.state.lock();
-            if state.deposed_at.is_some() {
+            if state.is_deposed {
                 drop(state);
                 return Err(self.member.not_primary());
             }
@@ -183,6 +189,7 @@ impl Sequencer {
         reserved: Option<u64>,
         payload: &[u8],
         ticket: Option<Arc<Ticket<Verdict>>>,
+        loan: Option<Loan>,
         to_apply: Option<Bytes>,
     ) -> Tip {
         let number = match reserved {
@@ -192,7 +199,7 @@ impl Sequencer {
         let is_first = state.batches.bytes() == 0;
         state.batches.set_time(Timestamp::now());
         let tip = state.batches.push(number, payload);
-        state.pending.push_back(Pending { tip, ticket, to_apply });
+        state.pending.push_back(Pending { tip, ticket, loan, to_apply });
         drop(state);
         if is_first {
             self.has_batch.notify_one();
@@ -201,16 +208,9 @@ impl Sequencer {
     }
 
     /// Waits for the log's verdict. Neither `KILL` nor a timeout ends this wait, since they cannot take a
-    /// transaction back. But a deposed primary that hears nothing gives up after a while, and says so.
+    /// transaction back.
     pub fn wait(&self, sent: Sent) -> Result<Tip, Failure> {
-        let began = Instant::now();
-        let verdict = block_on_unless(sent.ticket.answered(|_| true), || {
-            if began.elapsed() > WAIT && self.state.lock().deposed_at.is_some_and(|at| at.elapsed() > WAIT) {
-                self.end(Verdict::Unknown);
-            }
-            None::<()>
-        });
-        match verdict.expect("the wait is never given up") {
+        match sent.ticket.wait() {
             Verdict::Chosen => Ok(sent.tip),
             Verdict::Refused => Err(self.member.not_primary()),
             Verdict::Unknown => Err(Failure::unknown_outcome(sent.tip.id)),
@@ -223,7 +223,7 @@ impl Sequencer {
         let mut state = self.state.lock();
         state.schema_change = None;
         self.gate.notify_all();
-        if state.deposed_at.is_some() {
+        if state.is_deposed {
             self.member.server.set_read_only(true);
             return None;
         }
@@ -231,7 +231,7 @@ impl Sequencer {
         let payload =
             Bytes::copy_from_slice(Draft::default().schema_result(change, ending.error, ending.is_void));
         let ticket = is_awaited.then(Ticket::new);
-        let tip = self.push(state, None, &payload, ticket.clone(), Some(payload.clone()));
+        let tip = self.push(state, None, &payload, ticket.clone(), None, Some(payload.clone()));
         ticket.map(|ticket| Sent { tip, ticket })
     }
 
@@ -247,10 +247,10 @@ impl Sequencer {
         let mut state = self.state.lock();
         // A schema change that is chosen must run to its end, as it does on the others. It would fail here
         // if the server turned read-only under it.
-        if state.deposed_at.is_none() && state.schema_change.is_none() {
+        if !state.is_deposed && state.schema_change.is_none() {
             self.member.server.set_read_only(true);
         }
-        state.deposed_at.get_or_insert_with(Instant::now);
+        state.is_deposed = true;
         self.gate.notify_all();
     }
 
@@ -261,10 +261,16 @@ impl Sequencer {
         let chosen: Vec<Pending> = state.pending.drain(..count).collect();
         self.member.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
         drop(state);
-        let answer = |pending: Pending| {
-            Some((Order::alarm_for(pending.tip.position), pending.ticket?.answer(Verdict::Chosen)))
-        };
-        self.member.order.wake_at(chosen.into_iter().filter_map(answer).collect::<Vec<_>>());
+        let mut loans = Vec::new();
+        for pending in chosen {
+            let Some(ticket) = pending.ticket else { continue };
+            let waker = ticket.answer(Verdict::Chosen);
+            match pending.loan {
+                Some(loan) => loans.push(loan),
+                None => waker.wake(),
+            }
+        }
+        self.member.committer.add(loans);
     }
 
     /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the
@@ -330,6 +336,12 @@ impl Term for MariaDbTerm {
 
     fn depose(&self) {
         self.0.depose();
+        // If it hears nothing more from the log, it gives up after a while, and tells its sessions so.
+        let sequencer = Arc::downgrade(&self.0);
+        self.0.member.tasks.spawn(async move {
+            tokio::time::sleep(WAIT).await;
+            sequencer.upgrade().map(|sequencer| sequencer.end(Verdict::Unknown))
+        });
     }
 
     fn settle(&self, last_chosen: Position) -> Result<u64, Fault> {

@@ -18,12 +18,16 @@
 //!   the callbacks and their context, which live as long as the process.
 //! - The functions in `symbols` have the types given there. They are looked up as the library is loaded, and a
 //!   server that lacks one is refused.
+//! - Between `certify` and the end of the commit order, the server tells threads apart only by their thread-local
+//!   storage, and not by the kernel's IDs for them. A [`Loan`] relies on that.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
 mod audit;
 mod entry;
 mod function;
+#[cfg_attr(not(target_arch = "x86_64"), path = "loan_portable.rs")]
+mod loan;
 mod provider;
 mod server;
 mod sql;
@@ -38,6 +42,7 @@ pub use entry::load;
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
+pub use loan::{Finished, Loan, end_loan, lend};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, replace_process};
 pub use sql::{Sql, SqlError};
