@@ -136,6 +136,11 @@ impl Provider for Hooks {
             // Without an error, the server would go on with the rest of a multi-statement request, and commit each
             // of its statements alone.
             refuse(thread, Failure::aborted());
+        } else if thread.error() == 0
+            && let Err(failure) = session::confirm_late(self.member, thread)
+        {
+            // The transaction had nothing to commit, which may be so only on a former primary.
+            refuse(thread, failure);
         }
     }
 
@@ -159,6 +164,9 @@ impl Provider for Hooks {
         // Monitoring must reach a member that has no majority.
         let reads_no_rows = || thread.is_selecting() && thread.with_query(reads::reads_no_rows);
         if thread.is_showing_server_state() || reads_no_rows() {
+            return Ok(None);
+        }
+        if session::start_one_shot(self.member, thread) {
             return Ok(None);
         }
         let position =

@@ -27,6 +27,7 @@ use crate::reads::{self, Reads};
 use crate::schema::Schema;
 use crate::sequencer::Sequencer;
 use crate::session::{self, Session, Sessions};
+use crate::slots::{SLOTS, Slots};
 use crate::victims::Victims;
 
 /// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
@@ -45,6 +46,7 @@ pub struct Member {
     pub schema: Schema,
     pub reads: Reads,
     pub sessions: Sessions,
+    pub slots: Slots,
     pub victims: Victims,
     pub keeper: Keeper,
     pub audits: Audits,
@@ -86,6 +88,7 @@ impl Member {
         let metrics = Metrics::new();
         let counter = |name, help| metrics.counter(&format!("synod_mariadb_{name}_total"), help);
         let member = Self {
+            slots: Slots::new(SLOTS),
             config,
             server,
             order: Order::new(tip),
@@ -160,6 +163,7 @@ impl Member {
         let _ = self.runtime.set(Some(started.unwrap_or_else(|error| exit(&error))));
         let runtime = self.runtime().expect("it has just been set");
         tokio::spawn(reads::confirm_rounds(self, runtime));
+        tokio::spawn(self.slots.expire());
         tokio::spawn(audit::scrub_on_suspicion(self));
         tokio::spawn(audit::follow_catalog(self));
         tokio::spawn(self.follow_roles(runtime));

@@ -115,8 +115,9 @@ impl Sequencer {
     /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it,
     /// and if it is rows, end the loan under which the committer is running the thread.
     pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
-        let (session, mut reservation) =
-            session::with(thread, |local| (local.session.clone(), local.reservation.take()));
+        let (session, mut reservation, slot) = session::with(thread, |local| {
+            (local.session.clone(), local.reservation.take(), local.take_slot())
+        });
         if reservation.as_ref().is_some_and(|it| it.id.epoch != self.epoch) {
             return Err(self.member.not_primary());
         }
@@ -149,6 +150,7 @@ impl Sequencer {
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id.number));
         let (lender, loan) = matches!(offer, Offer::Rows { .. }).then(wsrep::lend).unzip();
         let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, None);
+        drop(slot);
         if let Some(lender) = lender {
             lender.sleep();
         }

@@ -16,9 +16,11 @@ use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::freshness::{self, Freshness};
 use crate::member::Member;
+use crate::one_shot::is_one_shot;
 use crate::sequencer::Reservation;
+use crate::slots::Slot;
 use crate::unchecked::Unchecked;
-use crate::{create_select, determinism};
+use crate::{create_select, determinism, reads};
 
 /// The part of a session that other threads look at.
 pub struct Session {
@@ -116,11 +118,15 @@ pub struct Local {
     had_begun: bool,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
+    /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
+    is_unconfirmed: bool,
+    slot: Option<Slot<'static>>,
     request: Request,
 }
 
 #[derive(Default)]
 struct Request {
+    is_one_shot: bool,
     /// The last transaction that it has committed.
     committed: Option<TxnId>,
     /// The error that the client must get, whichever the server puts in its place.
@@ -170,12 +176,19 @@ impl Local {
             unchecked: Unchecked::default(),
             had_begun: false,
             has_pinned_table: false,
+            is_unconfirmed: false,
+            slot: None,
             request,
         }
     }
 
     pub fn note_commit(&mut self, tip: Tip) {
         (self.last_commit, self.request.committed, self.request.refusal) = (tip.position, Some(tip.id), None);
+        self.is_unconfirmed = false;
+    }
+
+    pub fn take_slot(&mut self) -> Option<Slot<'static>> {
+        self.slot.take()
     }
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
@@ -190,6 +203,7 @@ impl Local {
         }
         self.freshness.end_statement(thread, failed || ends_request);
         if ends_request {
+            self.slot = None;
             match failed {
                 true => self.request.failed_at = Some(thread.statement()),
                 false => self.request = Request::default(),
@@ -229,6 +243,28 @@ impl Local {
     }
 }
 
+/// If the thread is starting a [one-shot](crate::one_shot) request on the primary, waits for a slot and returns true.
+pub fn start_one_shot(member: &'static Member, thread: &Thread) -> bool {
+    let is_one_shot = with(thread, |local| std::mem::take(&mut local.request.is_one_shot))
+        && thread.locks_what_writes_read()
+        && member.sequencer_for(thread).is_ok();
+    if is_one_shot {
+        let slot = member.slots.take();
+        with(thread, |local| (local.is_unconfirmed, local.slot) = (true, Some(slot)));
+    }
+    is_one_shot
+}
+
+/// Makes the round that a one-shot request has left out, now that no commit will stand in for it.
+pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), Failure> {
+    if with(thread, |local| local.is_unconfirmed) {
+        with(thread, |local| local.slot = None);
+        reads::wait_for_latest(member, thread)?;
+        with(thread, |local| local.is_unconfirmed = false);
+    }
+    Ok(())
+}
+
 /// Fails the current statement, and with it the rest of the request.
 pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
     let failure = with(thread, |local| {
@@ -260,11 +296,18 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
         }
         Event::Began => {
-            let is_refused =
-                thread.with_query(create_select::would_replace_table) && !thread.is_changing_schema();
-            with(thread, |local| local.session.is_busy.store(true, SeqCst));
+            let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
+            with(thread, |local| {
+                local.session.is_busy.store(true, SeqCst);
+                local.request.is_one_shot = is_one_shot;
+            });
+            let is_refused = !is_one_shot
+                && thread.with_query(create_select::would_replace_table)
+                && !thread.is_changing_schema();
+            // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
             let refusal = is_refused
                 .then(create_select::refusal)
+                .or_else(|| confirm_late(member, thread).err())
                 .or_else(|| freshness::before_request(member, thread).err());
             if refusal.is_some() {
                 with(thread, |local| local.request.refusal = refusal);
@@ -281,7 +324,12 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::Failing(code) => {
             member.audits.note_error(code);
             with(thread, |local| local.unchecked.note_error(thread));
-            if let Some(failure) = with(thread, |local| local.correct(member, thread, code)) {
+            let correction = with(thread, |local| local.correct(member, thread, code));
+            // An error such as a duplicate key tells of the rows, so it is a read.
+            let is_read = correction.is_none() && !failure::means_not_committed(code);
+            if let Some(failure) =
+                correction.or_else(|| is_read.then(|| confirm_late(member, thread).err())?)
+            {
                 raise(thread, &failure);
             }
         }

@@ -18,6 +18,7 @@ const DROP_DATABASE: i32 = 37;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
 const BACKUP_LOCK: i32 = 160;
+const REPEATABLE_READ: i32 = 2;
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
 const TABLES_LOCKED: i64 = 1 << 21;
@@ -150,6 +151,11 @@ impl Thread {
     /// Whether each statement is a transaction of its own.
     pub fn is_autocommitting(&self) -> bool {
         ask!(self, thd_test_options, BEGUN | AUTOCOMMIT_OFF) == 0
+    }
+
+    /// Whether its writes lock all that they read, as they do from `REPEATABLE READ` up.
+    pub fn locks_what_writes_read(&self) -> bool {
+        ask!(self, thd_tx_isolation) >= REPEATABLE_READ
     }
 
     /// Whether the statement should stop, because of `KILL`, a timeout, an abort or a shutdown.

@@ -92,6 +92,35 @@ async fn a_primary_that_is_cut_off_commits_nothing_and_reads_nothing_stale() {
     assert_eq!(ask(&mut cluster.connect(old).await, "SELECT GROUP_CONCAT(id) FROM t").await, "3");
 }
 
+/// These requests start without a round to the majority, and then have no commit to prove that they were current.
+#[tokio::test]
+async fn a_write_that_commits_nothing_is_answered_only_with_a_majority() {
+    let cluster = mariadb(3).options(&["--lease", "3s"]).proxied().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;
+    let primary = cluster.primary().await;
+    let mut sessions = Vec::new();
+    for (sql, error) in [
+        ("DELETE FROM t WHERE id = 7", None),
+        ("BEGIN; DELETE FROM t WHERE id = 7; COMMIT", None),
+        ("INSERT INTO t VALUES (1)", Some(1062)),
+        ("BEGIN; INSERT INTO t VALUES (2); COMMIT", Some(1062)),
+    ] {
+        let mut session = cluster.connect(primary).await;
+        assert_eq!(session.query(sql).await.err().and_then(|it| it.code()), error, "{sql}");
+        session.query("ROLLBACK").await.unwrap();
+        sessions.push((sql, session));
+    }
+    cluster.isolate(primary);
+    for (sql, session) in &mut sessions {
+        session.send(sql);
+        session.flush().await.unwrap();
+    }
+    for (sql, session) in &mut sessions {
+        let answer = session.receive().await.map(|response| response.error.map(|error| error.code));
+        assert!(matches!(answer, Ok(Some(1290 | 1205))), "{sql}: {answer:?}");
+    }
+}
+
 #[tokio::test]
 async fn the_largest_transaction_is_replicated_and_a_larger_one_is_refused() {
     let cluster = mariadb(2).options(&["--lease", "5s"]).start().await;
