@@ -58,20 +58,9 @@ gets in. An applier's failure is a divergence; a session's restarts the process,
 
 ## The commit path
 
-A commit takes the commit lock once, for the conflict table, a copy and a checksum. The verdict does not wake its thread: the waker is
-left with the commit order. Strong reads work the same way, and share their rounds.
-
-A session is woken three commits ahead of its turn, and yields until then, because the prototype found waking slower than committing.
-That is not shown to help yet. Uniform transfers a second, closed loop, in two runs of 3 s, with three servers, their log nodes and the
-client on eight cores of a machine whose load average was 40 to 67:
-
-| woken | 128 connections | 1,000 connections |
-|---|--:|--:|
-| three ahead | 2,972 and 2,714 | 3,153 and 2,643 |
-| at its turn | 4,036 and 2,941 | 2,816 and 2,880 |
-
-Two minutes earlier the first row made 7,186 and 4,510, so the machine decides these figures. They need a quiet one. What is left to
-try there: `BEGIN` waits for a round to the majority, which a transaction that goes on to commit does not need.
+A commit takes the commit lock once, for the conflict table, a copy and a checksum, and its thread is woken once. Strong reads are woken
+once too, and share their rounds. At first each session committed for itself, and was woken three commits ahead of its turn.
+[That lost](mariadb-speed.md) as soon as it was measured on a quiet machine.
 
 ## Wrong guesses
 
