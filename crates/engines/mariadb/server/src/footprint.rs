@@ -5,12 +5,12 @@
 //! touch are summed before it runs, and again after the recovery.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::Stamp;
+use crate::{Stamp, definitions};
 
 /// How the statements begin that the server makes atomic. Each changes a definition, or else can safely run twice.
 const ATOMIC: [&str; 9] = [
@@ -76,22 +76,13 @@ impl fmt::Display for Footprint {
 
 /// Leaves out the other tables, so that damage to one of those cannot pass for the statement's work.
 fn sum(dir: &Path, words: &BTreeSet<String>) -> io::Result<u64> {
-    let mut definitions = BTreeSet::new();
-    for database in fs::read_dir(dir)? {
-        let database = database?.path();
-        for file in database.is_dir().then(|| fs::read_dir(&database)).transpose()?.into_iter().flatten() {
-            let file = file?;
-            let name = file.file_name().to_string_lossy().to_ascii_lowercase();
-            // The server writes the other characters of a name as `@` and a code. `#` starts its own scratch tables.
-            let is_named =
-                |table: &str| words.contains(table) || (table.contains('@') && !table.starts_with('#'));
-            if name.strip_suffix(".frm").is_some_and(is_named) {
-                definitions.insert(file.path());
-            }
-        }
-    }
+    // The server writes a name's other characters as `@` and a code.
+    let is_named = |path: &PathBuf| {
+        let table = path.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+        words.contains(&table) || table.contains('@')
+    };
     let mut sum = Xxh3::new();
-    for path in definitions {
+    for path in definitions::all(dir)?.into_iter().filter(is_named) {
         sum.update(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
         sum.update(&xxh3_64(&fs::read(&path)?).to_le_bytes());
     }

@@ -10,7 +10,7 @@ use synod_runtime::{Folder, side_by_side};
 
 use crate::error::at;
 use crate::programs::LIBRARY;
-use crate::{Error, Founding, Marker, Programs, Stamp, settings, users};
+use crate::{Error, Founding, Marker, Programs, Stamp, definitions, settings, users};
 
 /// The environment variable from which the provider learns the path of the member's configuration.
 pub const CONFIG_VARIABLE: &str = "SYNOD_STORE_CONFIG";
@@ -132,6 +132,9 @@ impl Launcher<'_> {
         let Some(stamp) = stamp.filter(|_| output.status.success()) else {
             return Ok(Err(last_words(&output)));
         };
+        if let Some(path) = definitions::find_truncated(dir).map_err(at(dir))? {
+            return Ok(Err(format!("{} has lost its end", path.display())));
+        }
         if let Some(damage) = self.read_system_tables(programs, dir)? {
             return Ok(Err(damage));
         }

@@ -15,6 +15,7 @@
 
 mod adopt;
 mod backup;
+mod definitions;
 mod error;
 mod footprint;
 mod founding;

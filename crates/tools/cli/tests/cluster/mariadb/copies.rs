@@ -329,7 +329,12 @@ async fn a_member_with_a_damaged_system_table_is_rebuilt() {
     let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     let member = cluster.others(cluster.primary().await)[0];
-    let harms = [("func.frm", truncate as fn(&_)), ("event.MAD", truncate), ("global_priv.MAI", delete)];
+    let harms = [
+        ("func.frm", truncate as fn(&_)),
+        ("event.MAD", truncate),
+        ("global_priv.MAI", delete),
+        ("wsrep_cluster.frm", truncate),
+    ];
     for (before, (file, harm)) in harms.into_iter().enumerate() {
         cluster.stop(store(member)).await;
         harm(&cluster.data(store(member)).join("engine/mysql").join(file));
