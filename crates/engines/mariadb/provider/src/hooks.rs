@@ -167,7 +167,8 @@ impl Provider for Hooks {
             return Ok(None);
         }
         if session::start_one_shot(self.member, thread) {
-            return Ok(None);
+            // Without a position, the server would ask again within the same statement.
+            return Ok(Some(self.last_committed()));
         }
         let position =
             reads::wait_for_latest(self.member, thread).map_err(|failure| refuse(thread, failure))?;
