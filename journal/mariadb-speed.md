@@ -72,7 +72,8 @@ default stays. More loops were not tried there.
 | one hot account, closed loop, 4 connections | 853 | 706 | 846 |
 
 The peers ran in another sitting. At 30,000 a second in an open loop, the median was 11 ms, and a replica was 98 transactions behind when asked, with
-four appliers. Eight kept it no closer. On the 8-core machine 14,000 a second held a p99 of 6.8 ms.
+four appliers. Eight kept it no closer. On the 8-core machines, `bench/run` found that a p99 of 10 ms holds up to 13,400 uniform transfers a second,
+and up to 1,010 to one hot account.
 
 - A transfer costs the primary 476 µs of CPU on 32 cores and 202 on 8. With the replicas and the client, the machine is close to full.
 - A seventh of the primary's time goes to sending five OK packets one by one. Corking the socket would make them one, but the server
