@@ -54,3 +54,4 @@ file lists those changes.
 | `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows` | A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | As strict: one string differs, and the test still requires the rebuild. The plain statement has a new test of its own |
 | `protocol::hanging_logins_take_nobodys_place` | `store.max_connections` is 5 and was 4, because one connection is now kept for an administrator | As strict: there are still 400 hanging logins, exactly four ordinary sessions get in, and the fifth gets 1040 |
 | `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | Its time limit is now the session's, since one in the statement's text is refused. The hidden `CREATE OR REPLACE` is now inside a stored program, the only place where it still gets as far as a rebuild. Errors and checks are the same | pending |
+| `files_in` of `synod-cluster` | It no longer follows links, which led the damage of a MariaDB store to the machine's installed plugins. The stand-in's folders have no links | pending |

@@ -30,8 +30,9 @@ If the sum is the same, the statement is run again. If not, it is whole, and the
 statement names are summed, because the harness damages a file of a member that it has just killed, and that must not pass for a
 finished change. The marker now takes the statement's errors before the position is flushed, and no longer after.
 
-What is left: accounts, routines, triggers, views, databases, partitions and a `DROP` of several tables still cost a rebuild. So does a
-statement that changed nothing, if InnoDB flushed its position just before the marker was written.
+What is left: accounts, routines, triggers, views, databases, partitions and a `DROP` of several tables still cost a rebuild. We guessed
+that a crash between the position and the marker of a statement without effect would be rare. The server writes the position out at once,
+and `returning-primary` found that gap. Recovery now reads the marker's draft too, which leaves only the instant before that is written.
 
 ## Snapshots that never were
 
@@ -54,4 +55,7 @@ No hook of an unpatched server surrounds the taking of a snapshot. So the promis
 - When all disks filled at once, both replicas waited for room just short of the log's end, and neither could take over. The
   runtime checked the disk at every MiB, counted from its start, so a short backlog could wait after all. The stand-in shares that code.
 - A checkpoint's two hundred small files each waited for two fsyncs in turn. They are now synced side by side.
+- Damage to a system table or to a definition went unnoticed, since the scrub reads only InnoDB's pages. Each start now reads the first
+  and checks the length of the second. A flipped bit in a definition is still not found, nor is damage to `mysql/wsrep_*.ibd`.
+- The harness itself followed the links in `store/plugins`, and damaged three of the machine's installed plugins. It now follows no link.
 - Five of the first ten privileged seeds failed because InnoDB aborts on a failed write, where Synod's own processes exit with 1.
