@@ -65,6 +65,11 @@ impl Config {
         self.lease / 2
     }
 
+    /// How long entries may take to reach a follower before they count as late.
+    pub(crate) fn late_after(&self) -> Duration {
+        2 * self.heartbeat()
+    }
+
     /// The delay between one candidate and the next in rank. It is long enough for one election.
     pub(crate) fn stagger(&self) -> Duration {
         self.lease / 25

@@ -97,8 +97,7 @@ fn nothing_happens_when_everybody_is_as_sick() -> Verdict {
     })
 }
 
-/// In the end one slice takes longer to arrive than a leader waits on a link that seems dead. If the very first
-/// slow one did, the leader could not tell the two apart, and would resign.
+/// In the end one slice takes longer to arrive than a leader waits on a link that seems dead.
 #[test]
 fn a_network_that_is_congested_for_everybody_causes_no_failover() -> Verdict {
     play(|world, members| {
@@ -106,6 +105,31 @@ fn a_network_that_is_congested_for_everybody_causes_no_failover() -> Verdict {
             members.iter().for_each(|&member| world.sicken(member, ThinLink(rate), FOR_GOOD));
             keeps_its_primary(world, periods)
         })
+    })
+}
+
+/// The very first slow slice takes longer than a leader waits on a link that seems dead.
+#[test]
+fn a_network_that_is_suddenly_congested_for_everybody_causes_no_failover() -> Verdict {
+    play(|world, members| {
+        let before = world.counts.candidacies;
+        members.iter().for_each(|&member| world.sicken(member, ThinLink(700), FOR_GOOD));
+        keeps_its_primary(world, 10)?;
+        assert_eq!(world.counts.candidacies, before);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_primary_whose_entries_stop_arriving_is_replaced_within_a_period_and_named() -> Verdict {
+    play(|world, members| {
+        let began = world.now;
+        world.sicken(members[0], ThinLink(1), FOR_GOOD);
+        assert_ne!(next_primary(world, LEASE)?, members[0]);
+        println!("{} members: {:?}", members.len(), world.now - began);
+        keeps_its_primary(world, 2)?;
+        assert_eq!(sick_members(world), [(members[0], Symptom::Network)]);
+        Ok(())
     })
 }
 

@@ -68,15 +68,46 @@ impl Leader {
     /// This leader's usual delay, if a majority of the voters have shown that they would clearly do better.
     pub(super) fn own_sickness(&self, local: &Local, now: Time) -> Option<Delay> {
         let delay = self.own_delay(local, now, Frequency::Usually)?;
-        let would_do_better = |voter| {
+        self.majority_would_do_better(delay, local, now).then_some(delay)
+    }
+
+    /// Whether a majority answers heartbeats and gets no entries, and has shown that it could carry them itself.
+    /// Without that proof the network may have become slow for everybody. The proof is held to a fixed standard,
+    /// since on such a network a stall can be many times as long as the next one.
+    pub(super) fn is_blocked(&self, local: &Local, now: Time) -> bool {
+        let delay = Delay { symptom: Symptom::Network, length: local.config.liveness_timeout() };
+        self.stall(local, now) >= delay.length && self.majority_would_do_better(delay, local, now)
+    }
+
+    /// Names this member as sick to the followers, so that it stands last in the election that follows.
+    pub(super) fn blame_own_link(local: &mut Local, now: Time) {
+        if !local.health.is_sick(local.member()) {
+            local.health.begin_probation(now, &local.config, Symptom::Network);
+            local.health.sick.push((local.me.node.member, Symptom::Network));
+        }
+    }
+
+    fn majority_would_do_better(&self, delay: Delay, local: &Local, now: Time) -> bool {
+        quorum::holds(local.log.membership(), |voter| {
             self.progress_of(voter).is_some_and(|peer| peer.would_do_better(delay, now, &local.config))
-        };
-        quorum::holds(local.log.membership(), would_do_better).then_some(delay)
+        })
+    }
+
+    /// For how long no majority has got any entries, though it has answered.
+    fn stall(&self, local: &Local, now: Time) -> Duration {
+        let stall = quorum::reached(local.log.membership(), |voter| match voter == local.me.node {
+            true => Some(Reverse(Duration::ZERO)),
+            false => Some(Reverse(self.live_peer(voter, now)?.stall)),
+        });
+        stall.map_or(Duration::ZERO, |Reverse(length)| length)
     }
 
     /// Rehearsals begin well before the leader can be called sick, so that their result is in by then.
     fn schedule_rehearsals(&mut self, local: &Local, now: Time) {
-        let symptom = self.own_delay(local, now, Frequency::Occasionally).map(|delay| delay.symptom);
+        let symptom = match self.stall(local, now) > local.config.late_after() {
+            true => Some(Symptom::Network),
+            false => self.own_delay(local, now, Frequency::Occasionally).map(|delay| delay.symptom),
+        };
         let [running, paused] = REHEARSAL_PERIODS.map(|periods| now + local.config.lease * periods);
         self.rehearsals = match (symptom, self.rehearsals) {
             (None, _) => Rehearsals::Off,

@@ -134,6 +134,11 @@ impl Leader {
         self.poll_voters(local, now);
         self.poll_lease(local, now);
         if now >= self.heartbeat_at {
+            // A planned handover would only wait for commits that cannot finish.
+            if self.is_blocked(local, now) {
+                Self::blame_own_link(local, now);
+                return Err(Reason::NoMajority);
+            }
             match self.reason_to_resign(local, now) {
                 Some(reason) => return Err(reason),
                 None => self.tick(local, now),

@@ -5,13 +5,15 @@
 //! afresh, so it never counts a vote that the follower may have forgotten.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use synod_types::{Headroom, MemberId, NodeId, Position, Slot, Symptom, Witness};
 
 use crate::health::DelayMeter;
 use crate::{Ack, Config, Delay, PeerStatus, StoreProgress, Time, Vitals};
 
-/// For how many lease periods a link counts as congested after entries have arrived late on it.
+/// For how many lease periods a link counts as congested after entries have arrived late on it, or have
+/// stopped arriving.
 const CONGESTED_PERIODS: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,7 +52,12 @@ pub(crate) struct Progress {
     /// The last slot, the size and the time of each slice that is sent and not yet accepted.
     in_flight: VecDeque<(Slot, usize, Time)>,
     in_flight_bytes: usize,
+    /// When an acknowledgement last showed that entries reach it.
+    reached_at: Time,
+    /// For how long no entries had reached it when it last answered, beyond what their size explains.
+    pub stall: Duration,
     congested_until: Time,
+    answers_until: Time,
     live_until: Time,
 }
 
@@ -79,7 +86,10 @@ impl Progress {
             timed_round: None,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            reached_at: Time::ZERO,
+            stall: Duration::ZERO,
             congested_until: Time::ZERO,
+            answers_until: Time::ZERO,
             live_until,
         }
     }
@@ -117,10 +127,11 @@ impl Progress {
         self.waits.record(now, config, unexplained.max(now - asked_at));
     }
 
-    /// What it is sick of, by its own account or by the leader's.
+    /// What it is sick of, by its own account or by the leader's. A member that does not answer is down, and
+    /// not sick. One that answers may be sick even if no entries reach it.
     pub fn symptom(&self, now: Time) -> Option<Symptom> {
         let found = self.sick.filter(|&(_, until)| now < until).map(|(symptom, _)| symptom);
-        self.vitals.probation.or(found).filter(|_| self.is_live(now))
+        self.vitals.probation.or(found).filter(|_| self.is_live(now) || now < self.answers_until)
     }
 
     /// Whether it has shown that as the leader it would wait clearly less than `delay`.
@@ -166,22 +177,18 @@ impl Progress {
         self.live_until = now + config.liveness_timeout();
     }
 
-    /// Whether entries have lately reached it late. Its link is then known to be slow, and not dead.
+    /// Whether entries have lately been late while it answered. Its link may then be slow, and not dead.
     pub fn is_congested(&self, now: Time) -> bool {
         now < self.congested_until
     }
 
     pub fn record_ack(&mut self, now: Time, ack: &Ack, config: &Config) {
-        let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
-        if awaited
-            .is_some_and(|&(end, _, sent_at)| end <= ack.matched && now > sent_at + 2 * config.heartbeat())
-        {
-            self.congested_until = now + config.lease * CONGESTED_PERIODS;
-        }
+        self.watch_link(now, ack.matched, config);
         // Answering heartbeats is not enough, for entries travel on another connection. But a slow
         // disk does not count against it: no other leader would find that disk any faster.
         if ack.matched > self.matched || ack.matched >= self.sent {
             self.keep_live(now, config);
+            (self.reached_at, self.stall) = (now, Duration::ZERO);
         }
         // An acknowledgement that was overtaken may be from before a skip, and know nothing of the hole.
         if (ack.matched, ack.round) >= (self.matched, self.round) {
@@ -199,11 +206,28 @@ impl Progress {
         }
     }
 
+    /// Notes what an answer shows of the oldest slice that had not arrived.
+    fn watch_link(&mut self, now: Time, matched: Slot, config: &Config) {
+        self.answers_until = now + config.liveness_timeout();
+        let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
+        let Some(&(end, bytes, sent_at)) = awaited else { return };
+        let patience = config.lease * CONGESTED_PERIODS;
+        if end > matched {
+            let since = sent_at.max(self.reached_at);
+            self.stall = now.saturating_sub(since + Config::transfer_time(bytes));
+            if self.stall > config.late_after() {
+                self.congested_until = self.congested_until.max(since + patience);
+            }
+        } else if now > sent_at + config.late_after() {
+            self.congested_until = now + patience;
+        }
+    }
+
     /// Goes back to send everything after `common` again.
     pub fn back_up(&mut self, common: Slot, live_until: Time) {
         self.sent = common.max(self.matched);
         self.attempt = self.attempt.wrapping_add(1);
-        self.live_until = live_until;
+        (self.live_until, self.stall) = (live_until, Duration::ZERO);
         while let Some((_, bytes, _)) = self.in_flight.pop_back_if(|(end, ..)| *end > self.sent) {
             self.in_flight_bytes -= bytes;
         }
