@@ -133,6 +133,19 @@ fn a_primary_whose_entries_stop_arriving_is_replaced_within_a_period_and_named()
     })
 }
 
+/// The old primary has the highest log, and its promise comes before those of the other voters.
+#[test]
+fn a_successor_does_not_fetch_over_the_link_that_made_the_primary_sick() -> Verdict {
+    play(|world, members| {
+        let (before, slow) = (world.counts.candidacies, SlowLogDisk(Duration::from_millis(10)));
+        members[2..].iter().for_each(|&member| world.sicken(member, slow, FOR_GOOD));
+        world.sicken(members[0], ThinLink(1), FOR_GOOD);
+        next_primary(world, LEASE)?;
+        assert_eq!(world.counts.candidacies - before, 1);
+        Ok(())
+    })
+}
+
 #[test]
 fn nothing_happens_when_no_healthy_majority_would_remain() -> Verdict {
     with_each_sickness(|world, members, sickness, _| {

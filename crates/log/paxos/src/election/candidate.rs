@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Position, Witness};
+use synod_types::{Epoch, Member, MemberId, Membership, NodeId, Position, Symptom, Witness};
 
 use super::adoption::Adoption;
 use super::tally::{Count, Tally};
@@ -44,6 +44,8 @@ enum Phase {
         promises: Tally,
         /// Since when it has been waiting for some voter's slow disk.
         waits_since: Option<Time>,
+        /// It has a majority, but hopes until then for one that spares it a fetch over a slow link.
+        settles_at: Option<Time>,
     },
     Adopting(Adoption),
 }
@@ -79,7 +81,8 @@ impl Candidate {
     ) -> Self {
         local.emit(Event::Standing { epoch, vacant });
         local.broadcast(recipients, &Message::Prepare { epoch, vacant, forced: forced.is_some() });
-        let phase = Phase::Preparing { epoch, promises: Tally::default(), waits_since: None };
+        let phase =
+            Phase::Preparing { epoch, promises: Tally::default(), waits_since: None, settles_at: None };
         Self { vacant, forced, gives_up_at, phase }
     }
 
@@ -121,7 +124,7 @@ impl Candidate {
     /// Waits for a voter whose disk is slow, for as long as the longest election. Standing again would only give
     /// that disk one more promise to save.
     pub fn handle_promising(&mut self, local: &mut Local, now: Time, promised: Epoch) {
-        let Phase::Preparing { epoch, promises, waits_since } = &mut self.phase else { return };
+        let Phase::Preparing { epoch, promises, waits_since, .. } = &mut self.phase else { return };
         if *epoch != promised || self.forced.is_some() {
             return;
         }
@@ -133,14 +136,31 @@ impl Candidate {
     }
 
     /// Ends the preparing once a majority has promised, or every voter that a forced recovery names.
-    pub(super) fn poll_preparing(&mut self, local: &mut Local, _: Time) -> Option<Transition> {
-        let Phase::Preparing { epoch, promises, .. } = &self.phase else { return None };
+    pub(super) fn poll_preparing(&mut self, local: &mut Local, now: Time) -> Option<Transition> {
+        let Phase::Preparing { epoch, promises, settles_at, .. } = &mut self.phase else { return None };
         // This node's own promise is counted here, and the transition makes it with no step between.
         let count = promises.count(local);
         let has_won = match &self.forced {
             Some(forced) => count.includes(&forced.voters),
             None => count.elects(),
         };
+        // Any majority holds every chosen entry. So if the highest log is behind a slow link, as that of a leader
+        // which has just handed over for that reason is, a majority without it is worth a short wait.
+        let (holder, settling) = (count.holder.member, settles_at.take());
+        let is_slow_to_fetch =
+            count.holder != local.me.node && local.health.sick.contains(&(holder, Symptom::Network));
+        if has_won && is_slow_to_fetch && self.forced.is_none() {
+            let others = promises.count_without(local, Some(holder));
+            if others.elects() {
+                return Some(Transition::Adopt { epoch: *epoch, count: others });
+            }
+            let until = settling.unwrap_or(now + local.config.stagger());
+            if now < until && !count.silent_voters().is_empty() {
+                *settles_at = Some(until);
+                self.gives_up_at = self.gives_up_at.max(until + local.config.stagger());
+                return None;
+            }
+        }
         has_won.then_some(Transition::Adopt { epoch: *epoch, count })
     }
 
@@ -192,6 +212,7 @@ impl Candidate {
     pub fn deadline(&self) -> Time {
         match self.phase {
             Phase::Probing { resend_at, .. } => resend_at.min(self.gives_up_at),
+            Phase::Preparing { settles_at: Some(at), .. } => at,
             _ => self.gives_up_at,
         }
     }

@@ -41,9 +41,15 @@ impl Tally {
     /// Counts the answers. Witnesses are consulted only now, because a later answer may show that an
     /// earlier one came from an old disk.
     pub fn count(&self, local: &Local) -> Count {
+        self.count_without(local, None)
+    }
+
+    /// Counts as if the answer of `ignored` had been lost.
+    pub fn count_without(&self, local: &Local, ignored: Option<MemberId>) -> Count {
+        let counts = |from: &Witness| local.witnesses.trusts(from) && Some(from.node.member) != ignored;
         let me = local.me.node;
         let mut count = Count { me, others: Vec::new(), holder: me, best: local.log.summary() };
-        for (from, summary) in self.0.iter().filter(|(from, _)| local.witnesses.trusts(from)) {
+        for (from, summary) in self.0.iter().filter(|(from, _)| counts(from)) {
             count.others.push(from.node);
             if summary.height() > count.best.height() {
                 (count.holder, count.best) = (from.node, summary.clone());
