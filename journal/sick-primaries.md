@@ -74,7 +74,39 @@ Five members passed too, with 400 ms of delay, loss, a thin link, starvation and
 No control caused a failover: `steady` for 100 s, unchanged; overload; and delay, a thin link, a starved store or a slow log disk on
 everybody, on one follower, or on the primary with a follower down. The two thin-link controls failed at first (see below). An idle
 cluster of five cost 0.48% of a core a member and 0.85% for the dearest, against 0.49% and 0.89% before. 15,000 of the simulator's
-seeds with sickness passed, with 3,430 handovers. **Nothing here has been run at the peak rate yet.**
+seeds with sickness passed, with 3,430 handovers. **Only the thin link has been run at the peak rate.**
+
+## A link that is suddenly thin
+
+At 15,000 payments a second both thin-link scenarios failed on a quiet machine: the primary was replaced but not named, and thin
+links for everybody caused a failover. The link drops what exceeds its rate, so TCP backs off. A trace showed a follower that answered
+every heartbeat and got no entry for a whole second. For that long nothing at the leader tells a thin link from a connection that is
+stuck for good, and the leader resigned after half a period.
+
+Now entries that are late while heartbeats are answered are a *stall*. It makes the link count as congested, and if a majority has it,
+a rehearsal starts at once. The leader resigns, and names itself, when the stall has lasted half a period and the followers have shown
+rounds of a quarter of that. Without that proof it waits for four periods. A leader that hears nothing resigns as soon as it did.
+
+| in the simulator | before | now |
+|---|---|---|
+| everybody's link is suddenly thin | elections | none |
+| the primary's carries heartbeats and no entries (three members) | replaced after 0.59 s, not named | after 0.82 s, named |
+
+The 0.23 s are the price of asking the followers first. Leaving such a stall to the ordinary handover was only reasoned about: it would
+take over two seconds, and part of them waiting for commits that cannot finish.
+
+Two more things came to light. A member was named only while entries reached it, which behind a thin link they often do not, so now it
+is enough that it answers. And the old primary has the highest log, so its successor spent 0.7 s trying to fetch unchosen entries over
+that very link. A candidate now waits up to a twenty-fifth of a period for a majority without it.
+
+With real processes, three clusters at a time on a machine at a load average of about 50, thin links for everybody caused no failover
+in one run at 15,000 and four at 30,000. The sick primary was replaced and named in two runs at 15,000 and eleven at 30,000. One of
+the eleven failed all the same, with 25,293 commits in its fourth period, two periods after the new primary was in.
+
+**One failure is unexplained.** Before the change to elections, one run at 30,000 ended with a resignation after 1.6 s and nobody
+named. Half a period without any answer would do that, whether heartbeats were dropped or the busy machine held the leader up. It did
+not come back with tracing on. The old code also passed its one run of each scenario on the busy machine, so the simulator is the
+better evidence for the fix.
 
 ## Not flapping
 
@@ -102,7 +134,7 @@ epoch record and the first commit each wait for its disk. Among five nobody wait
 - **Thin links for everybody caused failover after failover**, by an older rule: a leader resigned when no entries had reached a
   majority for half a period. Now it goes on for up to four periods if entries have lately arrived late and heartbeats are still
   answered, and leaves the question to a rehearsal. The first version counted any such follower as live, and an existing script
-  rightly failed. If the very first slow slice takes over half a period, the link looks dead, and there is still an election.
+  rightly failed. That left out a link whose very first slow slice takes over half a period, which has its own section above.
 - **A rehearsal passed because it was young.** After half a second no round can have taken longer than half a second, which is four
   times better than a leader that waits two. It now has no result until four rounds are complete.
 - **A starved store once took 5 s to replace.** Our best guess is that the busy machine had set off a rehearsal before the fault, and
