@@ -344,10 +344,10 @@ impl LogConfig {
 }
 
 impl StoreConfig {
-    /// `threads`, or if that is 0, one for each core up to 8.
+    /// `threads`, or if that is 0, one for each core up to 12. More than that made every answer slower.
     pub fn thread_count(&self) -> usize {
         match self.threads {
-            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)),
+            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(12)),
             threads => threads,
         }
     }
