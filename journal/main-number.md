@@ -45,7 +45,7 @@ One whole search at f998d69, with sixteen threads, found **89,500 a second**: p9
 
 What to try next, in order:
 
-- Find what the slow seconds have in common. At 104,000 to 130,000 most seconds have a p99 of 7 to 20 ms, so a small stall is enough.
+- Find what the slow seconds have in common. At 130,000, with twelve threads, most seconds have a p99 of 7 to 20 ms, so a small stall is enough.
   Compaction takes 5 to 8 µs a payment while it runs.
 - Two or three Tokio runtimes of four threads each, between one large runtime and the single-threaded loops that lost.
 - RocksDB's lookups, which are a tenth of the SQL threads' time.
