@@ -52,6 +52,20 @@ No hook of an unpatched server closely surrounds the snapshot of an ordinary `SE
 Holding the commit order in between should make it exact, as it does for `synod verify`, at the price of a short pause in commits. That
 is not built. Until it is, `mariadb-dump --single-transaction` under load can save balances that never were.
 
+## Damage that passes recovery and stops the start
+
+Seeds 343 and 346 damaged a `mysql/wsrep_*.ibd`. InnoDB's recovery does not open a table that has no redo, so it passed. The real start
+alters those four tables and aborts if it cannot, before any scrub runs. So the member failed in the same way at every start.
+
+| option | against |
+|---|---|
+| Rebuild after some failed starts | A taken port or a wrong setting fails a start too, and on all members at once |
+| Check those files' pages ourselves | It misses a definition that is garbled or gone |
+| **Have the server read them, in the run that reads the system tables** | That run now starts InnoDB, at every start of a store |
+
+That run opens no port, and the rows are blamed only if a new directory passes it with the same settings. It is still a list of tables,
+and no rehearsal of the whole start: a definition that is garbled but opens can pass.
+
 ## Smaller findings
 
 - A replica's 1290 came from the server's own read-only check, and did not name the primary.
@@ -60,6 +74,6 @@ is not built. Until it is, `mariadb-dump --single-transaction` under load can sa
   runtime checked the disk at every MiB, counted from its start, so a short backlog could wait after all. The stand-in shares that code.
 - A checkpoint's two hundred small files each waited for two fsyncs in turn. They are now synced side by side.
 - Damage to a system table or to a definition went unnoticed, since the scrub reads only InnoDB's pages. Each start now reads the first
-  and checks the length of the second. A flipped bit in a definition is still not found, nor is damage to `mysql/wsrep_*.ibd`.
+  and checks the length of the second. A flipped bit in a definition is still not found, unless it keeps one of those tables from opening.
 - The harness itself followed the links in `store/plugins`, and damaged three of the machine's installed plugins. It now follows no link.
 - Five of the first ten privileged seeds failed because InnoDB aborts on a failed write, where Synod's own processes exit with 1.

@@ -22,6 +22,11 @@ const SYSTEM_TABLES: &str = "columns_priv column_stats db event func global_priv
     proxies_priv roles_mapping servers tables_priv table_stats time_zone time_zone_leap_second time_zone_name \
     time_zone_transition time_zone_transition_type";
 
+/// The InnoDB tables that the server opens as it starts, which is before any scrub. It makes the wsrep ones at its first
+/// start. The other is there from the install on, so a setting that hinders reading them fails a new directory too.
+const STARTUP_TABLES: &str =
+    "gtid_slave_pos wsrep_allowlist wsrep_cluster wsrep_cluster_members wsrep_streaming_log";
+
 /// Whether `dir` holds a MariaDB server's files.
 pub fn is_data_directory(dir: &Path) -> bool {
     dir.join("ibdata1").exists() || dir.join("mysql").is_dir()
@@ -154,12 +159,17 @@ impl Launcher<'_> {
         // An adopted database may keep some of them in InnoDB.
         let is_aria = |table: &&str| !dir.join(format!("mysql/{table}.ibd")).exists();
         let script = self.path("tmp/read.sql");
-        let statements: String = SYSTEM_TABLES.split_whitespace().filter(is_aria).map(read).collect();
+        let exists =
+            |table: &&str| ["frm", "ibd"].iter().any(|it| dir.join(format!("mysql/{table}.{it}")).exists());
+        let tables = SYSTEM_TABLES.split_whitespace().filter(is_aria);
+        let statements: String =
+            tables.chain(STARTUP_TABLES.split_whitespace().filter(exists)).map(read).collect();
         fs::write(&script, format!("USE mysql;\n{statements}")).map_err(at(&script))?;
         let mut server = self.server(programs);
         server.arg(format!("--datadir={}", dir.display())).stdin(File::open(&script).map_err(at(&script))?);
         server.args(["--bootstrap", "--wsrep-on=OFF", "--skip-log-error", "--enforce-storage-engine="]);
-        server.args(["--innodb=OFF", "--default-storage-engine=Aria"]);
+        // The list of pages with which the real start warms its cache is left as it is.
+        server.args(["--innodb-buffer-pool-load-at-startup=0", "--innodb-buffer-pool-dump-at-shutdown=0"]);
         let output = self.run(server)?;
         if was_stopped(&output) {
             return Err(Error::Server { task: "read its system tables", output: "it was killed".into() });

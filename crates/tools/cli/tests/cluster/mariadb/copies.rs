@@ -351,6 +351,34 @@ async fn a_member_with_a_damaged_system_table_is_rebuilt() {
 }
 
 #[tokio::test]
+async fn a_member_with_a_damaged_wsrep_table_is_rebuilt() {
+    fn flip_a_bit(path: &std::path::Path, at: usize) {
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes[at] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let member = cluster.others(cluster.primary().await)[0];
+    let harms = [
+        ("wsrep_allowlist.ibd", truncate as fn(&_)),
+        ("wsrep_streaming_log.ibd", |path| flip_a_bit(path, 9998)),
+        ("wsrep_cluster_members.frm", |path| flip_a_bit(path, 0)),
+        ("wsrep_cluster.frm", delete),
+    ];
+    for (before, (file, harm)) in harms.into_iter().enumerate() {
+        cluster.stop(store(member)).await;
+        harm(&cluster.data(store(member)).join("engine/mysql").join(file));
+        cluster.restart(store(member)).await;
+        cluster.wait_until_settled().await;
+        let rebuilds = cluster.output(store(member)).matches("the rows are damaged").count();
+        assert_eq!(rebuilds, before + 1, "{file}");
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT synod_role() FROM t").await, "replica");
+    }
+    cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
 async fn a_rebuild_outlives_its_donor_and_the_primary_can_be_one() {
     let cluster = start().await;
     let payments = cluster.pay().await;
