@@ -141,6 +141,9 @@ epoch record and the first commit each wait for its disk. Among five nobody wait
   that the fault came in the pause after it. Only padded rehearsals pause now, since only they cost anything.
 - **The harness failed a good handover.** Its relay had a listen backlog of 128 ([fault-test-changes](fault-test-changes.md)).
 
+On idle 8-core virtual machines at 54a691c, `sick-primary` (11 cases) and `no-better-primary` (12) each passed in one run at `--rate 15000`.
+At 209289f the same runs had each failed on the thin link.
+
 ## Preferred and barred members
 
 These are in the membership, so that every leader knows them. They order the candidates, and let a leader hand over to a member that
