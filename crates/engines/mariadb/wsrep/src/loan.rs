@@ -65,9 +65,9 @@ impl Lender {
         // SAFETY: the sets are plain data. `sleep` gets a `Shared` that this thread keeps alive, and no signal
         // handler can run on the stack that it has lent.
         unsafe {
-            let (mut all, mut blocked) = (zeroed(), zeroed());
-            libc::sigfillset(&mut all);
-            libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &mut all, &mut blocked, 8);
+            // `sigfillset` would leave out the two signals that the C library keeps for itself.
+            let (all, mut blocked) = (u64::MAX, zeroed());
+            libc::syscall(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &all, &mut blocked, 8);
             LENT.set(Some((self.0.clone(), blocked)));
             sleep(&*self.0);
         }
