@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use synod_segments::SimDisk;
 use synod_storage::Storage;
-use synod_types::{ForceRefused, MemberId, Recovery, Slot, StoreState, Survivor};
+use synod_types::{ForceRefused, MemberId, Position, Recovery, Slot, StoreState, Survivor};
 
 use super::faults::{DiskFault, Fault};
 use super::plan::{LEASE, Plan, around};
@@ -42,8 +42,19 @@ impl World {
                     let is_listed = |member, it: &Survivor| {
                         it.log.slot == Slot(0) || it.log.membership.get(member).is_some()
                     };
+                    // A store is also ahead of a log that is long enough, but holds a transaction that was
+                    // never chosen where the store has its last.
+                    let parts_from = |applied: Position, it: &Survivor| {
+                        let mut unchosen = (0..=it.log.tip.position.0).rev().zip(it.unchosen.iter().rev());
+                        it.log.tip.position == needed
+                            && unchosen
+                                .any(|(at, &id)| at == applied.0 && id != self.oracle.tip_at(applied).id)
+                    };
                     let usable = up.iter().copied().filter(|&member| {
-                        self.applied(member) <= needed && survivors.iter().all(|it| is_listed(member, it))
+                        let applied = self.applied(member);
+                        applied <= needed
+                            && !survivors.iter().any(|it| parts_from(applied, it))
+                            && survivors.iter().all(|it| is_listed(member, it))
                     });
                     ensure!(self.rebuilt_by(usable) < needed, "force is refused, though all is there");
                 }
