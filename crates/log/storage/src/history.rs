@@ -38,8 +38,8 @@ impl Epochs {
     /// Whether `entry` is the one that was chosen in its slot. The caller knows that the slot is chosen.
     ///
     /// If the slot is older than the table, all that can be checked is that the entry's epoch is older too.
-    /// That is enough: the entry was checked in full when it was first written, here or on a peer, and the
-    /// store that applies it checks the running checksum.
+    /// It was checked in full when it was first written, here or on a peer. But a forced recovery may have given
+    /// it up since, so whoever fills a hole must know that the peer has followed that recovery.
     fn fits(&self, entry: &Entry) -> bool {
         self.at(entry.slot).map_or_else(|oldest| entry.epoch < oldest, |epoch| entry.epoch == epoch)
     }
