@@ -115,7 +115,9 @@ impl GapRepair {
     /// is reported as forgotten, and never as absent.
     pub fn give_up(self, through: Point, epoch: Epoch) {
         self.draw_on(Anchor { slot: Slot(through.index), epoch });
-        self.finish(Completeness { through, forgotten: Some(TxnId { epoch, number: u64::MAX }) });
+        // A gap that held only epoch records and member changes has cost no outcome.
+        let forgotten = (through.key > self.after.key).then_some(TxnId { epoch, number: u64::MAX });
+        self.finish(Completeness { through, forgotten });
     }
 
     fn draw_on(&self, anchor: Anchor) {
