@@ -44,16 +44,17 @@ impl World {
                     };
                     // A store is also ahead of a log that is long enough, but holds a transaction that was
                     // never chosen where the store has its last.
+                    let leaders =
+                        survivors.iter().filter(|it| it.log.membership.get(it.node.member).is_some());
+                    let best = leaders.max_by_key(|it| (it.log.epoch(), it.log.slot));
                     let parts_from = |applied: Position, it: &Survivor| {
                         let mut unchosen = (0..=it.log.tip.position.0).rev().zip(it.unchosen.iter().rev());
-                        it.log.tip.position == needed
-                            && unchosen
-                                .any(|(at, &id)| at == applied.0 && id != self.oracle.tip_at(applied).id)
+                        unchosen.any(|(at, &id)| at == applied.0 && id != self.oracle.tip_at(applied).id)
                     };
                     let usable = up.iter().copied().filter(|&member| {
                         let applied = self.applied(member);
                         applied <= needed
-                            && !survivors.iter().any(|it| parts_from(applied, it))
+                            && !best.is_some_and(|it| parts_from(applied, it))
                             && survivors.iter().all(|it| is_listed(member, it))
                     });
                     ensure!(self.rebuilt_by(usable) < needed, "force is refused, though all is there");
