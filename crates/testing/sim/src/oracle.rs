@@ -154,10 +154,18 @@ impl Oracle {
 
     /// Judges one poll of a core.
     pub fn observe(&mut self, core: &Core, outputs: &[Output]) -> Verdict {
+        let known = self.base.slot;
         let member = core.node().member;
         for output in outputs {
             self.observe_one(member, output).map_err(|why| format!("member {member}: {why}"))?;
         }
+        // Whoever is first to choose an entry has chosen its own epoch's record too. Otherwise another leader
+        // could still replace that entry, though it takes four elections in just the wrong order to see it.
+        let epoch = core.base().epoch();
+        ensure!(
+            self.base.slot <= known || epoch.proposer() == Some(member),
+            "member {member} chose an entry of epoch {epoch} before any record of its own"
+        );
         if core.has_joined_leader() {
             self.stale.remove(&member);
         } else if self.is_stale(member) {
