@@ -18,3 +18,13 @@ answered with the view that is published to watchers, which is updated one poll 
 followers "frozen", in 2 of 96 runs on a busy machine. That reads like a short quorum. But `kill` only marks one thread, and the
 others run on until that one gets a core. The tests' `freeze` now waits until every thread has stopped; with the assertions and
 the load as before, 480 of 480 runs passed.
+
+## Found while searching 420,000 seeds for a planted bug
+
+| seeds | what happened | state |
+|---|---|---|
+| 225792, 317772, 404745 | After `force`, and with the epoch table overflowed, a new member filled a hole from a member that had been given up and did not know yet. It took given-up entries for history | Fixed: such entries are taken only from a peer whose last entry shows that it followed the recovery. A subscriber that fetches them straight from a peer has no such check |
+| 33347 | A gap of two epoch records was given up, and every unknown ID of earlier epochs then read `forgotten` | Fixed. The member had also got its vote back before it reported that gap, which is not fixed |
+| 243651 | The sole survivor of `force` found a damaged page of outcomes. It lost all later outcomes with it, stayed stuck at the gap while its log was trimmed, and later IDs read `forgotten` | **Open: this seed still fails** |
+
+These seeds ran with `CountInherited` planted, and each failure was then repeated without it. The two fixed causes have no named test yet.
