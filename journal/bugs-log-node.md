@@ -23,7 +23,7 @@ the load as before, 480 of 480 runs passed.
 
 | seeds | what happened | state |
 |---|---|---|
-| 225792, 317772, 404745 | After `force`, and with the epoch table overflowed, a new member filled a hole from a member that had been given up and did not know yet. It took given-up entries for history | Fixed: such entries are taken only from a peer whose last entry shows that it followed the recovery. A subscriber that fetches them straight from a peer has no such check |
+| 225792, 317772, 404745 | After `force`, and with the epoch table overflowed, a new member filled a hole from a member that had been given up and did not know yet. It took given-up entries for history | Fixed: such entries are taken only from a peer whose last entry shows that it followed the recovery. A subscriber that fetches them straight from a peer has no such check. And a healthy peer is refused while its last entry is not yet chosen, which may delay the filling: its last *chosen* entry should be asked for |
 | 33347 | A gap of two epoch records was given up, and every unknown ID of earlier epochs then read `forgotten` | Fixed. The member had also got its vote back before it reported that gap, which is not fixed |
 | 243651 | The sole survivor of `force` found a damaged page of outcomes. It lost all later outcomes with it, stayed stuck at the gap while its log was trimmed, and later IDs read `forgotten` | **Open: this seed still fails** |
 
