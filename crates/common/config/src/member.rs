@@ -79,7 +79,7 @@ pub struct LogConfig {
     pub listen: SocketAddr,
     /// For metrics and health, over HTTP.
     pub metrics: Option<SocketAddr>,
-    /// The most bytes of log kept for the sake of members that lag.
+    /// The most bytes of log kept for the sake of members and archives that lag.
     #[serde(default = "default::retention_budget", with = "units::size")]
     pub retention_budget: u64,
     /// Bytes of log kept even when nobody needs them.

@@ -11,6 +11,7 @@
 //! version of each file and frame format that carries it.
 
 mod access;
+mod archive;
 mod base;
 mod batch;
 mod entry;
@@ -27,6 +28,7 @@ mod throttle;
 mod timestamp;
 
 pub use access::{Identity, Revocations, Serial};
+pub use archive::ArchiveState;
 pub use base::{Base, Closing, EpochStart};
 pub use batch::{Batch, BatchBuilder, MAX_BATCH_BYTES, MAX_TXN_BYTES, MalformedBatch, Tip, Txn};
 pub use entry::{Entry, Record};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, Incarnation, MemberId, NodeId, Revocations, Serial};
+use crate::{ArchiveState, Identity, Incarnation, MemberId, NodeId, Revocations, Serial};
 
 /// Where a member listens, each as `host:port`. A member's own configuration may override them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,13 +62,15 @@ impl Candidacy {
     }
 }
 
-/// The members of a cluster, in order of number, and the certificates that it no longer accepts.
+/// The members of a cluster, in order of number, the certificates that it no longer accepts, and its archives.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     members: Vec<Member>,
     revoked: Revocations,
     /// Only those that differ from the default.
     candidacies: BTreeMap<MemberId, Candidacy>,
+    /// By the name of the place: a folder's path, or a URL.
+    archives: BTreeMap<String, ArchiveState>,
 }
 
 impl Membership {
@@ -109,8 +111,9 @@ impl Membership {
 
     /// This membership without that member.
     pub fn without(&self, id: MemberId) -> Self {
-        let members = self.members.iter().filter(|member| member.id != id).cloned().collect();
-        Self { members, revoked: self.revoked.clone(), candidacies: self.candidacies.clone() }
+        let mut changed = self.clone();
+        changed.members.retain(|member| member.id != id);
+        changed
     }
 
     /// This membership after that member's removal, which revokes its certificates for good.
@@ -140,6 +143,21 @@ impl Membership {
         let mut changed = self.clone();
         changed.candidacies.insert(id, candidacy);
         changed.candidacies.retain(|_, candidacy| *candidacy != Candidacy::default());
+        changed
+    }
+
+    /// The places that hold backups of the cluster or a copy of its log.
+    pub fn archives(&self) -> &BTreeMap<String, ArchiveState> {
+        &self.archives
+    }
+
+    /// This membership with a new state for the archive in `place`, or without that archive.
+    pub fn with_archive(&self, place: String, state: Option<ArchiveState>) -> Self {
+        let mut changed = self.clone();
+        match state {
+            Some(state) => changed.archives.insert(place, state),
+            None => changed.archives.remove(&place),
+        };
         changed
     }
 

@@ -2,7 +2,7 @@
 //!
 //! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
-use synod_types::{Addresses, Identity, MemberId, Preference, Serial, Survivor};
+use synod_types::{Addresses, ArchiveState, Identity, MemberId, Preference, Serial, Survivor};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
@@ -56,6 +56,12 @@ impl Client {
         self.carry_out(Question::Order(Order::Drain(id, is_drained))).await
     }
 
+    /// Records how far the archive in `place` has got, so that the log is kept for it. `None` releases the
+    /// archive. Returns once the change is chosen. Harmless to repeat.
+    pub async fn set_archive(&self, place: &str, state: Option<ArchiveState>) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Archive(place.into(), state))).await
+    }
+
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].
     pub async fn survivor(&self) -> Result<Survivor, Error> {
         match self.ask(&Question::Survivor).await? {
@@ -75,7 +81,7 @@ impl Client {
         let mut asked = self.clone();
         for _ in 0..MAX_REDIRECTS {
             match asked.ask(&question).await? {
-                Answer::Done(view) => return Ok(view),
+                Answer::Done(view) => return Ok(*view),
                 Answer::TooFewCopies => return Err(Error::TooFewCopies),
                 Answer::AskLeader(leader, address) => asked = self.redirected(leader, address),
                 _ => return Err(Error::unexpected_answer()),

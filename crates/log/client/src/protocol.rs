@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::{
-    Addresses, Batch, Epoch, Headroom, MemberId, Outcome, Position, Preference, Serial, Survivor, Symptom,
-    Tip, TurnedAway, TxnId,
+    Addresses, ArchiveState, Batch, Epoch, Headroom, MemberId, Outcome, Position, Preference, Serial,
+    Survivor, Symptom, Tip, TurnedAway, TxnId,
 };
 
 use crate::{Report, Status, View};
@@ -166,6 +166,8 @@ pub enum Order {
     Prefer(MemberId, Preference),
     /// Bar a member while its machine is worked on, or (`false`) end that.
     Drain(MemberId, bool),
+    /// Record the state of the archive in that place, or forget the archive.
+    Archive(String, Option<ArchiveState>),
 }
 
 /// The answer to a [`Question`].
@@ -185,7 +187,7 @@ pub enum Answer {
     /// What the node has to offer to a forced recovery.
     Survivor(Box<Survivor>),
     /// The cluster after an order was carried out.
-    Done(View),
+    Done(Box<View>),
     /// See [`Error::TooFewCopies`](crate::Error::TooFewCopies).
     TooFewCopies,
     /// The order must go to this member, whose log node is at this address.

@@ -56,7 +56,7 @@ const IDLE_TICK: Duration = Duration::from_secs(2);
 pub struct Settings {
     /// Bytes of log that are kept even when nobody needs them.
     pub retention_minimum: u64,
-    /// The most bytes that are kept for the sake of a member that lags.
+    /// The most bytes that are kept for the sake of a member or an archive that lags.
     pub retention_budget: u64,
     /// Bytes of the disk that are kept free. See [`DiskSpace`].
     pub disk_reserve: u64,

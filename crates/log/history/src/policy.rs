@@ -1,8 +1,8 @@
 //! Decides which stretch of the log a node should hold. Trimming and filling both ask [`Policy::keeps`], so
 //! neither undoes the other's work.
 //!
-//! Entries that the stores have not flushed are always kept. Older ones are kept if a lagging member needs
-//! them or they are within the minimum, but only up to the budget.
+//! Entries that the stores have not flushed are always kept. Older ones are kept if a lagging member or an
+//! archive needs them, or if they are within the minimum, but only up to the budget.
 
 use synod_paxos::Retention;
 use synod_segments::{Point, SegmentInfo};

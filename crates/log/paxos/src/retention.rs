@@ -15,7 +15,7 @@ use crate::Core;
 pub struct Retention {
     /// The stores of a majority of voters have flushed this. Never trim beyond it.
     pub flushed: Position,
-    /// No member needs anything up to here. Trim beyond it only when short of space.
+    /// No member or archive needs anything up to here. Trim beyond it only when short of space.
     pub needed: Position,
 }
 

@@ -84,11 +84,12 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
         Order::Remove(id) => change(node, Change::Remove(id)).await,
         Order::Prefer(id, preference) => change(node, Change::Prefer(id, preference)).await,
         Order::Drain(id, is_drained) => change(node, Change::Drain(id, is_drained)).await,
+        Order::Archive(place, state) => change(node, Change::Archive(place, state)).await,
     }
 }
 
 fn done(node: &Shared) -> Answer {
-    Answer::Done(node.look(|state, now| state.status(now, node).view))
+    Answer::Done(node.look(|state, now| state.status(now, node).view).into())
 }
 
 /// Has the local store fence `id`, if it is the primary of that ID's epoch.
@@ -169,6 +170,8 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
         Change::Prefer(id, preference) => info!("member {id}'s preference as the primary is {preference:?}"),
         Change::Drain(id, true) => info!("member {id} is drained"),
         Change::Drain(id, false) => info!("member {id} is no longer drained"),
+        Change::Archive(place, None) => info!("the archive in {place} is released"),
+        Change::Archive(_, Some(_)) => {}
     }
     Ok(done(node))
 }

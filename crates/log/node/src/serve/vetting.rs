@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use synod_client::protocol::Order;
 use synod_net::Identity;
-use synod_types::{Addresses, MemberId, Serial};
+use synod_types::{Addresses, ArchiveState, MemberId, Serial};
 use tokio::time::timeout;
 
 use super::orders::Relay;
@@ -22,7 +22,19 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &Order) -> Result<(), String> {
     match *order {
         Order::Prefer(..) | Order::Drain(..) => Ok(()),
-        Order::Switchover(_) | Order::Remove(_) => Ok(()),
+        Order::Switchover(_) | Order::Remove(_) | Order::Archive(_, None) => Ok(()),
+        Order::Archive(ref place, Some(_)) => {
+            let others = node.look(|node, _| {
+                node.core.membership().archives().keys().filter(|other| *other != place).count()
+            });
+            if place.len() > ArchiveState::MAX_PLACE_BYTES {
+                Err(format!("the name of a place may have {} bytes", ArchiveState::MAX_PLACE_BYTES))
+            } else if others >= ArchiveState::MAX_ARCHIVES {
+                Err(format!("the cluster has {others} archives already: `synod backup release` one"))
+            } else {
+                Ok(())
+            }
+        }
         Order::Add(_, Addresses { ref log, ref store, ref sql }) => {
             let is_address = |address: &&String| {
                 let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());

@@ -131,7 +131,8 @@ impl Leader {
             None => local.store.progress(now).report.needed,
         };
         let needed = local.log.membership().members().iter().map(|member| needed_by(member.id));
-        Retention { flushed, needed: needed.fold(flushed, Ord::min) }
+        let archived = local.log.membership().archives().values().filter_map(|archive| archive.archived);
+        Retention { flushed, needed: needed.chain(archived).fold(flushed, Ord::min) }
     }
 
     /// The store beside that very disk. Of a silent member nothing is known: its disk may be gone.

@@ -10,7 +10,8 @@
 
 use serde::{Deserialize, Serialize};
 use synod_types::{
-    Addresses, Candidacy, Identity, Member, MemberId, Membership, NodeId, Preference, Record, Serial,
+    Addresses, ArchiveState, Candidacy, Identity, Member, MemberId, Membership, NodeId, Preference, Record,
+    Serial,
 };
 
 use super::Leader;
@@ -33,6 +34,8 @@ pub enum Change {
     Prefer(MemberId, Preference),
     /// Bars a member while its machine is worked on, or (`false`) ends that.
     Drain(MemberId, bool),
+    /// Records the state of the archive in that place, or forgets the archive.
+    Archive(String, Option<ArchiveState>),
 }
 
 impl Change {
@@ -54,6 +57,7 @@ impl Change {
             Self::Drain(id, is_drained) => {
                 current.with_candidacy(id, Candidacy { is_drained, ..current.candidacy(id) })
             }
+            Self::Archive(place, state) => current.with_archive(place, state),
         }
     }
 }

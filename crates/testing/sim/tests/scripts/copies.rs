@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use synod_paxos::{Change, ChangeRefused, Retention, StoreReport};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE, TICK};
-use synod_types::{MemberId, Position};
+use synod_types::{ArchiveState, MemberId, Position};
 
 const ALL: [MemberId; 5] = [A, B, C, D, E];
 
@@ -258,4 +258,27 @@ fn a_learner_is_removed_without_waiting_for_copies() {
     assert!(add.is_made_in(&cluster.core(A).base().membership));
     assert_eq!(remove(&mut cluster, D), Ok(()));
     assert!(Change::Remove(D).is_made_in(cluster.core(A).membership()));
+}
+
+#[test]
+fn the_log_is_kept_for_an_archive_under_any_leader_until_that_is_released() {
+    let mut cluster = with_three_commits(3);
+    flush(&mut cluster, &[A, B, C], 3);
+    let report = |cluster: &mut Cluster, leader, state| {
+        let change = Change::Archive("/backups".into(), state);
+        cluster.step(leader, |core, now| core.change_membership(now, change)).unwrap();
+        cluster.run_for(LEASE / 5, &[A, B, C]);
+    };
+    let needed = |cluster: &Cluster| [A, B, C].map(|member| cluster.core(member).retention().needed.0);
+    report(&mut cluster, A, Some(ArchiveState { archived: Some(Position(1)), ..ArchiveState::default() }));
+    assert_eq!(needed(&cluster), [1; 3]);
+
+    [A, B, C].into_iter().for_each(|member| cluster.restart(member));
+    flush(&mut cluster, &[A, B, C], 3);
+    cluster.elect(B, &[A, B, C]);
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    assert_eq!(needed(&cluster), [1; 3]);
+
+    report(&mut cluster, B, None);
+    assert_eq!(needed(&cluster), [3; 3]);
 }
