@@ -63,7 +63,7 @@ async fn round(shared: &Arc<Shared<impl Host>>) -> io::Result<bool> {
         let (started, mut filled) = (shared.host.now(), None::<Span>);
         while shared.host.now() - started < ROUND
             && let Some(piece) = next_piece(shared, &inventory)
-            && copy(shared, &mut peer, &inventory, piece).await?
+            && copy(shared, &mut peer, piece).await?
         {
             let Span { after, through } = filled.unwrap_or(piece);
             filled = Some(Span { after: after.min(piece.after), through: through.max(piece.through) });
@@ -97,32 +97,12 @@ fn next_piece(shared: &Shared<impl Host>, inventory: &[Span]) -> Option<Span> {
 }
 
 /// Copies as much of `piece` as the peer gives. Returns whether that was anything.
-async fn copy<H: Host>(
-    shared: &Shared<H>,
-    peer: &mut PeerConnection<H>,
-    inventory: &[Span],
-    piece: Span,
-) -> io::Result<bool> {
+async fn copy<H: Host>(shared: &Shared<H>, peer: &mut PeerConnection<H>, piece: Span) -> io::Result<bool> {
     let (first, last) = (Slot(piece.after.index).next(), Slot(piece.through.index));
     let (mut filler, mut next, mut unsynced) = (shared.files.filler(), first, 0);
-    let mut is_peer_proven = false;
     while next <= last {
         let (started, chosen) = (shared.host.now(), shared.files.chosen());
-        let request = Request::Entries { from: Seek::Index(next.0), last };
-        let Some(Response::Entries(Read::Entries(entries))) = peer.ask(request).await else {
-            break;
-        };
-        if entries.is_empty() || !(next.0..).zip(&entries).all(|(slot, entry)| entry.slot.0 == slot) {
-            break;
-        }
-        // An entry that is older than both the epoch table and a forced recovery may have been given up, and
-        // nothing here can tell. It is taken only from a peer that has followed that recovery.
-        if !is_peer_proven && !entries.iter().all(|entry| shared.files.includes(entry.slot, entry.epoch)) {
-            is_peer_proven = shares_history(shared, peer, inventory).await;
-            if !is_peer_proven {
-                break;
-            }
-        }
+        let Read::Entries(entries) = peer.entries(Seek::Index(next.0), last).await else { break };
         let (count, bytes) = (entries.len() as u64, entries.iter().map(Entry::bytes).sum::<usize>());
         unsynced += bytes;
         let sync = unsynced >= SYNC_BYTES;
@@ -132,7 +112,6 @@ async fn copy<H: Host>(
         if !taken {
             break;
         }
-        peer.note_progress();
         shared.host.count_filled(bytes as u64);
         (next, unsynced) = (Slot(next.0 + count), if sync { 0 } else { unsynced });
         // While commits flow, filling pauses half of the time, and leaves the disk and the network to them.
@@ -142,21 +121,6 @@ async fn copy<H: Host>(
     }
     blocking_with(&shared.host, filler, Filler::finish).await?;
     Ok(next > first)
-}
-
-/// Whether the last entry that a peer holds shows that no forced recovery has given its log up.
-async fn shares_history<H: Host>(
-    shared: &Shared<H>,
-    peer: &mut PeerConnection<H>,
-    inventory: &[Span],
-) -> bool {
-    let Some(last) = inventory.iter().map(|held| held.through.index).max() else { return false };
-    let request = Request::Entries { from: Seek::Index(last), last: Slot(last) };
-    let Some(Response::Entries(Read::Entries(entries))) = peer.ask(request).await else { return false };
-    let epoch = shared.consensus.borrow().chosen.epoch();
-    entries
-        .last()
-        .is_some_and(|it| !epoch.is_forced_since(it.epoch) || shared.files.includes(it.slot, it.epoch))
 }
 
 /// Returns whether the entries belong to this node's history.

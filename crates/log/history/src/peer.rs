@@ -1,10 +1,15 @@
 //! The asking end of a connection to a peer's history, with a limit on every wait.
+//!
+//! The peer may be back from before a forced recovery, and not know yet that its log was given up. Whoever
+//! fetches entries does so through [`PeerConnection::entries`], which lets none of that log through.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use synod_types::MemberId;
+use synod_segments::Seek;
+use synod_storage::{Read, span_of};
+use synod_types::{MemberId, Slot};
 
 use crate::host::timeout;
 use crate::{Host, Link, Request, Response, Shared};
@@ -43,8 +48,21 @@ impl<H: Host> PeerConnection<H> {
         answer?
     }
 
-    /// Notes that entries got through, so that the timeout returns to its shortest.
-    pub fn note_progress(&self) {
+    /// Asks for entries, and returns those that are part of this node's history. A peer that does not answer, or
+    /// has other entries there, is treated as one that has not got that far.
+    pub async fn entries(&mut self, from: Seek, last: Slot) -> Read {
+        let Some(Response::Entries(read, last_chosen)) = self.ask(Request::Entries { from, last }).await
+        else {
+            return Read::End;
+        };
+        let Read::Entries(mut entries) = read else { return read };
+        self.shared.files.keep_shared(&mut entries, last_chosen);
+        let is_in_order = entries.windows(2).all(|pair| pair[0].slot.next() == pair[1].slot);
+        if !is_in_order || !entries.first().is_some_and(|first| span_of(first).covers(from)) {
+            return Read::End;
+        }
+        // Entries got through, so the timeout returns to its shortest.
         self.shared.timeouts.store(0, Relaxed);
+        Read::Entries(entries)
     }
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_segments::{Seek, Span};
-use synod_storage::{HistoryReader, Read, span_of};
+use synod_storage::{HistoryReader, Read};
 use synod_types::{Entry, Position, Slot};
 
 use crate::host::blocking_with;
 use crate::peer::PeerConnection;
-use crate::{Host, READ_BYTES, Request, Response, Shared, TICK};
+use crate::{Host, READ_BYTES, Shared, TICK};
 
 /// How long to wait for an entry that is chosen but not yet in the files. It gets there within about
 /// one fsync.
@@ -118,22 +118,10 @@ impl<H: Host> Reader<H> {
         }
     }
 
-    /// Asks one peer for entries. One that does not answer is treated as one that has not got that far.
+    /// Asks one peer for entries, and keeps the connection if it has them.
     async fn ask(&mut self, mut peer: PeerConnection<H>, from: Seek) -> Read {
-        match peer.ask(Request::Entries { from, last: Slot(u64::MAX) }).await {
-            Some(Response::Entries(Read::Entries(mut entries))) => {
-                // The peer may be back from before a forced recovery, with entries that were given up.
-                let is_ours = |entry: &&Entry| self.shared.files.includes(entry.slot, entry.epoch);
-                entries.truncate(entries.iter().take_while(is_ours).count());
-                if !entries.first().is_some_and(|first| span_of(first).covers(from)) {
-                    return Read::End;
-                }
-                peer.note_progress();
-                self.peer = Some(peer);
-                Read::Entries(entries)
-            }
-            Some(Response::Entries(Read::Hole)) => Read::Hole,
-            _ => Read::End,
-        }
+        let read = peer.entries(from, Slot(u64::MAX)).await;
+        self.peer = matches!(read, Read::Entries(_)).then_some(peer);
+        read
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use synod_segments::{Point, Seek, Span};
 use synod_storage::{Completeness, Export, ExportHeader, HistoryReader, Outcomes, Page, Read};
-use synod_types::Slot;
+use synod_types::{Epoch, Slot};
 
 use crate::READ_BYTES;
 
@@ -28,8 +28,8 @@ pub enum Request {
 pub enum Response {
     /// The spans that the peer holds.
     Inventory(Vec<Span>),
-    /// The entries, or why there are none.
-    Entries(Read),
+    /// The entries, or why there are none, and the last entry that the peer knows to be chosen.
+    Entries(Read, (Slot, Epoch)),
     /// The first part of the outcomes.
     Header(ExportHeader),
     /// One page of outcomes.
@@ -57,7 +57,8 @@ impl Session {
         Ok(match request {
             Request::Inventory => Response::Inventory(self.files.held()),
             Request::Entries { from, last } => {
-                Response::Entries(self.reader.read_through(from, last, READ_BYTES)?)
+                let read = self.reader.read_through(from, last, READ_BYTES)?;
+                Response::Entries(read, self.files.last_chosen())
             }
             Request::Outcomes { after } => self.next_part(after)?,
         })

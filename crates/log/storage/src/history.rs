@@ -39,7 +39,7 @@ impl Epochs {
     ///
     /// If the slot is older than the table, all that can be checked is that the entry's epoch is older too.
     /// It was checked in full when it was first written, here or on a peer. But a forced recovery may have given
-    /// it up since, so whoever fills a hole must know that the peer has followed that recovery.
+    /// it up since, so what comes from a peer must pass [`HistoryFiles::keep_shared`] too.
     fn fits(&self, entry: &Entry) -> bool {
         self.at(entry.slot).map_or_else(|oldest| entry.epoch < oldest, |epoch| entry.epoch == epoch)
     }
@@ -106,6 +106,31 @@ impl HistoryFiles {
     /// missing.
     pub fn includes(&self, slot: Slot, epoch: Epoch) -> bool {
         slot <= self.chosen() && self.epochs().shares_chosen(slot, epoch)
+    }
+
+    /// Cuts `entries`, which come from a peer, at the first that is not sure to be part of this node's history.
+    /// `peer` is that peer's [last chosen entry](Self::last_chosen), as of when it read them or later.
+    ///
+    /// The epoch table settles this, except for an entry that is older than both the table and a forced recovery.
+    /// Such an entry is ours if all that the peer has chosen is: either the peer has followed every recovery
+    /// that this node has, or its last chosen entry is in this history.
+    pub fn keep_shared(&self, entries: &mut Vec<Entry>, peer: (Slot, Epoch)) {
+        let (chosen, epochs) = (self.chosen(), self.epochs());
+        let includes = |(slot, epoch)| slot <= chosen && epochs.shares_chosen(slot, epoch);
+        let newest = epochs.0.last().map_or(Epoch(0), |&(_, epoch)| epoch);
+        let is_peer_ours = !newest.is_forced_since(peer.1) || includes(peer);
+        let is_ours = |entry: &&Entry| {
+            includes((entry.slot, entry.epoch))
+                || (is_peer_ours && entry.slot <= chosen && epochs.fits(entry))
+        };
+        entries.truncate(entries.iter().take_while(is_ours).count());
+    }
+
+    /// The slot and the epoch of the last entry of history.
+    pub fn last_chosen(&self) -> (Slot, Epoch) {
+        let slot = self.chosen();
+        // The table has that slot, unless a skip has replaced it this very moment. Epoch 0 vouches for nothing.
+        (slot, self.epochs().at(slot).unwrap_or(Epoch(0)))
     }
 
     /// The last slot that is still history after a crash.

@@ -32,6 +32,8 @@ const STEP: Duration = Duration::from_millis(10);
 pub struct Log {
     founding: Base,
     pub entries: Vec<Entry>,
+    /// How many rows the epoch table keeps.
+    pub epochs_kept: usize,
 }
 
 impl Log {
@@ -39,7 +41,7 @@ impl Log {
     pub fn of(voters: u8) -> Self {
         let founders = (1..=voters).map(|number| (MemberId::new(number), Addresses::default()));
         let founding = Base::founding(Membership::founding(founders));
-        Self { founding, entries: Vec::new() }.then(Epoch(11), 30)
+        Self { founding, entries: Vec::new(), epochs_kept: Base::EPOCHS_KEPT }.then(Epoch(11), 30)
     }
 
     /// Opens `epoch`, and adds so many transactions.
@@ -66,10 +68,11 @@ impl Log {
         self
     }
 
-    fn base_at(&self, position: u64) -> Base {
+    pub fn base_at(&self, position: u64) -> Base {
         let mut base = self.founding.clone();
         let entries = self.entries.iter().take_while(|entry| entry.position.0 <= position);
         entries.for_each(|entry| base.advance(entry));
+        base.forget_epochs(self.epochs_kept, base.tip.position);
         base
     }
 }
@@ -179,6 +182,12 @@ impl Node {
         self.history.0.state.borrow().coverage.after.map(|after| after.0)
     }
 
+    /// Writes an entry that is not chosen yet.
+    pub fn accept(&mut self, entry: &Entry) {
+        self.storage.write(&Write::Append(vec![entry.clone()])).unwrap();
+        self.storage.sync().unwrap();
+    }
+
     /// Its files come to hold this stretch of `log` too, by a skip if it does not follow on.
     pub fn extend(&mut self, log: &Log, (after, through): (u64, u64)) {
         let member = self.history.0.host.member;
@@ -189,8 +198,7 @@ impl Node {
         }
         let is_new = |entry: &&Entry| entry.slot > files.chosen() && entry.position.0 <= through;
         for entry in log.entries.iter().filter(is_new) {
-            self.storage.write(&Write::Append(vec![entry.clone()])).unwrap();
-            self.storage.sync().unwrap();
+            self.accept(entry);
         }
         self.storage.write(&Write::Save(durable(through))).unwrap();
         self.tell(|consensus| consensus.chosen = log.base_at(through));
