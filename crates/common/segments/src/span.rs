@@ -32,7 +32,7 @@ impl Span {
     }
 
     /// What is left of it once `parts`, which must be in order, are taken out.
-    pub(crate) fn without(self, parts: &[Span]) -> Vec<Span> {
+    pub fn without(self, parts: &[Span]) -> Vec<Span> {
         let mut left = Vec::new();
         let mut after = self.after;
         for part in parts {

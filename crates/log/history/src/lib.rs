@@ -31,8 +31,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use synod_paxos::{Core, Coverage, Retention};
 use synod_segments::Span;
-use synod_storage::{Lookup, Outcomes};
-use synod_types::{Base, DiskSpace, Entry, HistoryStatus, MemberId, Outcome, Position, TxnId};
+use synod_storage::{Lookup, Outcomes, Spans};
+use synod_types::{Base, DiskSpace, Entry, HistoryStatus, MemberId, Outcome, Position, Slot, TxnId};
 use tokio::sync::watch;
 
 pub use host::{Host, Link};
@@ -100,8 +100,10 @@ struct Shared<H> {
     state: watch::Sender<State>,
     /// The holes that the peers had nothing for, when they were last asked.
     unobtainable: Mutex<Vec<Span>>,
-    /// Whether a majority has been asked for the outcomes that are missing here, and nobody had them.
-    outcomes_are_unobtainable: AtomicBool,
+    /// The gaps in the outcomes that a majority had nothing for, when it was last asked.
+    unobtainable_outcomes: Mutex<Spans>,
+    /// The last slot of history when this process started.
+    opened_at: Slot,
     /// The last slot trimmed by this process. Nothing up to it is fetched back.
     trimmed: AtomicU64,
     /// How many requests to peers have timed out since entries last got through.
@@ -125,11 +127,12 @@ impl<H: Host> History<H> {
             host,
             settings,
             outcomes: Arc::new(files.open_outcomes()?),
+            opened_at: files.chosen(),
             files,
             consensus: watch::Sender::default(),
             state: watch::Sender::default(),
             unobtainable: Mutex::default(),
-            outcomes_are_unobtainable: false.into(),
+            unobtainable_outcomes: Mutex::default(),
             trimmed: 0.into(),
             timeouts: 0.into(),
             has_joined: false.into(),
@@ -280,8 +283,7 @@ impl<H: Host> Shared<H> {
         let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);
         let trimmed = Position(leading.map_or(0, |hole| hole.through.key));
-        let last_hole = holes.last().map_or(synod_storage::FOUNDING, |hole| hole.through);
-        let whole_after = Position(last_hole.key);
+        let whole_after = Position(holes.last().map_or(0, |hole| hole.through.key));
         let needed = policy.retention.needed.0;
         let missing = holes.iter().filter(|&&hole| self.is_missing(&policy, hole));
         let status = HistoryStatus {
@@ -292,8 +294,7 @@ impl<H: Host> Shared<H> {
             disk: policy.disk,
             profile: policy.profile(trimmed),
         };
-        // The outcomes of a hole cannot be worked out from these files, so they must be saved already.
-        let has_outcomes = self.outcomes.saved() >= last_hole || self.outcomes_are_unobtainable.load(Relaxed);
+        let has_outcomes = outcomes::are_safe(self, &Spans::from(holes));
         let coverage = Coverage { after: has_outcomes.then_some(whole_after), as_of };
         self.state.send_replace(State { coverage, status });
     }

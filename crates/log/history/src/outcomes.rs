@@ -2,17 +2,16 @@
 //!
 //! They are recorded as entries are chosen. A restart, a skip or a damaged page leaves a gap, which is closed
 //! from the cheapest source that has it: first this node's log, then a peer's outcomes, and last a peer's
-//! log.
+//! log. A gap that cannot be closed yet holds up nothing beyond it.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_segments::{Point, Seek, Span};
-use synod_storage::{GapRepair, Import, Read};
-use synod_types::{Base, Epoch, Slot};
+use synod_storage::{Completeness, Import, Read, Spans};
+use synod_types::{Base, Entry, Epoch, Position, Slot};
 
 use crate::host::blocking_with;
 use crate::peer::PeerConnection;
@@ -26,6 +25,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// How often they are saved when nothing is being chosen, which only serves to let pages expire.
 const IDLE_SAVE_EVERY: Duration = Duration::from_secs(60);
 
+/// The most gaps that a peer is asked about at once, which keeps the request small.
+const MAX_GAPS: usize = 256;
+
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     let (mut reader, mut saved_at, mut losses) = (None, shared.host.now(), 0);
     let mut consensus = shared.consensus.subscribe();
@@ -33,10 +35,15 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         let outcomes = &shared.outcomes;
         if outcomes.through().index >= shared.files.chosen().0 {
             reader = None;
-            shared.outcomes_are_unobtainable.store(false, Relaxed);
+            *shared.unobtainable_outcomes.lock() = Spans::default();
             shared.rest(&mut consensus).await;
-        } else if !advance(shared, reader.get_or_insert_with(|| Reader::new(shared.clone()))).await? {
-            shared.host.sleep(5 * TICK).await;
+        } else {
+            let has_advanced =
+                advance(shared, reader.get_or_insert_with(|| Reader::new(shared.clone()))).await?;
+            shared.publish();
+            if !has_advanced {
+                shared.host.sleep(5 * TICK).await;
+            }
         }
         if outcomes.losses() > losses {
             losses += 1;
@@ -45,10 +52,9 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         }
         let idle_every = IDLE_SAVE_EVERY.min(shared.settings.outcome_retention);
         if shared.host.now() - saved_at
-            >= if outcomes.saved() == outcomes.through() { idle_every } else { SAVE_EVERY }
+            >= if outcomes.saved() == outcomes.covered() { idle_every } else { SAVE_EVERY }
         {
-            let moved = shared.clone();
-            shared.host.blocking(move || save(&moved)).await?;
+            save_now(shared).await?;
             saved_at = shared.host.now();
         }
     }
@@ -59,130 +65,173 @@ pub fn save(shared: &Shared<impl Host>) -> io::Result<()> {
     shared.outcomes.save(shared.host.now(), shared.settings.outcome_retention)
 }
 
-/// Closes some of the gap. Returns whether it could.
-async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io::Result<bool> {
-    let before = shared.outcomes.through();
-    let from = Seek::Index(before.index + 1);
-    let entries = match reader.read_local(from).await? {
-        Read::Entries(entries) => entries,
-        Read::End => Vec::new(),
-        Read::Hole => {
-            let asked = import_from_peers(shared).await?;
-            if shared.outcomes.through() != before {
-                return Ok(true);
-            }
-            match (reader.fetch(from).await, reader.hole_at(from)) {
-                (Fetched::Entries(entries), _) => entries,
-                (Fetched::Nowhere, Some(hole)) => return give_up(shared, hole).await,
-                (Fetched::Unlikely, Some(hole)) if asked.is_every_voter && give_up_to_force(shared, hole) => {
-                    return Ok(true);
-                }
-                (Fetched::Unlikely, _) => {
-                    shared.outcomes_are_unobtainable.store(asked.is_majority, Relaxed);
-                    Vec::new()
-                }
-                _ => Vec::new(),
-            }
-        }
-    };
-    if !entries.is_empty() {
-        shared.outcomes_are_unobtainable.store(false, Relaxed);
-    }
-    entries.iter().for_each(|entry| shared.outcomes.record(entry));
-    Ok(shared.outcomes.through() != before)
+/// Saves the outcomes on another thread, and tells consensus, since this node's vote may be waiting for them.
+async fn save_now(shared: &Arc<Shared<impl Host>>) -> io::Result<()> {
+    let moved = shared.clone();
+    shared.host.blocking(move || save(&moved)).await?;
+    shared.publish();
+    Ok(())
 }
 
-/// Which members have said that they have no more outcomes than this node. This node counts as one of
-/// them.
-#[derive(Default)]
+/// Whether the outcomes can be counted on, as they must before this node votes or counts as a copy.
+///
+/// Those of `holes` cannot be worked out from these files, so they must be saved already, unless no other disk
+/// could do better. And the entries from before this process started must have been recorded, since reading
+/// them may yet find a hole.
+pub fn are_safe(shared: &Shared<impl Host>, holes: &Spans) -> bool {
+    let settled = shared.outcomes.saved().with(&shared.unobtainable_outcomes.lock());
+    holes.without(&settled).is_empty() && first_unread(shared, holes) > shared.opened_at
+}
+
+/// The first slot that has not been recorded, and is not in one of `holes`.
+fn first_unread(shared: &Shared<impl Host>, holes: &Spans) -> Slot {
+    Slot(shared.outcomes.covered().with(holes).unbroken_through().index).next()
+}
+
+/// The gaps that these files cannot close.
+fn missing(shared: &Shared<impl Host>) -> Spans {
+    Spans::from(shared.files.holes()).without(&shared.outcomes.covered()).iter().take(MAX_GAPS).collect()
+}
+
+/// Closes some of a gap, or learns more about one. Returns whether it could.
+async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io::Result<bool> {
+    let holes = Spans::from(shared.files.holes());
+    let unread = first_unread(shared, &holes);
+    if unread <= shared.files.chosen() {
+        match reader.read_local(Seek::Index(unread.0)).await? {
+            Read::Entries(entries) => return Ok(record(shared, &entries)),
+            Read::Hole if Spans::from(shared.files.holes()) != holes => return Ok(true),
+            Read::Hole | Read::End => {}
+        }
+    }
+    let gaps = missing(shared);
+    let Some(gap) = gaps.iter().next() else { return Ok(false) };
+    // Epoch records and member changes have no outcomes, so nobody need be asked for them.
+    if gap.after.key == gap.through.key {
+        return give_up(shared, gap).await;
+    }
+    let Some(asked) = import_from_peers(shared, &gaps).await? else { return Ok(true) };
+    let is_nowhere = match reader.fetch(Seek::Index(gap.after.index + 1)).await {
+        Fetched::Entries(entries) => return Ok(record(shared, &entries)),
+        Fetched::Nowhere => true,
+        Fetched::Unlikely => false,
+        Fetched::Unknown => return Ok(false),
+    };
+    if lost_part(shared, gap, &asked, is_nowhere).is_some() {
+        // A peer may have recorded the entries, and trimmed them, between the two questions.
+        let Some(asked) = import_from_peers(shared, &gaps).await? else { return Ok(true) };
+        if let Some(lost) = lost_part(shared, gap, &asked, is_nowhere) {
+            return give_up(shared, lost).await;
+        }
+    }
+    if !is_nowhere {
+        *shared.unobtainable_outcomes.lock() = if asked.is_majority { gaps } else { Spans::default() };
+    }
+    Ok(false)
+}
+
+/// Returns whether there were any entries.
+fn record(shared: &Shared<impl Host>, entries: &[Entry]) -> bool {
+    entries.iter().for_each(|entry| shared.outcomes.record(entry));
+    !entries.is_empty()
+}
+
+/// Which members have said that they have none of the missing outcomes. This node counts as one of them.
 struct Asked {
     is_majority: bool,
     is_every_voter: bool,
     is_everyone: bool,
 }
 
-/// Imports the outcomes of the first peer that has got further. If none has, returns which members said so.
-async fn import_from_peers(shared: &Arc<Shared<impl Host>>) -> io::Result<Asked> {
-    let (before, knows_all, peers) = (shared.outcomes.through(), shared.knows_every_peer(), shared.peers());
-    let mut answered = Vec::new();
+/// Imports the outcomes of `gaps` from the first peer that has any. If none has, returns which members said so.
+async fn import_from_peers(shared: &Arc<Shared<impl Host>>, gaps: &Spans) -> io::Result<Option<Asked>> {
+    let (knows_all, peers, mut answered) = (shared.knows_every_peer(), shared.peers(), Vec::new());
     for address in &peers {
         let Some(peer) = PeerConnection::dial(shared, address).await else { continue };
-        answered.extend(import_from(shared, peer).await?.then_some(address.0));
-        if shared.outcomes.through() != before {
-            tracing::info!("took over the outcomes of member {}", address.0);
-            shared.outcomes_are_unobtainable.store(false, Relaxed);
-            // They are saved at once, because this node may need them on disk to get its vote.
-            let moved = shared.clone();
-            shared.host.blocking(move || save(&moved)).await?;
-            shared.publish();
-            return Ok(Asked::default());
+        match import_from(shared, peer, gaps).await? {
+            Some(offered) if offered.is_empty() => answered.push(address.0),
+            Some(_) => {
+                tracing::info!("took over the outcomes of member {}", address.0);
+                save_now(shared).await?;
+                return Ok(None);
+            }
+            None => {}
         }
     }
-    Ok(Asked {
+    Ok(Some(Asked {
         is_majority: knows_all && shared.is_majority_with(&answered),
         is_every_voter: knows_all && shared.voters_besides(&answered) == 0,
         is_everyone: knows_all && answered.len() == peers.len(),
-    })
+    }))
 }
 
-async fn import_from<H: Host>(shared: &Shared<H>, mut peer: PeerConnection<H>) -> io::Result<bool> {
-    let repair = shared.outcomes.begin_repair();
-    let request = Request::Outcomes { after: repair.after() };
-    let Some(Response::Header(header)) = peer.ask(request).await else { return Ok(false) };
+/// Returns the part of `gaps` that the peer had, unless the transfer failed.
+async fn import_from<H: Host>(
+    shared: &Shared<H>,
+    mut peer: PeerConnection<H>,
+    gaps: &Spans,
+) -> io::Result<Option<Spans>> {
+    let (repair, request) = (shared.outcomes.begin_repair(), || Request::Outcomes { wanted: gaps.clone() });
+    let Some(Response::Header(header)) = peer.ask(request()).await else { return Ok(None) };
     // Under load a peer is often a moment ahead of this node's files.
     let deadline = shared.host.now() + 5 * TICK;
     while !repair.can_import(header) && shared.host.now() < deadline {
         shared.host.sleep(TICK / 10).await;
     }
-    let Some(mut import) = repair.import(header) else { return Ok(false) };
+    let Some(mut import) = repair.import(header) else { return Ok(None) };
     loop {
-        match peer.ask(request).await {
+        match peer.ask(request()).await {
             Some(Response::Page(page)) => {
                 let now = shared.host.now();
                 let add = move |import: &mut Import| import.add_page(page, now);
                 (import, ()) = blocking_with(&shared.host, import, add).await?;
             }
             Some(Response::Completeness(completeness)) => {
-                import.finish(completeness);
-                return Ok(true);
+                let covered = completeness.covered.within(gaps);
+                import.finish(Completeness { covered: covered.clone(), ..completeness });
+                return Ok(Some(covered));
             }
-            _ => return Ok(false),
+            _ => return Ok(None),
         }
     }
 }
 
-/// Called when no peer has the entries of `hole`. If none has their outcomes either, those are given up for
-/// good.
-async fn give_up(shared: &Arc<Shared<impl Host>>, hole: Span) -> io::Result<bool> {
-    let (repair, last) = (shared.outcomes.begin_repair(), Slot(hole.through.index));
-    let chosen = shared.consensus.borrow().chosen.clone();
-    let is_lost = chosen.slot >= last
-        && import_from_peers(shared).await?.is_everyone
-        && shared.outcomes.through() == repair.after();
-    if is_lost && !give_up_to_force(shared, hole) {
-        forget(repair, &chosen, hole.through);
+/// The part of `gap` whose outcomes there is no use in waiting for. `is_nowhere` says whether every peer lacks
+/// its first entry.
+///
+/// That is all of it if every member has said that it has nothing. If only the voters have, it is the part from
+/// before a forced recovery, which was lost with the majority. Waiting for the lost members would leave every
+/// later ID unsettled.
+fn lost_part(shared: &Shared<impl Host>, gap: Span, asked: &Asked, is_nowhere: bool) -> Option<Span> {
+    if is_nowhere && asked.is_everyone {
+        return Some(gap);
     }
-    Ok(is_lost)
+    let chosen = &shared.consensus.borrow().chosen;
+    let forced = chosen.first_forced_after(Slot(gap.after.index + 1)).filter(|_| asked.is_every_voter)?;
+    let before_force = Point { index: forced.slot.previous().0, key: forced.after.0 };
+    Some(Span { through: gap.through.min(before_force), ..gap }).filter(|lost| !lost.is_empty())
 }
 
-/// Called when no voter has the outcomes of `hole`. If a recovery has been forced since, the outcomes from
-/// before it were lost with the majority, and are given up. Waiting for the lost members would leave every
-/// later ID unsettled, and in the end forgotten too. Returns whether any were given up.
-fn give_up_to_force(shared: &Shared<impl Host>, hole: Span) -> bool {
-    let (repair, chosen) = (shared.outcomes.begin_repair(), shared.consensus.borrow().chosen.clone());
-    let next = Slot(repair.after().index + 1);
-    let Some(forced) = chosen.first_forced_after(next).filter(|_| hole.covers(Seek::Index(next.0))) else {
-        return false;
-    };
-    forget(repair, &chosen, hole.through.min(Point { index: forced.slot.previous().0, key: forced.after.0 }));
-    true
+/// Closes `gap` for good, without its outcomes. Returns whether it could.
+async fn give_up(shared: &Arc<Shared<impl Host>>, gap: Span) -> io::Result<bool> {
+    let (chosen, last) = (shared.consensus.borrow().chosen.clone(), Slot(gap.through.index));
+    if last > chosen.slot.min(shared.files.chosen()) {
+        return Ok(false);
+    }
+    let epoch =
+        (gap.through.key > gap.after.key).then(|| latest_epoch_of(&chosen, Position(gap.through.key)));
+    if let Some(epoch) = epoch {
+        tracing::warn!(
+            "no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten"
+        );
+    }
+    shared.outcomes.begin_repair().give_up(gap, epoch);
+    save_now(shared).await?;
+    Ok(true)
 }
 
-fn forget(repair: GapRepair, chosen: &Base, through: Point) {
-    // If the epoch table no longer has that slot's epoch, every epoch that it has dropped counts as
-    // forgotten.
-    let last = through.index;
-    let epoch = chosen.epoch_at(Slot(last)).unwrap_or_else(|| Epoch(chosen.epochs[0].epoch.0 - 1));
-    tracing::warn!("no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten");
-    repair.give_up(through, epoch);
+/// The epoch of the transaction at `position`. If the table has dropped it, this is the highest that it can be.
+fn latest_epoch_of(chosen: &Base, position: Position) -> Epoch {
+    let start = chosen.epochs.iter().rfind(|start| start.after < position);
+    start.map_or_else(|| Epoch(chosen.epochs[0].epoch.0 - 1), |start| start.epoch)
 }

@@ -4,8 +4,6 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use synod_segments::Point;
-
 use crate::host::blocking_with;
 use crate::{Host, READ_BYTES, Shared};
 
@@ -46,7 +44,7 @@ async fn scrub_entries(shared: &Shared<impl Host>) -> io::Result<()> {
 }
 
 async fn scrub_outcomes(shared: &Shared<impl Host>) -> io::Result<()> {
-    let (mut pages, mut more) = (shared.outcomes.export(Point::default()), true);
+    let (mut pages, mut more) = (shared.outcomes.export(&shared.outcomes.covered()), true);
     while more {
         (pages, more) = blocking_with(&shared.host, pages, |pages| Ok(pages.next_page()?.is_some())).await?;
         shared.host.sleep(PACE).await;

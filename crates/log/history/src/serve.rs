@@ -4,23 +4,23 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use synod_segments::{Point, Seek, Span};
-use synod_storage::{Completeness, Export, ExportHeader, HistoryReader, Outcomes, Page, Read};
+use synod_segments::{Seek, Span};
+use synod_storage::{Completeness, Export, ExportHeader, HistoryReader, Outcomes, Page, Read, Spans};
 use synod_types::{Epoch, Slot};
 
 use crate::READ_BYTES;
 
 /// A question to a peer. Each gets one [`Response`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's line covers its fields")]
 pub enum Request {
     /// Asks which spans the peer holds.
     Inventory,
     /// Asks for about a megabyte of entries, and none beyond `last`.
     Entries { from: Seek, last: Slot },
-    /// Asks for the next part of the peer's outcomes beyond `after`. It is repeated until the answer is
+    /// Asks for the next part of the peer's outcomes of these entries. It is repeated until the answer is
     /// [`Response::Completeness`].
-    Outcomes { after: Point },
+    Outcomes { wanted: Spans },
 }
 
 /// The answer to a [`Request`].
@@ -43,8 +43,8 @@ pub struct Session {
     files: synod_storage::HistoryFiles,
     outcomes: Arc<Outcomes>,
     reader: HistoryReader,
-    /// The outcomes that are being sent, and the point that they were asked from.
-    sending: Option<(Point, Export)>,
+    /// The outcomes that are being sent, and the entries that they were asked for.
+    sending: Option<(Spans, Export)>,
 }
 
 impl Session {
@@ -60,23 +60,20 @@ impl Session {
                 let read = self.reader.read_through(from, last, READ_BYTES)?;
                 Response::Entries(read, self.files.last_chosen())
             }
-            Request::Outcomes { after } => self.next_part(after)?,
+            Request::Outcomes { wanted } => self.next_part(wanted)?,
         })
     }
 
-    fn next_part(&mut self, after: Point) -> io::Result<Response> {
-        let begun = self.sending.take().filter(|(from, _)| *from == after);
+    fn next_part(&mut self, wanted: Spans) -> io::Result<Response> {
+        let begun = self.sending.take().filter(|(asked, _)| *asked == wanted);
         let Some((_, mut export)) = begun else {
-            let (_, export) = self.sending.insert((after, self.outcomes.export(after)));
-            return Ok(Response::Header(export.header()));
+            let export = self.outcomes.export(&wanted);
+            return Ok(Response::Header(self.sending.insert((wanted, export)).1.header()));
         };
-        // A peer that has got no further has nothing to give, however often it is asked.
-        if export.completeness().through > after
-            && let Some(page) = export.next_page()?
-        {
-            self.sending = Some((after, export));
-            return Ok(Response::Page(page));
-        }
-        Ok(Response::Completeness(export.completeness()))
+        let Some(page) = export.next_page()? else {
+            return Ok(Response::Completeness(export.completeness()));
+        };
+        self.sending = Some((wanted, export));
+        Ok(Response::Page(page))
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use synod_segments::Point;
+use synod_storage::Spans;
 use synod_types::Slot;
 
 use crate::{Host, Shared, outcomes};
@@ -58,13 +59,14 @@ async fn zero_spares(shared: &Shared<impl Host>) -> io::Result<()> {
 }
 
 fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::Result<()> {
-    if shared.outcomes.saved() < spent {
+    if shared.outcomes.saved().unbroken_through() < spent {
         outcomes::save(shared)?;
     }
     // If the missing outcomes are only on a member that is away, waiting for them could fill the disk. So a
-    // log that is over its budget is trimmed without them.
-    let is_held_up = is_over_budget && shared.outcomes_are_unobtainable.load(Relaxed);
-    let through = if is_held_up { spent } else { spent.min(shared.outcomes.saved()) };
+    // log that is over its budget is trimmed past their gaps.
+    let holes = if is_over_budget { Spans::from(shared.files.holes()) } else { Spans::default() };
+    let passed = holes.within(&shared.unobtainable_outcomes.lock());
+    let through = spent.min(shared.outcomes.saved().with(&passed).unbroken_through());
     shared.trimmed.fetch_max(through.index, Relaxed);
     shared.files.trim(Slot(through.index))
 }

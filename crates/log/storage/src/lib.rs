@@ -15,6 +15,7 @@ mod outcomes;
 mod point;
 mod receipt;
 mod recover;
+mod spans;
 mod state;
 mod storage;
 
@@ -23,4 +24,5 @@ pub use history::{Filler, HistoryFiles, HistoryReader, Read, Scrubber};
 pub use outcomes::{Completeness, Export, ExportHeader, GapRepair, Import, Lookup, Outcomes, Page};
 pub use point::{FOUNDING, span_of};
 pub use recover::{Opened, Reincarnation};
+pub use spans::Spans;
 pub use storage::{Options, Storage};

@@ -106,7 +106,7 @@ pub struct Connection(Machine, Session);
 impl Link for Connection {
     async fn ask(&mut self, request: Request) -> Option<Response> {
         let Self(machine, session) = self;
-        machine.world.lock().requests.extend((machine.member == A).then_some(request));
+        machine.world.lock().requests.extend((machine.member == A).then(|| request.clone()));
         let latency = machine.world.lock().latency;
         machine.sleep(STEP + latency).await;
         session.answer(request).ok()
@@ -190,18 +190,27 @@ impl Node {
 
     /// Its files come to hold this stretch of `log` too, by a skip if it does not follow on.
     pub fn extend(&mut self, log: &Log, (after, through): (u64, u64)) {
-        let member = self.history.0.host.member;
-        let durable = |position| Box::new(Durable::new(member, Incarnation::FOUNDING, log.base_at(position)));
         let files = self.storage.history();
         if after > self.history.0.consensus.borrow().chosen.tip.position.0 {
-            self.storage.write(&Write::Skip { keep: files.chosen(), durable: durable(after) }).unwrap();
+            self.skip_to(log, after);
         }
         let is_new = |entry: &&Entry| entry.slot > files.chosen() && entry.position.0 <= through;
         for entry in log.entries.iter().filter(is_new) {
             self.accept(entry);
         }
-        self.storage.write(&Write::Save(durable(through))).unwrap();
+        self.storage.write(&Write::Save(self.durable(log, through))).unwrap();
         self.tell(|consensus| consensus.chosen = log.base_at(through));
+    }
+
+    /// Skips to the last entry of `log` that is at `position`.
+    pub fn skip_to(&mut self, log: &Log, position: u64) {
+        let keep = self.storage.history().chosen();
+        self.storage.write(&Write::Skip { keep, durable: self.durable(log, position) }).unwrap();
+        self.tell(|consensus| consensus.chosen = log.base_at(position));
+    }
+
+    fn durable(&self, log: &Log, position: u64) -> Box<Durable> {
+        Box::new(Durable::new(self.history.0.host.member, Incarnation::FOUNDING, log.base_at(position)))
     }
 }
 
@@ -254,6 +263,16 @@ impl Cluster {
         let node = self.add(member, holds);
         self.work.push(Box::pin(node.history.clone().run()));
         node
+    }
+
+    /// Opens a member's history afresh, and begins its background work. No other member may have any.
+    pub fn restart(&mut self, node: &mut Node) {
+        let (machine, consensus) = (node.history.0.host.clone(), node.history.0.consensus.borrow().clone());
+        node.history = History::open(machine.clone(), self.settings, node.storage.history()).unwrap();
+        node.history.0.has_joined.store(true, Relaxed);
+        node.tell(|view| *view = consensus);
+        self.world.lock().reachable.insert(machine.member, node.history.clone());
+        self.work = vec![Box::pin(node.history.clone().run())];
     }
 
     /// Lets time pass until `future` is done, or for `limit`.

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod filling;
+mod gaps;
 mod given_up;
 mod outcomes;
 mod reading;

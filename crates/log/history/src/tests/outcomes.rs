@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use synod_segments::{Point, Span};
+use synod_storage::Spans;
 use synod_types::Outcome::{Aborted, Committed, Forgotten, Pending};
 use synod_types::{Epoch, Outcome};
 
@@ -37,7 +39,7 @@ fn a_node_that_skipped_is_no_copy_until_it_has_saved_the_outcomes_of_the_hole() 
     };
     assert_eq!(covered_after(), None);
 
-    shared.outcomes.begin_repair().give_up(shared.files.holes()[0].through, FIRST);
+    shared.outcomes.begin_repair().give_up(shared.files.holes()[0], Some(FIRST));
     assert_eq!(covered_after(), None);
     outcomes::save(shared).unwrap();
     assert_eq!(covered_after(), Some(20));
@@ -151,9 +153,9 @@ fn new_outcomes_are_saved_within_seconds_and_an_idle_node_saves_once_a_minute() 
     let mut cluster = two_epochs(1);
     let a = cluster.start(A, &[(0, 40)]);
     cluster.run_for(SECOND);
-    assert_eq!(a.history.0.outcomes.saved().key, 0);
+    assert_eq!(a.history.0.outcomes.saved().unbroken_through().key, 0);
     cluster.run_for(4 * SECOND);
-    assert_eq!(a.history.0.outcomes.saved().key, 40);
+    assert_eq!(a.history.0.outcomes.saved().unbroken_through().key, 40);
 
     for _ in 0..2 {
         let operations = a.disk.operations();
@@ -183,7 +185,8 @@ fn a_peer_that_has_got_no_further_sends_no_pages() {
     let a = cluster.start(A, &[(0, 40)]);
     cluster.run_for(SECOND);
     let (mut session, after) = (a.history.session(), a.history.0.outcomes.through());
-    let mut ask = || session.answer(Request::Outcomes { after }).unwrap();
+    let wanted = Spans::from_iter([Span { after, through: Point { index: 99, key: 99 } }]);
+    let mut ask = || session.answer(Request::Outcomes { wanted: wanted.clone() }).unwrap();
     assert!(matches!([ask(), ask()], [Response::Header(_), Response::Completeness(_)]));
 }
 

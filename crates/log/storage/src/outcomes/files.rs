@@ -16,7 +16,7 @@ use super::{Completeness, Page};
 const INDEX: &str = "outcomes";
 const DRAFT: &str = "outcomes.new";
 const PAGE_PREFIX: &str = "outcomes-";
-const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 2 };
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodOut", version: 3 };
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Index {

@@ -2,12 +2,12 @@
 //!
 //! Every ID in here is chosen in this node's own log (see [`anchor`]), so sets of IDs from any source can be
 //! merged in any order. Saying that an ID is *absent* needs more care, and rests on one [`Completeness`]:
-//! every ID chosen up to its point is in some page, unless it is no higher than the highest ID that has
-//! expired.
+//! every ID chosen in the entries that it covers is in some page, unless it is no higher than the highest ID
+//! that has expired.
 //!
 //! New IDs go into one open page in memory. A full page is written to disk and leaves only a small summary in
-//! memory, so memory hardly grows with the commit rate. If a page turns out to be damaged, the point moves
-//! back to before it, and its IDs are gathered again from history or from a peer.
+//! memory, so memory hardly grows with the commit rate. If a page turns out to be damaged, its entries are
+//! no longer covered, and their IDs are gathered again from history or from a peer.
 
 mod anchor;
 mod clock;
@@ -25,7 +25,7 @@ use synod_segments::{Folder, Point, Span};
 use synod_types::{Base, ClusterId, Entry, Position, TxnId};
 
 use crate::point::end_of;
-use crate::{FOUNDING, HistoryFiles, span_of};
+use crate::{FOUNDING, HistoryFiles, Spans, span_of};
 use anchor::Anchor;
 use clock::UptimeClock;
 use files::{Files, Index};
@@ -60,18 +60,12 @@ pub enum Lookup {
 }
 
 /// How complete a collection of pages is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Completeness {
-    /// Every ID chosen up to here is in a page, or has expired.
-    pub through: Point,
+    /// Every ID chosen in these entries is in a page, or has expired.
+    pub covered: Spans,
     /// No expired ID is higher.
     pub forgotten: Option<TxnId>,
-}
-
-impl Default for Completeness {
-    fn default() -> Self {
-        Self { through: FOUNDING, forgotten: None }
-    }
 }
 
 /// The outcomes of one log node. [`record`](Self::record) and the getters return at once; the other methods
@@ -89,14 +83,11 @@ pub struct Outcomes {
 struct State {
     anchor: Anchor,
     completeness: Completeness,
-    /// A span of entries that was recorded beyond a gap. `completeness` advances over it once the gap has
-    /// closed.
-    ahead: Option<Span>,
     open: Option<Page>,
     /// A page that has been closed, and is kept here until its file is written.
     closing: Option<Arc<Page>>,
     summaries: Vec<PageSummary>,
-    saved: Point,
+    saved: Spans,
     /// How many pages have proved damaged.
     losses: u64,
     /// The reading of the clock at the last save.
@@ -130,8 +121,8 @@ impl Outcomes {
     /// asked for them before any later ID could be called aborted.
     pub(crate) fn create(folder: Arc<dyn Folder>, cluster: ClusterId, base: &Base) -> io::Result<()> {
         let (slot, epoch) = (base.slot, base.epoch());
-        let completeness =
-            Completeness { through: end_of(base), forgotten: Some(TxnId { epoch, number: u64::MAX }) };
+        let covered = Spans::from_iter([Span { after: FOUNDING, through: end_of(base) }]);
+        let completeness = Completeness { covered, forgotten: Some(TxnId { epoch, number: u64::MAX }) };
         Files { folder, cluster }.write_index(&Index {
             anchor: Anchor { slot, epoch },
             completeness,
@@ -156,11 +147,11 @@ impl Outcomes {
         files.keep_only(&summaries, u64::MAX)?;
         let state = State {
             anchor,
+            saved: completeness.covered.clone(),
             completeness,
             open,
             summaries,
             clock,
-            saved: completeness.through,
             ..State::default()
         };
         let saving = Saving {
@@ -175,7 +166,7 @@ impl Outcomes {
 
     /// The point in the log up to which no chosen ID is missing.
     pub fn through(&self) -> Point {
-        self.state.lock().completeness.through
+        self.state.lock().completeness.covered.unbroken_through()
     }
 
     /// How many pages have proved damaged since the outcomes were opened.
@@ -183,16 +174,20 @@ impl Outcomes {
         self.state.lock().losses
     }
 
-    /// The point up to which the outcomes on disk are complete, and so the point up to which history may be
-    /// trimmed.
-    pub fn saved(&self) -> Point {
-        self.state.lock().saved
+    /// The entries whose IDs are known.
+    pub fn covered(&self) -> Spans {
+        self.state.lock().completeness.covered.clone()
+    }
+
+    /// The entries whose IDs are on disk, and which may therefore be trimmed.
+    pub fn saved(&self) -> Spans {
+        self.state.lock().saved.clone()
     }
 
     /// Adds the IDs of a chosen entry. An entry may be recorded twice, and before earlier ones.
     pub fn record(&self, entry: &Entry) {
         let (span, state) = (span_of(entry), &mut *self.state.lock());
-        if span.through <= state.completeness.through {
+        if state.completeness.covered.contains(span) {
             return;
         }
         if entry.batch().is_some() {
@@ -204,15 +199,15 @@ impl Outcomes {
 
     /// Whether a transaction was chosen.
     pub fn lookup(&self, id: TxnId) -> io::Result<Lookup> {
-        let (completeness, summaries) = {
+        let (mut through, forgotten, summaries) = {
             let state = self.state.lock();
             if state.in_memory().any(|page| page.contains(id)) {
                 return Ok(Lookup::Committed);
             }
             let summaries = state.summaries.iter().filter(|summary| summary.may_contain(id));
-            (state.completeness, summaries.cloned().collect::<Vec<_>>())
+            let Completeness { covered, forgotten } = &state.completeness;
+            (covered.unbroken_through(), *forgotten, summaries.cloned().collect::<Vec<_>>())
         };
-        let mut through = completeness.through;
         for summary in &summaries {
             match self.read_page(summary)? {
                 Some(page) if page.contains(id) => return Ok(Lookup::Committed),
@@ -220,7 +215,7 @@ impl Outcomes {
                 None => through = through.min(summary.span.after),
             }
         }
-        Ok(match completeness.forgotten {
+        Ok(match forgotten {
             Some(highest) if id <= highest => Lookup::Forgotten,
             _ => Lookup::Absent { through: Position(through.key) },
         })
@@ -263,7 +258,7 @@ impl Outcomes {
             self.files.keep_only(&index.summaries, index.last_number)?;
         }
         let mut state = self.state.lock();
-        state.saved = index.completeness.through.min(state.completeness.through);
+        state.saved = index.completeness.covered.within(&state.completeness.covered);
         Ok(())
     }
 
@@ -309,16 +304,7 @@ impl State {
 
     /// Notes that every ID of `span` is now in a page.
     fn cover(&mut self, span: Span) {
-        let through = &mut self.completeness.through;
-        match &mut self.ahead {
-            _ if span.after <= *through => *through = span.through.max(*through),
-            Some(ahead) if span.after == ahead.through => ahead.through = span.through,
-            Some(ahead) if span.after < ahead.through => {}
-            ahead => *ahead = Some(span),
-        }
-        if let Some(ahead) = self.ahead.take_if(|ahead| ahead.after <= *through) {
-            *through = ahead.through.max(*through);
-        }
+        self.completeness.covered.insert(span);
         self.changed = true;
     }
 
@@ -330,9 +316,10 @@ impl State {
     }
 
     fn pending_index(&self, saving: &Saving) -> PendingIndex {
-        let Self { anchor, completeness, clock, losses, expiries, .. } = *self;
+        let Self { anchor, clock, losses, expiries, .. } = *self;
         let Saving { last_number, open_since, .. } = *saving;
-        let (summaries, open) = (self.summaries.clone(), self.open.clone());
+        let (completeness, summaries, open) =
+            (self.completeness.clone(), self.summaries.clone(), self.open.clone());
         let index = Index { anchor, completeness, summaries, open, last_number, clock, open_since };
         PendingIndex { index, losses, expiries }
     }
@@ -346,14 +333,14 @@ impl State {
         self.expiries += u64::from(highest.is_some());
     }
 
-    /// Drops a page that could not be read, and moves the completeness back to before it. If the page has
+    /// Drops a page that could not be read, which leaves a gap where its entries were. If the page has
     /// expired since the caller found it, nothing was lost.
     fn lose(&mut self, page: &PageSummary) {
         if let Some(at) = self.summaries.iter().position(|summary| summary.number == page.number) {
             self.summaries.remove(at);
-            self.completeness.through = self.completeness.through.min(page.span.after);
-            self.saved = self.saved.min(page.span.after);
-            (self.ahead, self.losses, self.changed) = (None, self.losses + 1, true);
+            self.completeness.covered.remove(page.span);
+            self.saved.remove(page.span);
+            (self.losses, self.changed) = (self.losses + 1, true);
         }
     }
 }

@@ -9,37 +9,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_segments::{Point, Span};
-use synod_types::{Epoch, Slot, TxnId};
+use synod_segments::Span;
+use synod_types::{Epoch, TxnId};
 
 use super::anchor::Anchor;
 use super::page::PageSummary;
 use super::{Completeness, Outcomes, Page};
+use crate::Spans;
 
 impl Outcomes {
-    /// Exports the pages that a peer needs if its own outcomes are complete up to `after`. Each page is
-    /// checked as it is read, so the scrubber uses this too.
-    pub fn export(self: &Arc<Self>, after: Point) -> Export {
+    /// Exports what is known of the `wanted` entries. Each page is checked as it is read, so the scrubber uses
+    /// this too.
+    pub fn export(self: &Arc<Self>, wanted: &Spans) -> Export {
         let state = self.state.lock();
+        let covered = state.completeness.covered.within(wanted);
         Export {
             outcomes: self.clone(),
             header: ExportHeader { anchor: state.anchor, clock: state.clock },
-            completeness: state.completeness,
-            on_disk: state
-                .summaries
-                .iter()
-                .rev()
-                .filter(|summary| summary.span.through > after)
-                .cloned()
-                .collect(),
-            in_memory: state.in_memory().cloned().collect(),
+            on_disk: state.summaries.iter().rev().filter(|it| covered.overlaps(it.span)).cloned().collect(),
+            in_memory: state.in_memory().filter(|page| covered.overlaps(page.span)).cloned().collect(),
+            completeness: Completeness { covered, forgotten: state.completeness.forgotten },
         }
     }
 
     /// Starts an attempt to get the outcomes that are missing here.
     pub fn begin_repair(self: &Arc<Self>) -> GapRepair {
-        let state = self.state.lock();
-        GapRepair { outcomes: self.clone(), after: state.completeness.through, losses: state.losses }
+        GapRepair { outcomes: self.clone(), losses: self.losses() }
     }
 }
 
@@ -66,9 +61,9 @@ impl Export {
         self.header
     }
 
-    /// How complete the pages are. Ask only after the last page, since a damaged one moves the answer back.
+    /// How complete the pages are. Ask only after the last page, since a damaged one leaves a gap.
     pub fn completeness(&self) -> Completeness {
-        self.completeness
+        self.completeness.clone()
     }
 
     /// The next page, or `None` after the last.
@@ -76,7 +71,7 @@ impl Export {
         while let Some(summary) = self.on_disk.pop() {
             match self.outcomes.read_page(&summary)? {
                 Some(page) => return Ok(Some(page)),
-                None => self.completeness.through = self.completeness.through.min(summary.span.after),
+                None => self.completeness.covered.remove(summary.span),
             }
         }
         Ok(self.in_memory.pop())
@@ -86,16 +81,10 @@ impl Export {
 /// An attempt to close a gap in the outcomes, by importing a peer's or else by giving the missing ones up.
 pub struct GapRepair {
     outcomes: Arc<Outcomes>,
-    after: Point,
     losses: u64,
 }
 
 impl GapRepair {
-    /// The point after which the peer should export.
-    pub fn after(&self) -> Point {
-        self.after
-    }
-
     /// Whether this node's log has every entry from which the export has IDs. It soon will if the peer is a
     /// little ahead, and never if the peer holds entries that a forced recovery gave up.
     pub fn can_import(&self, header: ExportHeader) -> bool {
@@ -110,14 +99,16 @@ impl GapRepair {
         })
     }
 
-    /// Skips ahead to `through`, because nobody can supply the IDs in between. `epoch` is the epoch of that
-    /// slot, so no skipped ID has a higher one. From then on, an unknown ID of that epoch or an earlier one
-    /// is reported as forgotten, and never as absent.
-    pub fn give_up(self, through: Point, epoch: Epoch) {
-        self.draw_on(Anchor { slot: Slot(through.index), epoch });
-        // A gap that held only epoch records and member changes has cost no outcome.
-        let forgotten = (through.key > self.after.key).then_some(TxnId { epoch, number: u64::MAX });
-        self.finish(Completeness { through, forgotten });
+    /// Closes `gap`, which must be part of this node's history, without its IDs. `last` is the epoch of its last
+    /// transaction, if it has any, so no skipped ID has a higher one. From then on, an unknown ID of that epoch
+    /// or an earlier one is reported as forgotten, and never as absent.
+    pub fn give_up(self, gap: Span, last: Option<Epoch>) {
+        let (slot, epoch) = self.outcomes.history.last_chosen();
+        assert!(gap.through.index <= slot.0, "outcomes never run ahead of the log");
+        assert_eq!(last.is_some(), gap.through.key > gap.after.key, "only transactions can be forgotten");
+        self.draw_on(Anchor { slot, epoch });
+        let forgotten = last.map(|epoch| TxnId { epoch, number: u64::MAX });
+        self.finish(Completeness { covered: Spans::from_iter([gap]), forgotten });
     }
 
     fn draw_on(&self, anchor: Anchor) {
@@ -127,9 +118,11 @@ impl GapRepair {
 
     fn finish(self, completeness: Completeness) {
         let mut state = self.outcomes.state.lock();
-        if state.losses == self.losses && completeness.through > self.after {
+        if state.losses == self.losses
+            && !completeness.covered.without(&state.completeness.covered).is_empty()
+        {
             state.completeness.forgotten = state.completeness.forgotten.max(completeness.forgotten);
-            state.cover(Span { after: self.after, through: completeness.through });
+            completeness.covered.iter().for_each(|span| state.cover(span));
         }
     }
 }

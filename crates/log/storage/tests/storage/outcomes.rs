@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use synod_segments::SimDisk;
-use synod_storage::{Lookup, Outcomes, span_of};
+use synod_segments::{Point, SimDisk, Span};
+use synod_storage::{FOUNDING, Lookup, Outcomes, Spans, span_of};
 use synod_types::*;
 
 use crate::support::*;
@@ -45,9 +45,15 @@ fn absent(through: u64) -> Lookup {
     Lookup::Absent { through: Position(through) }
 }
 
+/// Every entry that there could be, less those whose IDs are known.
+fn lacking(outcomes: &Outcomes) -> Spans {
+    let all = Span { after: FOUNDING, through: Point { index: u64::MAX, key: u64::MAX } };
+    Spans::from_iter([all]).without(&outcomes.covered())
+}
+
 fn transfer(from: &Arc<Outcomes>, to: &Arc<Outcomes>, now: Duration) -> std::io::Result<()> {
     let repair = to.begin_repair();
-    let mut export = from.export(repair.after());
+    let mut export = from.export(&lacking(to));
     let Some(import) = repair.import(export.header()) else { return Ok(()) };
     while let Some(page) = export.next_page()? {
         import.add_page(page, now)?;
@@ -99,7 +105,7 @@ fn ten_million_ids_take_a_few_kilobytes_in_a_row_and_about_a_bit_each_with_gaps(
             outcomes.record(&entry);
             outcomes.save(hour(0), DAY).unwrap();
         }
-        assert_eq!(outcomes.saved(), outcomes.through());
+        assert_eq!(outcomes.saved(), outcomes.covered());
         let files = disk.files().into_iter().filter(|(name, _)| name.starts_with("outcomes"));
         let bytes: u64 = files.map(|(_, size)| size).sum();
         println!("{bytes} bytes with {gaps} of the numbers missing");
@@ -246,7 +252,7 @@ fn outcomes_are_saved_right_up_to_a_base_that_is_saved_less_often() {
         }
         outcomes.save(Duration::ZERO, DAY).unwrap();
         if is_base_due {
-            assert_eq!(outcomes.saved().index, entry.slot.0 - 1);
+            assert_eq!(outcomes.saved().unbroken_through().index, entry.slot.0 - 1);
         }
     }
 }
@@ -318,7 +324,7 @@ fn a_page_that_is_damaged_during_a_transfer_voids_the_transfer() {
     let ((disk, ours), (_, theirs)) = (beside(&chain), beside(&chain));
     record_hourly(&theirs, &chain);
     let repair = ours.begin_repair();
-    let mut export = theirs.export(repair.after());
+    let mut export = theirs.export(&lacking(&ours));
     let import = repair.import(export.header()).unwrap();
     while let Some(page) = export.next_page().unwrap() {
         import.add_page(page, hour(20)).unwrap();
@@ -335,7 +341,7 @@ fn outcomes_wait_for_a_log_whose_base_is_not_saved_however_often_they_are_saved(
     let chain = Chain::through(20);
     let outcomes = outcomes_of(&chain.on_disk(5));
     record_hourly(&outcomes, &chain);
-    assert_eq!(outcomes.saved().index, 5);
+    assert_eq!(outcomes.saved().unbroken_through().index, 5);
 }
 
 #[test]
@@ -345,7 +351,7 @@ fn a_restart_keeps_how_far_outcomes_are_saved_which_log_they_are_of_and_their_ag
     record_hourly(&theirs, &chain);
     disk.crash();
     let theirs = outcomes_of(&disk);
-    assert_eq!(theirs.saved().index, 20);
+    assert_eq!(theirs.saved().unbroken_through().index, 20);
 
     let (_, behind) = beside(&Chain::through(10));
     transfer(&theirs, &behind, hour(0)).unwrap();
@@ -361,7 +367,8 @@ fn a_restart_keeps_how_far_outcomes_are_saved_which_log_they_are_of_and_their_ag
 fn ids_that_nobody_can_supply_are_never_called_absent() {
     let chain = Chain::through(20);
     let (disk, outcomes) = beside(&chain);
-    outcomes.begin_repair().give_up(span_of(&chain.0[18]).through, Epoch(11));
+    let gap = Span { after: FOUNDING, through: span_of(&chain.0[18]).through };
+    outcomes.begin_repair().give_up(gap, Some(Epoch(11)));
     outcomes.save(hour(0), DAY).unwrap();
     assert_eq!((outcomes.through().index, lookup(&outcomes, 6)), (20, Lookup::Forgotten));
 
@@ -377,7 +384,7 @@ fn a_peer_sends_only_the_pages_beyond_what_is_here() {
     // A page is closed at every third entry, the last of them at slot 20.
     record_hourly(&theirs, &chain);
     chain.between(1, 17).iter().for_each(|entry| ours.record(entry));
-    let mut export = theirs.export(ours.begin_repair().after());
+    let mut export = theirs.export(&lacking(&ours));
     assert_eq!(std::iter::from_fn(|| export.next_page().unwrap()).count(), 1);
 }
 

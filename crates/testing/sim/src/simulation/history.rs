@@ -132,7 +132,7 @@ impl World {
             return self.run_upkeep(caller);
         }
         let mut connection = call.connection.lock();
-        call.reply = Some(match (call.request, &mut connection.session) {
+        call.reply = Some(match (call.request.take(), &mut connection.session) {
             (None, session) => {
                 *session = Some((machine.generation, process.upkeep.history.session()));
                 Reply::Connected
