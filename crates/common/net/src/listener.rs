@@ -296,7 +296,9 @@ impl<P: Purpose> Handshaker<P> {
     fn permit(&self, caller: Identity) -> Result<OwnedSemaphorePermit, String> {
         let limit = match caller {
             Identity::Router => within_descriptors(MAX_ROUTER_CONNECTIONS, 2),
-            Identity::Member(_) | Identity::Admin => within_descriptors(MAX_CONNECTIONS, 8),
+            Identity::Member(_) | Identity::Admin | Identity::Binlog => {
+                within_descriptors(MAX_CONNECTIONS, 8)
+            }
         };
         let quota = self.quotas.lock().entry(caller).or_insert_with(|| Semaphore::new(limit).into()).clone();
         quota.try_acquire_owned().map_err(|_| format!("{limit} connections from {caller} are open already"))

@@ -33,6 +33,7 @@ pub fn format(revoked: &Revocations) -> String {
         Identity::Member(id) => format!("member-{id} {serial}\n"),
         Identity::Admin => format!("admin {serial}\n"),
         Identity::Router => format!("router {serial}\n"),
+        Identity::Binlog => format!("binlog {serial}\n"),
     });
     format!("{HEADER}\n{}", lines.collect::<String>())
 }
@@ -52,6 +53,7 @@ fn parse_line(line: &str) -> Option<(Identity, Serial)> {
     let holder = match holder {
         "admin" => Identity::Admin,
         "router" => Identity::Router,
+        "binlog" => Identity::Binlog,
         member => Identity::Member(member.strip_prefix("member-")?.parse().ok()?),
     };
     let (generation, renewal) = serial.split_once('.')?;

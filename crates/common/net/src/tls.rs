@@ -87,6 +87,7 @@ pub(crate) fn dns_name(identity: Identity, cluster: ClusterId) -> String {
         Identity::Member(id) => format!("member-{id}.{cluster}.synod"),
         Identity::Admin => format!("admin.{cluster}.synod"),
         Identity::Router => format!("router.{cluster}.synod"),
+        Identity::Binlog => format!("binlog.{cluster}.synod"),
     }
 }
 

@@ -16,6 +16,8 @@ pub enum Identity {
     Admin,
     /// A router, which may only ask who is primary.
     Router,
+    /// A binlog server, which may also read the chosen log.
+    Binlog,
 }
 
 impl fmt::Display for Identity {
@@ -24,6 +26,7 @@ impl fmt::Display for Identity {
             Self::Member(id) => write!(f, "member {id}"),
             Self::Admin => f.write_str("an admin"),
             Self::Router => f.write_str("a router"),
+            Self::Binlog => f.write_str("a binlog server"),
         }
     }
 }

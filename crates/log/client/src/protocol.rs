@@ -11,7 +11,7 @@ use synod_types::{
     Survivor, Symptom, Tip, TurnedAway, TxnId,
 };
 
-use crate::{Report, Status, View};
+use crate::{Outline, Report, Status, View};
 
 /// The largest message of a connection that carries no transactions.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
@@ -133,19 +133,21 @@ pub enum Question {
     Fence(TxnId, Option<String>),
     /// An administrator's order. A node that does not lead answers [`Answer::AskLeader`].
     Order(Order),
+    Outline,
 }
 
 impl Question {
-    /// Whether it changes the cluster, which only an administrator may ask for.
-    pub fn is_order(&self) -> bool {
+    /// Whether `caller` may ask it. Only an administrator changes the cluster. A binlog server only reads the log,
+    /// so it may not even look up an outcome, which can abort a transaction.
+    pub fn permits(&self, caller: Identity) -> bool {
         match self {
-            Self::Order(_) | Self::Force { .. } => true,
-            Self::Confirm
-            | Self::ClosedAt { .. }
+            Self::Order(_) | Self::Force { .. } => caller == Identity::Admin,
+            Self::Confirm | Self::Outline => true,
+            Self::ClosedAt { .. }
             | Self::Outcome { .. }
             | Self::Status
             | Self::Survivor
-            | Self::Fence(..) => false,
+            | Self::Fence(..) => caller != Identity::Binlog,
         }
     }
 }
@@ -192,6 +194,8 @@ pub enum Answer {
     TooFewCopies,
     /// The order must go to this member, whose log node is at this address.
     AskLeader(MemberId, String),
+    /// The outline of the chosen log.
+    Outline(Outline),
 }
 
 /// Why a [`Question`] got no answer. Each stands for the [`Error`](crate::Error) of the same name.

@@ -18,7 +18,7 @@ impl Purpose for Call {
 
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {
-            Self::Status | Self::Verify => caller != Identity::Router,
+            Self::Status | Self::Verify => matches!(caller, Identity::Member(_) | Identity::Admin),
             Self::Checkpoint => matches!(caller, Identity::Member(_)) && caller != listener,
         }
     }

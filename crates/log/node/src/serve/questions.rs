@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use synod_client::Outline;
 use synod_client::protocol::{Answer, Question, Refusal};
-use synod_net::{Caller, Connection, Error, Identity};
+use synod_net::{Caller, Connection, Error};
 use synod_types::{Closing, Position, Serial};
 use tokio::task::JoinSet;
 
@@ -32,7 +33,7 @@ pub async fn serve(node: &Shared, relay: &Rc<Relay>, caller: Caller) -> Result<(
         // Strong reads must not fail because of a crowd of other questions; a client asks one at a time.
         if open.len() >= MAX_OPEN_QUESTIONS + usize::from(question == Question::Confirm) * 16 {
             sender.post(&(number, Err::<Answer, _>(Refusal::Overloaded)));
-        } else if question.is_order() && peer != Identity::Admin {
+        } else if !question.permits(peer) {
             sender.post(&(number, Err::<Answer, _>(Refusal::NotAdministrator(peer))));
         } else {
             let (node, relay, sender) = (node.clone(), relay.clone(), sender.clone());
@@ -76,7 +77,18 @@ async fn answer(
             orders::route(node, order).await?
         }
         Question::Fence(id, user) => orders::fence(node, id, user).await,
+        Question::Outline => outline(node).await.map_or(Answer::NotYet, Answer::Outline),
     })
+}
+
+/// The epoch table is known to be complete only as far as this node knows the log to be chosen, so this waits.
+async fn outline(node: &Shared) -> Option<Outline> {
+    let head = confirm(node).await;
+    let epochs = node.wait_for(MAX_WAIT, |node, _| {
+        Some(node.core.base()).filter(|base| base.tip.position >= head).map(|base| base.epochs.clone())
+    });
+    let epochs = epochs.await?;
+    Some(Outline { head, epochs, trimmed: node.look(|state, now| state.status(now, node)).history.trimmed })
 }
 
 /// A position confirmed by a round that begins after this call.

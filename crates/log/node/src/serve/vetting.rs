@@ -51,7 +51,9 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
             let in_use = match holder {
                 _ if keep <= oldest => return Ok(()),
                 Identity::Admin => shown,
-                Identity::Router => Serial { renewal: oldest.renewal.saturating_add(MAX_SKIPPED), ..oldest },
+                Identity::Router | Identity::Binlog => {
+                    Serial { renewal: oldest.renewal.saturating_add(MAX_SKIPPED), ..oldest }
+                }
                 Identity::Member(member)
                     if node.look(|node, _| node.core.membership().get(member).is_none()) =>
                 {

@@ -252,7 +252,7 @@ fn deploy(folder: &Folder, holders: &[Identity]) -> Result<()> {
         let tls = folder.tls_folder(holder);
         let to = match holder {
             Identity::Member(id) => peers.iter().find(|peer| peer.id == id).map(|peer| Host::of(&peer.log)),
-            Identity::Router | Identity::Admin => None,
+            Identity::Router | Identity::Binlog | Identity::Admin => None,
         };
         if let Some(host) = to.filter(|host| !host.is_loopback()) {
             say!("Copy {} to {host}, and send both processes there SIGHUP.", tls.display());

@@ -32,6 +32,7 @@ impl Folder {
             Identity::Member(member) => self.member_folder(member).join("tls"),
             Identity::Admin => self.path().join("tls/admin"),
             Identity::Router => self.path().join("tls/router"),
+            Identity::Binlog => self.path().join("tls/binlog"),
         }
     }
 
@@ -135,6 +136,7 @@ impl Folder {
                 Identity::Member(member) => folder.member_file(member),
                 Identity::Admin => folder.admin_file(),
                 Identity::Router => folder.router_file(),
+                Identity::Binlog => folder.binlog_file(),
             };
             [config, ca, cert, key]
         };

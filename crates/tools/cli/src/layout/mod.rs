@@ -77,6 +77,11 @@ impl Folder {
         self.0.join("router.toml")
     }
 
+    /// The binlog server's configuration file, which only a MariaDB cluster has.
+    pub fn binlog_file(&self) -> PathBuf {
+        self.0.join("binlog.toml")
+    }
+
     /// The operator's configuration file.
     pub fn admin_file(&self) -> PathBuf {
         self.0.join("admin.toml")

@@ -44,7 +44,7 @@ impl Folder {
         let processes = match holder {
             Identity::Member(member) => Process::of(member).into(),
             Identity::Router => vec![Process::Router],
-            Identity::Admin => Vec::new(),
+            Identity::Admin | Identity::Binlog => Vec::new(),
         };
         for (process, pid) in processes.into_iter().filter_map(|process| Some((process, self.pid(process)?)))
         {
