@@ -1,7 +1,7 @@
 //! The frame format, free of I/O.
 //!
 //! ```text
-//! version: u8 | length: u32 | body CRC: u32 | header CRC: u32 | body: postcard
+//! version: u8 | length: u32 | body CRC: u32 | header CRC: u32 | body
 //! ```
 //!
 //! Numbers are little-endian. The header has a checksum of its own, so a length is known to be
@@ -10,6 +10,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use synod_types::MAX_BATCH_BYTES;
+use synod_types::codec::{self, Unreadable};
 
 /// The version of this format, and of the handshake.
 pub const VERSION: u8 = 2;
@@ -45,9 +46,9 @@ pub enum BadFrame {
     /// The connection ended inside a frame.
     #[error("the connection ended in the middle of a frame")]
     Truncated,
-    /// The body is not a message of the expected type.
-    #[error("received a frame that holds no valid message: {0}")]
-    Malformed(String),
+    /// The frame is intact, but its body is no message that this build knows.
+    #[error("received a frame that holds no valid message for this build: {0}")]
+    Unreadable(#[from] Unreadable),
 }
 
 /// Adds `message` to `out` as one frame.
@@ -57,7 +58,7 @@ pub enum BadFrame {
 pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);
-    postcard::to_io(message, &mut *out).expect("messages are plain data");
+    codec::encode_into(message, out);
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     assert!(body.len() <= MAX_BODY_BYTES, "a message of {} bytes fits no frame", body.len());
     header[0] = VERSION;
@@ -84,16 +85,18 @@ pub fn size(bytes: &[u8], limit: usize) -> Result<Option<usize>, BadFrame> {
 
 /// The message that `bytes` begins with and the size of its frame, once all of it is there.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], limit: usize) -> Result<Option<(T, usize)>, BadFrame> {
+    let Some(body) = body(bytes, limit)? else { return Ok(None) };
+    Ok(Some((codec::decode(body)?, HEADER_BYTES + body.len())))
+}
+
+/// The checked body of the frame that `bytes` begins with, once all of it is there.
+pub(crate) fn body(bytes: &[u8], limit: usize) -> Result<Option<&[u8]>, BadFrame> {
     let Some(frame) = size(bytes, limit)?.and_then(|size| bytes.get(..size)) else { return Ok(None) };
     let body = &frame[HEADER_BYTES..];
     if crc32fast::hash(body) != number_at(frame, 5) {
         return Err(BadFrame::Checksum);
     }
-    match postcard::take_from_bytes(body) {
-        Ok((message, [])) => Ok(Some((message, frame.len()))),
-        Ok(_) => Err(BadFrame::Malformed("bytes are left over".into())),
-        Err(error) => Err(BadFrame::Malformed(error.to_string())),
-    }
+    Ok(Some(body))
 }
 
 fn number_at(bytes: &[u8], at: usize) -> u32 {
@@ -130,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_message_of_another_type_is_malformed() {
-        assert!(matches!(decode::<u8>(&frame_of("text"), 100), Err(BadFrame::Malformed(_))));
+        assert!(matches!(decode::<u8>(&frame_of("text"), 100), Err(BadFrame::Unreadable(_))));
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::time::Duration;
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use synod_types::codec::Reader;
 use synod_types::{ClusterId, Serial};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -37,7 +38,8 @@ const HELLO_BYTES: usize = 4 << 10;
 
 /// Why a caller connects. Each kind of port has an enum of its own.
 pub trait Purpose: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// The port's protocol and version, such as `log/1`. Raise it when any message changes.
+    /// The port's protocol and version, such as `log/1`. Two ends that differ in it cannot talk at all,
+    /// so a message changes as `docs/formats.md` says instead.
     const PROTOCOL: &'static str;
 
     /// Whether `caller` may connect to `listener` for this purpose.
@@ -126,6 +128,9 @@ pub(crate) async fn call<P: Purpose>(
     secured.identify(&theirs, &ours, credentials).map_err(Error::Refused)?;
     let Secured { mut receiver, write, .. } = secured;
     receiver.limit = MAX_BODY_BYTES;
+    if !matches!(ours.identity, Identity::Member(_)) {
+        receiver.reader = Reader::Observer;
+    }
     Ok(Connection { peer: theirs.identity, receiver, sender: Sender::new(write) })
 }
 
@@ -157,14 +162,13 @@ pub(crate) async fn answer<P: Purpose>(
     };
     let (ours, theirs) = (Hello::of::<P>(credentials), secured.receiver.recv::<Hello>().await?);
     let verdict = match secured.identify(&theirs, &ours, credentials) {
-        Ok(serial) => {
-            let purpose: P = secured.receiver.recv().await?;
-            if purpose.permits(theirs.identity, ours.identity) {
+        Ok(serial) => match secured.receiver.recv_or_skip::<P, ()>().await? {
+            Ok(purpose) if purpose.permits(theirs.identity, ours.identity) => {
                 permit(theirs.identity).map(|permit| (serial, purpose, permit))
-            } else {
-                Err(format!("{} may not ask that of {}", theirs.identity, ours.identity))
             }
-        }
+            Ok(_) => Err(format!("{} may not ask that of {}", theirs.identity, ours.identity)),
+            Err(()) => Err(format!("{} runs a release that is too old for this kind of call", ours.identity)),
+        },
         Err(reason) => Err(reason),
     };
     let mut reply = Vec::new();

@@ -6,7 +6,7 @@
 //! connections are confined to loopback. A connection ends when its certificate is revoked: see
 //! [`Credentials`].
 //!
-//! After that each side sends checksummed [frames](frame) of postcard-encoded messages. A damaged
+//! After that each side sends checksummed [frames](frame) of [encoded](synod_types::codec) messages. A damaged
 //! frame ends the connection. Nothing is resent here: that is up to the protocol above.
 
 mod authority;

@@ -5,6 +5,7 @@ use std::io;
 
 use bytes::{Buf, BytesMut};
 use serde::de::DeserializeOwned;
+use synod_types::codec::{self, Reader, Unreadable};
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -24,11 +25,12 @@ pub struct Receiver {
     stream: ReadHalf,
     buffer: BytesMut,
     pub(crate) limit: usize,
+    pub(crate) reader: Reader,
 }
 
 impl Receiver {
     pub(crate) fn new(stream: ReadHalf, limit: usize) -> Self {
-        Self { stream, buffer: BytesMut::new(), limit }
+        Self { stream, buffer: BytesMut::new(), limit, reader: Reader::default() }
     }
 
     /// The next message, or [`Error::Closed`] after the last. Safe to cancel.
@@ -43,7 +45,35 @@ impl Receiver {
 
     /// The next message, if it came with the last read. Lets a caller act once on many messages.
     pub fn try_recv<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
-        let Some((message, size)) = frame::decode(&self.buffer, self.limit)? else { return Ok(None) };
+        self.take(|reader, body| codec::decode_as(reader, body))
+    }
+
+    /// As [`recv`](Self::recv), where a message of an unknown kind is no reason to end the connection, because
+    /// a newer build may have sent it. Of such a message it gives only the `Start`.
+    pub async fn recv_or_skip<T, Start>(&mut self) -> Result<Result<T, Start>, Error>
+    where
+        T: DeserializeOwned,
+        Start: DeserializeOwned,
+    {
+        let decode = |reader, body: &[u8]| match codec::decode_as(reader, body) {
+            Err(Unreadable::Malformed(_)) => codec::decode_start(body).map(Err),
+            decoded => decoded.map(Ok),
+        };
+        loop {
+            if let Some(message) = self.take(decode)? {
+                return Ok(message);
+            }
+            self.fill().await?;
+        }
+    }
+
+    fn take<T>(
+        &mut self,
+        decode: impl Fn(Reader, &[u8]) -> Result<T, Unreadable>,
+    ) -> Result<Option<T>, Error> {
+        let Some(body) = frame::body(&self.buffer, self.limit)? else { return Ok(None) };
+        let size = frame::HEADER_BYTES + body.len();
+        let message = decode(self.reader, body).map_err(BadFrame::from)?;
         self.buffer.advance(size);
         if size > KEEP_BYTES {
             self.buffer = BytesMut::from(&self.buffer[..]);

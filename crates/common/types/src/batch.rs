@@ -332,7 +332,7 @@ mod tests {
     #[test]
     fn no_altered_or_shortened_batch_decodes() {
         let batch = batch_of(&["first", "second"]);
-        let bytes = postcard::to_stdvec(&batch).unwrap();
+        let bytes = crate::codec::encode(&batch);
         assert_eq!(postcard::from_bytes::<Batch>(&bytes).unwrap(), batch);
         for at in bytes.len() - batch.body().len()..bytes.len() {
             let mut altered = bytes.clone();

@@ -7,17 +7,18 @@
 //! transactions; the others open an [`Epoch`] or change the [`Membership`]. A [`Base`] sums up a
 //! chosen prefix, so that the entries themselves can be trimmed.
 //!
-//! These types are stored and sent as they are laid out here. Changing one means raising the
-//! version of each file and frame format that carries it.
+//! These types are stored and sent as they are laid out here. [`codec`] says how one can gain a field.
 
 mod access;
 mod archive;
 mod base;
 mod batch;
+pub mod codec;
 mod entry;
 mod force;
 mod holdings;
 mod ids;
+mod level;
 mod membership;
 mod outcome;
 pub mod planted;
@@ -35,6 +36,7 @@ pub use entry::{Entry, Record};
 pub use force::{ForceRefused, Recovery, StoreState, Survivor};
 pub use holdings::{HistoryStatus, Holdings};
 pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, Position, Slot, TxnId};
+pub use level::{Build, Level};
 pub use membership::{Addresses, Candidacy, Member, Membership, Preference};
 pub use outcome::{Outcome, TurnedAway};
 pub use space::{DiskSpace, Headroom};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveState, Identity, Incarnation, MemberId, NodeId, Revocations, Serial};
+use crate::{ArchiveState, Identity, Incarnation, Level, MemberId, NodeId, Revocations, Serial};
 
 /// Where a member listens, each as `host:port`. A member's own configuration may override them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,6 +71,8 @@ pub struct Membership {
     candidacies: BTreeMap<MemberId, Candidacy>,
     /// By the name of the place: a folder's path, or a URL.
     archives: BTreeMap<String, ArchiveState>,
+    #[serde(default, with = "crate::level::in_use")]
+    level: Level,
 }
 
 impl Membership {
@@ -159,6 +161,17 @@ impl Membership {
             None => changed.archives.remove(&place),
         };
         changed
+    }
+
+    /// The formats that every member reads. What a level brings may be written once a membership with that
+    /// level is chosen.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// This membership at `level` or above. A level is never lowered, since the log may hold what it brought.
+    pub fn raised_to(&self, level: Level) -> Self {
+        Self { level: self.level.max(level), ..self.clone() }
     }
 
     /// The certificates that no longer count.

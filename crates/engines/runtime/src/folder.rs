@@ -22,7 +22,7 @@ use std::time::SystemTime;
 
 use synod_config::Config;
 use synod_segments::{Folder as _, FolderLock, RealFolder, reclaim};
-use synod_types::{ClusterId, DiskSpace, Tip};
+use synod_types::{ClusterId, DiskSpace, Tip, codec};
 
 use crate::Error;
 
@@ -230,7 +230,7 @@ pub(crate) fn is_missing(error: &io::Error) -> bool {
 
 /// Replaces a small file with a checksummed value, atomically and durably.
 pub(crate) fn save(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
-    let body = postcard::to_stdvec(value).expect("encoding into memory cannot fail");
+    let body = codec::encode(value);
     let draft = path.with_extension("draft");
     let mut file = fs::File::create(&draft)?;
     file.write_all(&[&xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body[..]].concat())?;
@@ -244,10 +244,10 @@ pub(crate) fn load<T: serde::de::DeserializeOwned>(path: &Path) -> io::Result<Op
         Err(error) if is_missing(&error) => return Ok(None),
         read => read?,
     };
-    Ok(bytes
+    bytes
         .split_first_chunk()
         .filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxhash_rust::xxh3::xxh3_64(body))
-        .and_then(|(_, body)| postcard::from_bytes(body).ok()))
+        .map_or(Ok(None), |(_, body)| codec::decode_stored(body))
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use synod_config::{Config, ConfigFile, Ports};
 use synod_runtime::{Admission, Closed, Engine, Fault, NoBinlog, Role, Runtime, WaitError};
 use synod_telemetry::Metrics;
-use synod_types::{Batch, ClusterId, Epoch, MemberId, Position, Tip};
+use synod_types::{Batch, ClusterId, Epoch, MemberId, Position, Tip, codec};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -168,7 +168,7 @@ impl Cluster {
                 let book = synod_runtime::engine_folder(&config).join(NESTED);
                 std::fs::create_dir_all(&book).unwrap();
                 std::fs::create_dir(synod_runtime::engine_folder(&config).join(EMPTY)).unwrap();
-                let stored = postcard::to_stdvec(&(lines, config.founding_tip())).unwrap();
+                let stored = codec::encode(&(lines, config.founding_tip()));
                 std::fs::write(book.join("lines"), stored).unwrap();
             }
             synod_node::create(&config).unwrap();

@@ -261,8 +261,9 @@ impl HistoryReader {
                 Found::Hole => return Ok(Read::Hole),
                 Found::End => return Ok(Read::End),
             };
-            let decode = |record| point::decode(record).filter(|entry| epochs.fits(entry));
-            let entries: Vec<_> = records.iter().map_while(decode).collect();
+            let decode = |record| point::decode(record).map(|entry| entry.filter(|it| epochs.fits(it)));
+            let entries = records.iter().map_while(|record| decode(record).transpose());
+            let entries = entries.collect::<io::Result<Vec<_>>>()?;
             if let Some(bad) = records.get(entries.len()) {
                 self.reader.reject(bad.span);
             }

@@ -1,7 +1,9 @@
 //! Entries as the segment files see them: records indexed by slot and keyed by position.
 
+use std::io;
+
 use synod_segments::{Point, Record, Span};
-use synod_types::{Base, Batch, Entry};
+use synod_types::{Base, Batch, Entry, codec};
 
 /// The point at which every history starts. The founding membership has a slot but no entry.
 pub const FOUNDING: Point = Point { index: Base::FOUNDING_SLOT.0, key: 0 };
@@ -20,11 +22,11 @@ pub(crate) fn end_of(base: &Base) -> Point {
 }
 
 pub(crate) fn encode(entry: &Entry, buffer: &mut Vec<u8>) {
-    postcard::to_io(entry, buffer).expect("writing to memory cannot fail");
+    codec::encode_into(entry, buffer);
 }
 
 /// Decodes a record. Returns `None` if it is not an entry, or not the entry for that place in the log.
-/// Decoding a batch checks its running checksum again.
-pub(crate) fn decode(record: &Record) -> Option<Entry> {
-    postcard::from_bytes(&record.payload).ok().filter(|entry| span_of(entry) == record.span)
+/// Decoding a batch checks its running checksum again. An entry that is too new is an error, and not damage.
+pub(crate) fn decode(record: &Record) -> io::Result<Option<Entry>> {
+    Ok(codec::decode_stored(&record.payload)?.filter(|entry| span_of(entry) == record.span))
 }

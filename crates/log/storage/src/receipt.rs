@@ -15,7 +15,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, MEMORY_BYTES, Memory, Wrapper};
-use synod_types::{Durable, Entry, Epoch, NodeId, Slot};
+use synod_types::{Durable, Entry, Epoch, NodeId, Slot, codec};
 
 use crate::Options;
 
@@ -64,7 +64,7 @@ pub struct Receipts {
 impl Receipts {
     pub fn open(folder: &dyn Folder, options: &Options) -> Self {
         let memory = folder.memory(&format!("synod-{}-{}", options.cluster, options.member));
-        let read = |memory: &dyn Memory| postcard::from_bytes(WRAPPER.open(&memory.read().ok()?).ok()??).ok();
+        let read = |memory: &dyn Memory| codec::decode(WRAPPER.open(&memory.read().ok()?).ok()??).ok();
         Self { last: memory.as_deref().ok().and_then(read), memory }
     }
 
@@ -94,7 +94,7 @@ impl Receipts {
         let Ok(memory) = &self.memory else { return Ok(()) };
         let mut bytes = [0; MEMORY_BYTES];
         if let Some(receipt) = receipt {
-            let wrapped = WRAPPER.wrap(&postcard::to_stdvec(&receipt).expect("a receipt encodes"));
+            let wrapped = WRAPPER.wrap(&codec::encode(&receipt));
             bytes[..wrapped.len()].copy_from_slice(&wrapped);
         }
         memory.write(&bytes)

@@ -149,7 +149,7 @@ fn read_entries(log: &Log, base: &Base) -> io::Result<Vec<Entry>> {
     {
         for record in records {
             let Some(entry) =
-                point::decode(&record).filter(|entry| entry.follows(base.slot, base.epoch(), base.tip))
+                point::decode(&record)?.filter(|entry| entry.follows(base.slot, base.epoch(), base.tip))
             else {
                 return Ok(entries);
             };

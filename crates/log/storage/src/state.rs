@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use synod_segments::{File, FileIdentity, Folder, Point, Wrapper};
-use synod_types::{ClusterId, Durable};
+use synod_types::{ClusterId, Durable, codec};
 
 use crate::receipt::StateVersion;
 
@@ -42,13 +42,14 @@ pub struct StateCopy {
 impl StateCopy {
     fn encode(mut self) -> Vec<u8> {
         let epochs = std::mem::take(&mut self.durable.base.epochs);
-        WRAPPER.wrap(&postcard::to_stdvec(&(epochs, self)).expect("the state encodes"))
+        WRAPPER.wrap(&codec::encode(&(epochs, self)))
     }
 
-    fn decode(body: &[u8]) -> Option<Self> {
-        let (epochs, mut saved): (_, Self) = postcard::from_bytes(body).ok()?;
+    /// The body has passed its checksum. So if it cannot be read, a newer build wrote it, and it must be kept.
+    fn decode(body: &[u8]) -> io::Result<Self> {
+        let (epochs, mut saved): (_, Self) = codec::decode(body)?;
         saved.durable.base.epochs = epochs;
-        Some(saved)
+        Ok(saved)
     }
 }
 
@@ -62,7 +63,7 @@ impl FoundState {
     pub fn read(folder: &dyn Folder) -> io::Result<Self> {
         let read = |name| {
             let Some(file) = folder.open(name)? else { return Ok(None) };
-            let saved = WRAPPER.open(&file.read_all()?)?.and_then(StateCopy::decode);
+            let saved = WRAPPER.open(&file.read_all()?)?.map(StateCopy::decode).transpose()?;
             io::Result::Ok(saved.map(|saved| (file, saved)))
         };
         Ok(Self { copies: [read(NAMES[0])?, read(NAMES[1])?] })

@@ -14,7 +14,7 @@ use synod_config::Config;
 use synod_runtime::{
     Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList, Term,
 };
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip, TxnId};
+use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip, TxnId, codec};
 use tokio::sync::{Notify, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -62,7 +62,7 @@ impl Engine for Guestbook {
 
     fn open(dir: &Path, _: &Config) -> Result<Self, Fault> {
         let chosen: Chosen = match fs::read(dir.join("lines")) {
-            Ok(bytes) => postcard::from_bytes(&bytes).map_err(|error| Fault::Corrupt(error.to_string()))?,
+            Ok(bytes) => codec::decode(&bytes).map_err(|error| Fault::Corrupt(error.to_string()))?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => Chosen::default(),
             Err(error) => return Err(Fault::Disk(error.to_string())),
         };
@@ -105,7 +105,7 @@ impl Engine for Guestbook {
 
     fn checkpoint(&self, dir: &Path) -> io::Result<Position> {
         let position = self.position();
-        let bytes = postcard::to_stdvec(&*self.chosen.borrow()).map_err(io::Error::other)?;
+        let bytes = codec::encode(&*self.chosen.borrow());
         fs::create_dir(dir)?;
         fs::write(dir.join("lines"), bytes)?;
         fs::File::open(dir.join("lines"))?.sync_all().map(|()| position)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use synod_segments::{Folder, Wrapper};
-use synod_types::ClusterId;
+use synod_types::{ClusterId, codec};
 
 use super::anchor::Anchor;
 use super::page::PageSummary;
@@ -78,12 +78,13 @@ impl Files {
     fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         let Some(file) = self.folder.open(name)? else { return Ok(None) };
         let bytes = file.read_all()?;
-        let read = WRAPPER.open(&bytes)?.and_then(|body| postcard::from_bytes::<(ClusterId, T)>(body).ok());
+        let Some(body) = WRAPPER.open(&bytes)? else { return Ok(None) };
+        let read = codec::decode_stored::<(ClusterId, T)>(body)?;
         Ok(read.filter(|(cluster, _)| *cluster == self.cluster).map(|(_, value)| value))
     }
 
     fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let body = postcard::to_stdvec(&(self.cluster, value)).expect("outcomes encode");
+        let body = codec::encode(&(self.cluster, value));
         let file = self.folder.create(name)?;
         file.write_at(&WRAPPER.wrap(&body), 0)?;
         file.sync()

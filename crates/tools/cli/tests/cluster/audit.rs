@@ -79,7 +79,7 @@ async fn a_comparison_meets_each_row_once_whatever_the_type_of_its_key() {
             };
             assert_eq!((seen.len(), distinct), (wanted, wanted), "{table:?}: {seen:?}");
         }
-        let injected = postcard::to_stdvec(&[Some(&b"0 OR SLEEP(9)"[..]), Some(b"1")][..]).unwrap();
+        let injected = synod_types::codec::encode(&[Some(&b"0 OR SLEEP(9)"[..]), Some(b"1")][..]);
         assert!(rows.digest(&RowRange { table: tables[2].clone(), after: Some(injected), rows: 1 }).is_err());
     };
     spawn_blocking(check).await.unwrap();

@@ -7,6 +7,7 @@
 use std::io;
 
 use synod_runtime::{RangeDigest, RowRange, Sample};
+use synod_types::codec;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::session::{Row, Session, is_table, literal, quote, text, texts};
@@ -116,7 +117,7 @@ impl Table {
     /// The condition for the rows after `key`. It is spelled out column by column, because the server does not
     /// use an index to compare two tuples.
     fn is_after(&self, key: &[u8]) -> Option<String> {
-        let key = postcard::from_bytes::<Row>(key).ok().filter(|key| key.len() == self.key.len())?;
+        let key = codec::decode::<Row>(key).ok().filter(|key| key.len() == self.key.len())?;
         self.key.iter().zip(key).try_rfold("FALSE".into(), |later_parts, ((column, is_descending), value)| {
             let (name, value) = (quote(&column.name), column.literal(&value?)?);
             let beyond = if *is_descending { '<' } else { '>' };
@@ -194,7 +195,7 @@ fn describe<'a>(columns: impl Iterator<Item = &'a Column>, values: &[Option<Vec<
 }
 
 fn encode(values: &[Option<Vec<u8>>]) -> Vec<u8> {
-    postcard::to_stdvec(values).expect("encoding into memory cannot fail")
+    codec::encode(values)
 }
 
 fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use synod_segments::{Folder, Found, Log, Options, Point, Record, Seek};
 use synod_telemetry::Counter;
-use synod_types::{Batch, Epoch, Position};
+use synod_types::{Batch, Epoch, Position, codec};
 
 /// The first byte of every record.
 const VERSION: u8 = 2;
@@ -93,7 +93,7 @@ impl Files {
         self.chosen = chosen;
         self.log.append_with(batch.through().position.0, |buffer| {
             buffer.push(VERSION);
-            postcard::to_io(batch, buffer).expect("encoding into memory cannot fail");
+            codec::encode_into(batch, buffer);
         })
     }
 
@@ -123,7 +123,7 @@ impl Files {
 }
 
 fn decode(record: &Record) -> io::Result<Batch> {
-    let batch = record.payload.strip_prefix(&[VERSION]).and_then(|body| postcard::from_bytes(body).ok());
+    let batch = record.payload.strip_prefix(&[VERSION]).and_then(|body| codec::decode(body).ok());
     batch.ok_or_else(|| io::Error::new(io::ErrorKind::Unsupported, "the binlog is of an unknown format"))
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 use serde::{Deserialize, Serialize};
-use synod_types::Position;
+use synod_types::{Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::table::validate_name;
@@ -173,11 +173,15 @@ impl Catalog {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let tables = self.all_tables().map(|table| (table.id(), Schema::clone(table))).collect();
         let stored: Stored = (self.position, self.databases.keys().cloned().collect(), tables);
-        postcard::to_stdvec(&stored).expect("plain data encodes")
+        codec::encode(&stored)
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        let (position, names, tables): Stored = postcard::from_bytes(bytes).ok()?;
+    /// Damage gives `None`, and a catalog that is too new an error.
+    pub(crate) fn decode(bytes: &[u8]) -> std::io::Result<Option<Self>> {
+        Ok(codec::decode_stored(bytes)?.and_then(Self::from_stored))
+    }
+
+    fn from_stored((position, names, tables): Stored) -> Option<Self> {
         let databases = names.into_iter().map(|name| (name, Map::default())).collect();
         let mut catalog = Self { position, databases, ids: Set::default(), bytes: 0 };
         for (id, schema) in tables {

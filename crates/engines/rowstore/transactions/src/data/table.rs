@@ -5,6 +5,7 @@ use std::ops::{Bound, Deref};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use synod_types::codec;
 
 use super::{BadValue, Column, ColumnType, Decimal, Key, KeyRange, Row, Value};
 use crate::{Error, Result};
@@ -122,7 +123,7 @@ impl Table {
         let Schema { database, name, columns, key } = schema.clone();
         let columns = columns.into_iter().map(|column| column.name).collect();
         let table_map = TableMap { id, database, name, columns, key };
-        let table_map = postcard::to_stdvec(&table_map).expect("plain data encodes").into();
+        let table_map = codec::encode(&table_map).into();
         Self { id, schema, table_map }
     }
 

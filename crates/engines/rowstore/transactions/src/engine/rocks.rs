@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
-use synod_types::{Position, Tip};
+use synod_types::{Position, Tip, codec};
 
 use super::ceilings::Ceilings;
 use super::latency::ReadLatency;
@@ -112,7 +112,7 @@ impl StorageEngine for Rocks {
         self.shared.with(|OpenDb { db, .. }| {
             let tip = match db.get(TIP_KEY).map_err(classify)?.as_deref() {
                 None => Tip::default(),
-                Some([FORMAT, tip @ ..]) => postcard::from_bytes(tip).map_err(|_| unreadable("the tip"))?,
+                Some([FORMAT, tip @ ..]) => codec::decode(tip).map_err(|_| unreadable("the tip"))?,
                 Some([other, ..]) => {
                     return Err(Fault::Incompatible(format!("the store is of format {other}")));
                 }
@@ -120,7 +120,9 @@ impl StorageEngine for Rocks {
             };
             let catalog = match db.get(CATALOG_KEY).map_err(classify)? {
                 None => Catalog::default(),
-                Some(bytes) => Catalog::decode(&bytes).ok_or_else(|| unreadable("the catalog"))?,
+                Some(bytes) => Catalog::decode(&bytes)
+                    .map_err(|too_new| Fault::Incompatible(too_new.to_string()))?
+                    .ok_or_else(|| unreadable("the catalog"))?,
             };
             Ok((tip, catalog))
         })
@@ -145,7 +147,7 @@ impl StorageEngine for Rocks {
 
     fn write(&self, update: &Update<'_>) -> Result<()> {
         let mut batch = WriteBatch::default();
-        batch.put(TIP_KEY, postcard::to_extend(&update.tip, vec![FORMAT]).expect("plain data encodes"));
+        batch.put(TIP_KEY, codec::encode(&(FORMAT, update.tip)));
         if let Some(catalog) = update.catalog {
             batch.put(CATALOG_KEY, catalog.encode());
         }

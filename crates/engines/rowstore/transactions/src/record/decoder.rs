@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 
 use serde_json::{Value as Json, json};
-use synod_types::{Epoch, Position, Txn};
+use synod_types::{Epoch, Position, Txn, codec};
 
 use super::{ChangeRecord, Changes, Envelope, Part, Stretch, assembled_changes, json, malformed};
 use crate::data::{TableMap, varint};
@@ -52,7 +52,8 @@ impl Decoder {
     pub fn learn(&mut self, txn: Txn<'_>) -> Result<()> {
         let mut maps = Envelope::open(txn.payload)?.table_maps;
         while !maps.is_empty() {
-            let map = varint::take_bytes(&mut maps).and_then(|map| postcard::from_bytes(map).ok());
+            let map = varint::take_bytes(&mut maps)
+                .and_then(|map| codec::decode_as(codec::Reader::Observer, map).ok());
             let map: TableMap = map.ok_or_else(malformed)?;
             self.tables.insert(map.id, map);
         }

@@ -20,6 +20,8 @@ pub use decoder::{Decoded, Decoder};
 pub(crate) use part::Part;
 pub(crate) use stretch::Stretch;
 
+use synod_types::codec;
+
 use crate::data::varint;
 use crate::{Fault, SchemaChange};
 
@@ -43,7 +45,7 @@ impl<'a> ChangeRecord<'a> {
         let Envelope { kind, body, .. } = Envelope::open(payload)?;
         let record = match kind {
             ROWS => Some(Self::Rows(Changes::new(body))),
-            SCHEMA => postcard::from_bytes(body).ok().map(Self::Schema),
+            SCHEMA => codec::decode(body).ok().map(Self::Schema),
             PART => Part::decode(body).map(Self::Part),
             _ => None,
         };
@@ -95,5 +97,5 @@ pub(crate) fn malformed() -> Fault {
 }
 
 pub(crate) fn encode_schema_change(change: &SchemaChange) -> Vec<u8> {
-    postcard::to_extend(change, vec![VERSION, SCHEMA]).expect("plain data encodes")
+    codec::encode(&(VERSION, SCHEMA, change))
 }

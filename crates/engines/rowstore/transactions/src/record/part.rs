@@ -5,7 +5,7 @@
 //! one's ID. Parts that are abandoned, or whose epoch ends without their commit, never count.
 
 use serde::{Deserialize, Serialize};
-use synod_types::{MAX_TXN_BYTES, Position};
+use synod_types::{MAX_TXN_BYTES, Position, codec};
 
 use super::{PART, VERSION};
 
@@ -31,13 +31,11 @@ pub(crate) enum Part<'a> {
 impl<'a> Part<'a> {
     pub(super) fn decode(body: &'a [u8]) -> Option<Self> {
         let is_too_long = |part: &Self| matches!(*part, Self::Begin { length } if length > MAX_TXN_BYTES);
-        postcard::from_bytes(body).ok().filter(|part| !is_too_long(part))
+        codec::decode(body).ok().filter(|part| !is_too_long(part))
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = vec![VERSION, PART];
-        postcard::to_io(self, &mut out).expect("plain data encodes");
-        out
+        codec::encode(&(VERSION, PART, self))
     }
 
     /// The name of the record that it belongs to, if it is itself at `position`.
