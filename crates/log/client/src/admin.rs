@@ -2,7 +2,7 @@
 //!
 //! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
-use synod_types::{Addresses, ArchiveState, Identity, MemberId, Preference, Serial, Survivor};
+use synod_types::{Addresses, ArchiveState, Identity, Level, MemberId, Preference, Serial, Survivor};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
@@ -60,6 +60,12 @@ impl Client {
     /// archive. Returns once the change is chosen. Harmless to repeat.
     pub async fn set_archive(&self, place: &str, state: Option<ArchiveState>) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Archive(place.into(), state))).await
+    }
+
+    /// Raises the cluster's format level for good. A member that does not read that level stops, so ask them all
+    /// first. Returns once the change is chosen. Harmless to repeat.
+    pub async fn raise_level(&self, level: Level) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Raise(level))).await
     }
 
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].

@@ -29,6 +29,9 @@ pub enum Error {
     /// An order cannot be carried out as things stand. The text tells the operator why.
     #[error("{0}")]
     OrderRefused(String),
+    /// The log node is of an older release, which does not have this question or order. Nothing was done.
+    #[error("the log node is too old to understand this; `synod status` shows each member's version")]
+    UnknownQuestion,
     /// A removal would leave too few copies of the data. Ask again: it waits for them, but only for
     /// a lease period after it was last asked for.
     #[error("too few of the remaining voters hold a copy of the data yet")]
@@ -69,6 +72,7 @@ impl From<Refusal> for Error {
             Refusal::NotAdministrator(caller) => Self::NotAdministrator(caller),
             Refusal::OrderTimedOut => Self::OrderTimedOut,
             Refusal::OrderRefused(why) => Self::OrderRefused(why),
+            Refusal::UnknownQuestion => Self::UnknownQuestion,
         }
     }
 }

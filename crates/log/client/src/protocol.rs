@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::{
-    Addresses, ArchiveState, Batch, Epoch, Headroom, MemberId, Outcome, Position, Preference, Serial,
+    Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Position, Preference, Serial,
     Survivor, Symptom, Tip, TurnedAway, TxnId,
 };
 
@@ -170,6 +170,8 @@ pub enum Order {
     Drain(MemberId, bool),
     /// Record the state of the archive in that place, or forget the archive.
     Archive(String, Option<ArchiveState>),
+    /// Raise the cluster's format level to this.
+    Raise(Level),
 }
 
 /// The answer to a [`Question`].
@@ -206,4 +208,5 @@ pub enum Refusal {
     NotAdministrator(Identity),
     OrderTimedOut,
     OrderRefused(String),
+    UnknownQuestion,
 }

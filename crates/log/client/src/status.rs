@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_net::CertificateStatus;
+use synod_types::codec::Added;
 use synod_types::{
-    Addresses, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position, Symptom,
+    Addresses, Build, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position, Symptom,
 };
 
 use crate::Failover;
@@ -79,4 +80,7 @@ pub struct Status {
     pub holdings: Holdings,
     /// The latest failovers that it has seen since it started, the oldest first.
     pub failovers: Vec<Failover>,
+    /// What it runs.
+    #[serde(default, with = "Added::<2>")]
+    pub build: Build,
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use synod_types::{Entry, Epoch, MemberId, NodeId, Position, Slot, Tip, Write};
+use synod_types::{Entry, Epoch, Level, MemberId, NodeId, Position, Slot, Tip, Write};
 
 use crate::{Delay, Envelope, Ticket, WriteId};
 
@@ -126,5 +126,14 @@ pub enum Halt {
     Diverged {
         /// This node's chosen point.
         chosen: Slot,
+    },
+    /// A peer has sent what this build cannot keep whole. None of it has been written.
+    #[error(
+        "the cluster needs format level {level}, and this build reads up to level {newest}; run a newer release",
+        newest = Level::NEWEST
+    )]
+    TooOld {
+        /// The cluster's level.
+        level: Level,
     },
 }

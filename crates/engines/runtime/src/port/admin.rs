@@ -5,7 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use synod_net::{CertificateStatus, Connection, Credentials, Error, dial};
-use synod_types::{DiskSpace, MemberId, Position, Tip};
+use synod_types::codec::Added;
+use synod_types::{Build, DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
 use crate::{Progress, Role, Throttling};
@@ -43,6 +44,9 @@ pub struct StoreStatus {
     pub certificate: Option<CertificateStatus>,
     /// How long its commits took to be chosen.
     pub commit_times: CommitTimes,
+    /// What it runs. On MariaDB that is the library, which is installed apart from the binary.
+    #[serde(default, with = "Added::<3>")]
+    pub build: Build,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

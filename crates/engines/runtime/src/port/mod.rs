@@ -10,6 +10,7 @@ use std::time::Duration;
 use synod_client::View;
 use synod_net::{Connection, Credentials, Identity, Listener};
 use synod_telemetry::Histogram;
+use synod_types::Build;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -125,6 +126,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
     let rebuild = state.rebuild.lock();
     StoreStatus {
         engine: E::NAME.into(),
+        build: Build::this(),
         role: state.role(),
         applied: engine.position(),
         tip: engine.applied(),

@@ -10,8 +10,8 @@ use std::time::Duration;
 use synod_client::{Status, View};
 use synod_config::Config;
 use synod_net::{BusyPoll, Credentials};
-use synod_paxos::{Core, Output, Ticket, Time};
-use synod_types::{Epoch, Holdings, MemberId, Position, Recovered, Slot};
+use synod_paxos::{Core, Halt, Output, Ticket, Time};
+use synod_types::{Build, Epoch, Holdings, MemberId, Position, Recovered, Slot};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 
@@ -46,6 +46,8 @@ pub struct Node {
     pub confirmed: watch::Sender<(Ticket, Position)>,
     pub view: watch::Sender<View>,
     pub failovers: Failovers,
+    /// Why the next poll must stop the node, if that was found outside the core.
+    halt: Option<Halt>,
     disk: Disk,
     busy_poll: BusyPoll,
     /// The core's outputs. The vector is kept between polls to save allocating it.
@@ -67,6 +69,7 @@ impl Node {
             confirmed: watch::Sender::default(),
             view: watch::Sender::new(view_of(&core, Duration::ZERO)),
             failovers: Failovers::new(core.config().lease_validity()),
+            halt: None,
             disk,
             busy_poll: BusyPoll::default(),
             outputs: Vec::new(),
@@ -96,6 +99,7 @@ impl Node {
                 log: context.history.positions(self.core.base().tip.position),
             },
             failovers: self.failovers.list(),
+            build: Build::this(),
         }
     }
 

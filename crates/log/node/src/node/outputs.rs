@@ -16,6 +16,7 @@ const REFRESH_EVERY: Duration = Duration::from_millis(100);
 impl Node {
     /// Polls the core, and returns when to poll again at the latest.
     pub(super) fn poll(&mut self, now: Time, shared: &Shared) -> Result<Time, Halt> {
+        self.halt.map_or(Ok(()), Err)?;
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
 

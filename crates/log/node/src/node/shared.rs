@@ -10,7 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use synod_net::Receiver;
-use synod_paxos::{Envelope, Time};
+use synod_net::frame::BadFrame;
+use synod_paxos::{Envelope, Halt, Time};
+use synod_types::codec::Unreadable;
 use synod_types::{MemberId, Recovered};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -105,7 +107,12 @@ impl Inbox for Shared {
                     self.update(|node, now| node.core.handle_message(now, envelope));
                 }
                 Ok(_) => return synod_net::Error::Refused(format!("member {from} wrote in another's name")),
-                Err(error) => return error,
+                Err(error) => {
+                    if let synod_net::Error::Frame(BadFrame::Unreadable(Unreadable::TooNew(level))) = error {
+                        self.update(|node, _| node.halt = Some(Halt::TooOld { level }));
+                    }
+                    return error;
+                }
             }
         }
     }

@@ -85,6 +85,7 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
         Order::Prefer(id, preference) => change(node, Change::Prefer(id, preference)).await,
         Order::Drain(id, is_drained) => change(node, Change::Drain(id, is_drained)).await,
         Order::Archive(place, state) => change(node, Change::Archive(place, state)).await,
+        Order::Raise(level) => change(node, Change::Raise(level)).await,
     }
 }
 
@@ -172,6 +173,7 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
         Change::Drain(id, false) => info!("member {id} is no longer drained"),
         Change::Archive(place, None) => info!("the archive in {place} is released"),
         Change::Archive(_, Some(_)) => {}
+        Change::Raise(level) => info!("the cluster's format level is {level} or higher"),
     }
     Ok(done(node))
 }

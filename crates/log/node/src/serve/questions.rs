@@ -28,7 +28,14 @@ pub async fn serve(node: &Shared, relay: &Rc<Relay>, caller: Caller) -> Result<(
     let Connection { peer, mut receiver, sender } = caller.into_connection();
     let (sender, mut open) = (Rc::new(sender), JoinSet::new());
     loop {
-        let (number, question): (u64, Question) = receiver.recv().await?;
+        let (number, question) = match receiver.recv_or_skip::<(u64, Question), u64>().await? {
+            Ok(asked) => asked,
+            Err(number) => {
+                sender.post(&(number, Err::<Answer, _>(Refusal::UnknownQuestion)));
+                sender.drain_to(MAX_BACKLOG).await?;
+                continue;
+            }
+        };
         while open.try_join_next().is_some() {}
         // Strong reads must not fail because of a crowd of other questions; a client asks one at a time.
         if open.len() >= MAX_OPEN_QUESTIONS + usize::from(question == Question::Confirm) * 16 {

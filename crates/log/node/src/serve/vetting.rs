@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use synod_client::protocol::Order;
 use synod_net::Identity;
-use synod_types::{Addresses, ArchiveState, MemberId, Serial};
+use synod_types::{Addresses, ArchiveState, Level, MemberId, Serial};
 use tokio::time::timeout;
 
 use super::orders::Relay;
@@ -35,6 +35,10 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
                 Ok(())
             }
         }
+        Order::Raise(level) if level > Level::NEWEST => {
+            Err(format!("member {} reads only up to format level {}", node.config.member, Level::NEWEST))
+        }
+        Order::Raise(_) => Ok(()),
         Order::Add(_, Addresses { ref log, ref store, ref sql }) => {
             let is_address = |address: &&String| {
                 let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());

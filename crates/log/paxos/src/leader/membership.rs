@@ -10,8 +10,8 @@
 
 use serde::{Deserialize, Serialize};
 use synod_types::{
-    Addresses, ArchiveState, Candidacy, Identity, Member, MemberId, Membership, NodeId, Preference, Record,
-    Serial,
+    Addresses, ArchiveState, Candidacy, Identity, Level, Member, MemberId, Membership, NodeId, Preference,
+    Record, Serial,
 };
 
 use super::Leader;
@@ -36,6 +36,8 @@ pub enum Change {
     Drain(MemberId, bool),
     /// Records the state of the archive in that place, or forgets the archive.
     Archive(String, Option<ArchiveState>),
+    /// Raises the format level to this.
+    Raise(Level),
 }
 
 impl Change {
@@ -50,6 +52,7 @@ impl Change {
                 current.with(Member { id, vote: current.get(id).and_then(|member| member.vote), addresses })
             }
             Self::Remove(id) => current.removing(id),
+            Self::Raise(level) => current.raised_to(level),
             Self::Revoke(holder, before) => current.revoking_before(holder, before),
             Self::Prefer(id, preference) => {
                 current.with_candidacy(id, Candidacy { preference, ..current.candidacy(id) })
