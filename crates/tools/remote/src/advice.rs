@@ -141,6 +141,8 @@ mod tests {
     fn member(id: u8, is_up: bool) -> MemberReport {
         let error = (!is_up).then(|| "refused".to_string());
         MemberReport {
+            log_build: None,
+            store_build: None,
             id: MemberId::new(id),
             role: if is_up { Role::Replica } else { Role::Down },
             voter: true,

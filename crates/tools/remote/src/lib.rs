@@ -12,6 +12,7 @@ mod poll;
 mod process;
 mod quick_report;
 mod report;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::path::Path;

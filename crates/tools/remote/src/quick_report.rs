@@ -56,6 +56,8 @@ impl Remote {
                 applied: Some(applied),
                 lag: Some(lag),
                 in_touch: true,
+                log_build: is_primary.then(|| leader.build.clone()),
+                store_build: None,
                 awaited: None,
                 sick: None,
                 candidacy: leader.view.membership.candidacy(*id),
@@ -68,6 +70,7 @@ impl Remote {
             })
         };
         Some(ClusterReport {
+            format_level: Some(leader.view.membership.level()),
             engine: Some(engine),
             epoch: leader.view.epoch,
             primary: Some(primary),

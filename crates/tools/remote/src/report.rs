@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use synod_runtime::Throttling;
-use synod_types::{Candidacy, Epoch, MemberId, Position, Symptom};
+use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Symptom};
 
 use super::{
     ANSWER_WITHIN, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks, expiry, margin,
+    versions,
 };
 
 /// The time between two polls, and the second one's limit. Together with the first poll that makes 1.7 s
@@ -28,6 +29,8 @@ pub struct ClusterReport {
     pub engine: Option<String>,
     /// The lease period; unknown if no log node answers.
     pub lease_ms: Option<u64>,
+    /// The formats in use; unknown if no log node answers.
+    pub format_level: Option<Level>,
     /// All of it in one word.
     pub health: Health,
     /// How many more failures it can take. Unknown if not every member was asked.
@@ -82,6 +85,10 @@ pub struct MemberReport {
     pub log_bytes: Option<u64>,
     /// How full its disks are.
     pub disks: Disks,
+    /// What its log node runs.
+    pub log_build: Option<Build>,
+    /// What its store runs.
+    pub store_build: Option<Build>,
     /// Why its log node gave no answer.
     pub log_error: Option<String>,
     /// Why its store gave no answer.
@@ -160,6 +167,7 @@ impl ClusterReport {
         let best = poll.best_log_node().ok().map(|(_, status)| status);
         let primary = members.iter().find(|member| member.role == Role::Primary).map(|member| member.id);
         let votes = poll.membership().map_or(members.len(), |membership| membership.voters().count());
+        let format_level = best.map(|status| status.view.membership.level());
         let margin = Margin::of(poll, votes, &members);
         let health = match primary {
             None => Health::Unavailable,
@@ -175,11 +183,13 @@ impl ClusterReport {
             epoch: poll.epoch(),
             engine: poll.members().find_map(|(_, seen)| Some(seen.store.as_ref().ok()?.engine.clone())),
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
+            format_level,
             advice: [
                 disks::advice(&members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
                 Vec::from_iter(expiry::warning(poll)),
+                Vec::from_iter(versions::advice(format_level, &members)),
             ]
             .concat(),
             primary,
@@ -228,6 +238,8 @@ impl MemberReport {
                 && !matches!(obstacle, Some(Obstacle::NoLeader | Obstacle::CutOff)),
             log_bytes: log.map(|log| log.history.bytes),
             disks: Disks::of(seen),
+            log_build: log.map(|log| log.build.clone()),
+            store_build: store.map(|store| store.build.clone()),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
             progress: CatchUpProgress::of(seen, poll, head),

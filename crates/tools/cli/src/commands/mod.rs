@@ -4,6 +4,7 @@ mod cert;
 mod check;
 mod dashboard;
 mod down;
+mod finish_upgrade;
 mod fleet;
 mod force;
 mod help;
@@ -87,6 +88,10 @@ enum Command {
     Verify(verify::Args),
     /// Have the primary finish its commits and hand over to another member
     Switchover(switchover::Args),
+    /// Let a cluster use the formats of the release that all its members now run
+    ///
+    /// After this, no member can go back to a release that lacks them.
+    FinishUpgrade(finish_upgrade::Args),
     /// Change who belongs to a cluster
     #[command(subcommand)]
     Member(member::Command),
@@ -145,6 +150,7 @@ fn run(command: Command) -> Result<()> {
         Command::Tail(args) => block_on(tail::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
         Command::Switchover(args) => block_on(switchover::run(args)),
+        Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
         Command::Member(command) => block_on(member::run(command)),
         Command::Cert(command) => block_on(cert::run(command)),
         Command::Load(args) => load::run(args),

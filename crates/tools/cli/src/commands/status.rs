@@ -46,8 +46,20 @@ pub fn describe(report: &ClusterReport) -> String {
     let lease = report.lease_ms.map(|ms| format!(" in epoch {}, lease {ms} ms", report.epoch));
     let mut lines = vec![
         format!("{}: {primary}{}\n", word(report.health), lease.unwrap_or_default()),
-        row(["member", "role", "vote", "copy", "chosen", "applied", "lag", "log", "as primary", "sql"]
-            .map(String::from)),
+        row([
+            "member",
+            "role",
+            "vote",
+            "copy",
+            "chosen",
+            "applied",
+            "lag",
+            "log",
+            "as primary",
+            "version",
+            "sql",
+        ]
+        .map(String::from)),
     ];
     lines.extend(report.members.iter().map(member_row));
     lines.extend(report.survives.map(|margin| format!("\n{margin}")));
@@ -68,6 +80,7 @@ fn member_row(member: &MemberReport) -> String {
         or_dash(member.lag),
         or_dash(member.log_bytes.map(|bytes| format!("{} MiB", bytes >> 20))),
         standing(member),
+        or_dash(member.version()),
         member.sql.clone(),
     ])
 }
@@ -82,10 +95,10 @@ fn standing(member: &MemberReport) -> String {
     }
 }
 
-fn row([id, role, vote, copy, chosen, applied, lag, log, standing, sql]: [String; 10]) -> String {
+fn row([id, role, vote, copy, chosen, applied, lag, log, standing, version, sql]: [String; 11]) -> String {
     format!(
         "{id:<6}  {role:<10}  {vote:<4}  {copy:<4}  {chosen:>11}  {applied:>11}  {lag:>9}  {log:>10}  \
-         {standing:<10}  {sql}"
+         {standing:<10}  {version:<7}  {sql}"
     )
 }
 
