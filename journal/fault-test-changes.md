@@ -60,3 +60,4 @@ file lists those changes.
 | `sickness::a_network_that_is_congested_for_everybody_causes_no_failover` | It failed before it was first committed, in 0bb177a, and was altered until it passed. The simulated thin link was made to deliver in order, and the congestion to set in by three steps. No row was written then | Delivery in order is fair, since the link stands for TCP. **The gradual onset was weaker, and hid a real bug:** sudden congestion for everybody caused a failover. A comment in the test admitted that, and [real processes then showed it](sick-primaries.md#a-link-that-is-suddenly-thin). 1c685c1 mended the system and added a story that drops to the lowest rate at once and allows no candidacy, for 10 periods. Both stories pass, and together they cover both onsets. The version that failed is in no commit, so it could not be compared |
 | simulator: when `force` may be refused | Seed 189921 demanded a forced recovery from a log whose last three transactions were never chosen, because the stores had applied three others and so were at the same position. Stores that are ahead of every log were exempt already, but by position alone. A store is now exempt too if that log holds another transaction where the store has its last, going by the true log. | The test was wrong, and the refusal right. The first version let any log of that length excuse a refusal; only the best one does now, as the checker asked |
 | simulator: a new check on choosing | `scripts/planted` stopped finding `CountInherited`: none of seeds 0 to 420,000 lost an entry to it. The script's seeds and limits are unchanged. The oracle now also fails whoever chooses an entry before a record of its own epoch, which seed 106022 shows | Sound, and no weaker on real code. But **`scripts/planted` proves less**: it catches the broken rule, and no longer shows that random schedules reach the loss. Why they do not is open. A scripted test still plays it |
+| the story `commits-interrupted` | It failed in CI, and then in three runs of six: "KILL QUERY interrupts" needs one of about 160 kills to find a request before its commit, and since statements became cheaper only zero to two do. The random kills, their seed and every check are unchanged. After them, twelve more requests are now held before their commits by a lock and killed there, and a new check demands that each is stopped | pending |

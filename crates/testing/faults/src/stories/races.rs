@@ -26,6 +26,7 @@ const NOT_COMMITTED: [u16; 10] = [1290, 1040, 1041, 1213, 1020, 1205, 1317, 3024
 /// What MariaDB says in place of 3024, when a deadline passes.
 const MARIADB_DEADLINE: u16 = 1969;
 const INTERRUPTED: u16 = 1317;
+const ROLLED_BACK: u16 = 1213;
 const HOLDS: u64 = 5000;
 
 /// Requests that commit in one of four ways and then read, through changes of primary.
@@ -81,7 +82,7 @@ pub fn commits_interrupted(stage: &Stage, rng: &mut StdRng) -> Result<()> {
                 }
             }
         }
-        Ok(())
+        (0..12).try_for_each(|_| interrupt_before_commit(stage, &inserts))
     })?;
 
     let errors = inserts.check(stage)?;
@@ -93,6 +94,32 @@ pub fn commits_interrupted(stage: &Stage, rng: &mut StdRng) -> Result<()> {
             && answer.message.contains("interrupted")
     });
     stage.record.require("an interruption leaves no doubt about a final COMMIT", doubts.is_empty(), doubts);
+    Ok(())
+}
+
+/// A request spends so little time before its commit that a kill seldom finds it there by chance. This one is kept
+/// there by a lock, so the kill must stop it.
+fn interrupt_before_commit(stage: &Stage, inserts: &Inserts) -> Result<()> {
+    let (table, (primary, _)) = (&inserts.table, stage.heal()?);
+    // The holder cannot be the killer, since on MariaDB a KILL commits its own session's transaction first.
+    let (mut holder, mut victim, mut killer) =
+        (stage.client(primary)?, stage.client(primary)?, stage.client(primary)?);
+    holder.value(&format!("BEGIN; INSERT INTO {table} VALUES (-2)"))?;
+    let kill = format!("KILL QUERY {}", victim.id);
+    let request =
+        |_, insert: &str| format!("BEGIN; {insert}; SELECT id FROM {table} WHERE id = -2 FOR UPDATE; COMMIT");
+    let answer = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| inserts.send(&mut victim, request));
+        while !stage.harmless && !waiting.is_finished() {
+            sleep(Duration::from_millis(20));
+            killer.ask(&kill);
+        }
+        holder.value("ROLLBACK").map(|_| waiting.join().expect("a client does not panic"))
+    })?;
+    // MariaDB aborts the victim's transaction, which mostly reaches a lock wait before the kill itself does.
+    let is_aborted = stage.target.engine == Engine::MariaDb && answer.error == Some(ROLLED_BACK);
+    let is_stopped = is_aborted || answer.error == Some(INTERRUPTED);
+    stage.record.require_effect("KILL QUERY stops a request that waits for a lock", is_stopped, answer);
     Ok(())
 }
 
@@ -240,13 +267,17 @@ impl Inserts {
         Ok(Inserts { table, next_key: AtomicU64::default(), answers: Mutex::default() })
     }
 
-    /// Sends the request that `wrap` makes of a new key and its INSERT, and says whether it succeeded.
+    /// Says whether the request of `send` succeeded.
     fn attempt(&self, client: &mut Client, wrap: impl FnOnce(u64, &str) -> String) -> bool {
+        self.send(client, wrap).is_ok()
+    }
+
+    /// Sends the request that `wrap` makes of a new key and its INSERT, and keeps the answer for `check`.
+    fn send(&self, client: &mut Client, wrap: impl FnOnce(u64, &str) -> String) -> Answer {
         let key = self.next_key.fetch_add(1, Relaxed);
         let answer = client.ask(&wrap(key, &format!("INSERT INTO {} VALUES ({key})", self.table)));
-        let is_ok = answer.is_ok();
-        self.answers.lock().insert(key, answer);
-        is_ok
+        self.answers.lock().insert(key, answer.clone());
+        answer
     }
 
     /// Holds each answer against the rows, and returns how often each error came.
