@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use synod_net::{Connection, Credentials};
-use synod_types::{Epoch, MemberId, Outcome, Position, TxnId};
+use synod_types::{Epoch, MemberId, Outcome, Position, Tip, TxnId};
 use tokio::time::Instant;
 
 use crate::Error;
@@ -88,6 +88,17 @@ impl Client {
                 _ => return Err(Error::unexpected_answer()),
             }
         }
+    }
+
+    /// Whether a forced recovery, at or before `epoch`, went on without the once chosen transaction at `tip`.
+    /// This goes by the epoch table, so it works however much of the log has been trimmed.
+    pub async fn has_given_up(&self, Tip { id, position, .. }: Tip, epoch: Epoch) -> Result<bool, Error> {
+        if position == Position(0) || !epoch.is_forced_since(id.epoch) {
+            return Ok(false);
+        }
+        let before = Epoch(id.epoch.0.saturating_sub(1));
+        let (began, ended) = tokio::try_join!(self.closed_at(before), self.closed_at(id.epoch))?;
+        Ok(position <= began || ended < position)
     }
 
     /// Returns the positions of the local transactions that were never agreed.

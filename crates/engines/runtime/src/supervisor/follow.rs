@@ -203,14 +203,10 @@ pub(super) async fn check_not_given_up<E: Engine>(
     epoch: Epoch,
     if_forgotten: Result<(), Interruption>,
 ) -> Result<(), Interruption> {
-    let Tip { id, position, .. } = supervisor.state.engine().applied();
-    if position == Position(0) || !epoch.is_forced_since(id.epoch) {
-        return Ok(());
-    }
-    let before = Epoch(id.epoch.0.saturating_sub(1));
-    match tokio::try_join!(supervisor.log.closed_at(before), supervisor.log.closed_at(id.epoch)) {
-        Ok((began, ended)) if began < position && position <= ended => return Ok(()),
-        Ok(_) => {}
+    let tip @ Tip { id, position, .. } = supervisor.state.engine().applied();
+    match supervisor.log.has_given_up(tip, epoch).await {
+        Ok(false) => return Ok(()),
+        Ok(true) => {}
         Err(synod_client::Error::Forgotten { .. }) => return if_forgotten,
         Err(error) => return Err(error.into()),
     }
