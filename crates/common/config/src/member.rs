@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_types::{Addresses, ClusterId, MemberId, Membership, Position, Tip};
+use synod_types::{Addresses, ClusterId, Epoch, MemberId, Membership, Position, Tip};
 
 use crate::security::check_exposure;
 use crate::units::{self, GIB, KIB, MIB, format_size};
@@ -33,6 +33,8 @@ pub struct Config {
     pub database: Option<String>,
     /// The position that the cluster was founded at, if its stores were created with rows.
     pub founded_at: Option<Position>,
+    /// The epoch that those rows count under, if they were restored from another cluster.
+    pub founding_epoch: Option<Epoch>,
     /// The log node.
     pub log: LogConfig,
     /// The store.
@@ -201,6 +203,7 @@ impl Config {
             lease: default::lease(),
             database: None,
             founded_at: None,
+            founding_epoch: None,
             log: LogConfig {
                 dir: "log".into(),
                 pid_file: None,
@@ -247,7 +250,8 @@ impl Config {
 
     /// The tip that the cluster is created with, which its founders' stores must start from.
     pub fn founding_tip(&self) -> Tip {
-        Tip::inherited(self.cluster, self.founded_at.unwrap_or_default())
+        let epoch = self.founding_epoch.unwrap_or(Epoch::INHERITED);
+        Tip::inherited(self.cluster, epoch, self.founded_at.unwrap_or_default())
     }
 
     /// This file's entry for a member.
@@ -280,6 +284,9 @@ impl ConfigFile for Config {
         check_peers("peers", &self.peers)?;
         check_peers("founders", &self.founders)?;
         self.check_users()?;
+        if self.founding_epoch.is_some_and(|epoch| !epoch.can_be_inherited()) {
+            return Err("`founding_epoch` is not one that `synod restore` writes: put it back".into());
+        }
         self.log.check()?;
         self.store.check()?;
         if self.log.dir.starts_with(&self.store.dir) || self.store.dir.starts_with(&self.log.dir) {

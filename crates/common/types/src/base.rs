@@ -58,15 +58,16 @@ impl Base {
     /// The log of a cluster whose stores are created with rows, which count as the transactions up to `tip`.
     ///
     /// It is the log that an ordinary cluster would have after choosing those transactions in one batch, in
-    /// [`Epoch::INHERITED`], and trimming them. So nothing else in the log treats it specially. As with any
+    /// an epoch such as [`Epoch::INHERITED`], and trimming them. So nothing else in the log treats it specially. As with any
     /// trimmed entry, a majority of the founders' stores must hold the rows durably.
     pub fn founding_at(membership: Membership, tip: Tip) -> Self {
         if tip == Tip::default() {
             return Self::founding(membership);
         }
-        assert!(tip.id.epoch == Epoch::INHERITED && tip.position > Position(0), "{tip:?} is not inherited");
+        let epoch = tip.id.epoch;
+        assert!(epoch.can_be_inherited() && tip.position > Position(0), "{tip:?} is not inherited");
         let opened = Self::FOUNDING_SLOT.next();
-        let start = EpochStart { epoch: Epoch::INHERITED, slot: opened, after: Position(0), primary: None };
+        let start = EpochStart { epoch, slot: opened, after: Position(0), primary: None };
         Self { slot: opened.next(), tip, membership, epochs: vec![start] }
     }
 

@@ -46,8 +46,8 @@ pub struct Tip {
 impl Tip {
     /// The tip of a cluster that is founded with rows, which count as its first `position` transactions. The
     /// checksum ties them to that cluster, so that rows which another was founded with are not taken for them.
-    pub fn inherited(cluster: ClusterId, position: Position) -> Self {
-        let id = TxnId { epoch: Epoch::INHERITED, number: position.0 };
+    pub fn inherited(cluster: ClusterId, epoch: Epoch, position: Position) -> Self {
+        let id = TxnId { epoch, number: position.0 };
         if position == Position(0) {
             Self::default()
         } else {

@@ -115,6 +115,19 @@ impl Epoch {
         Self(second.max(self.0 / Self::ERA + 2).saturating_mul(Self::ERA)).next_for(proposer)
     }
 
+    /// The epoch to inherit for a cluster that is restored from one which had reached this epoch.
+    ///
+    /// The IDs of the old cluster are then all below it, so the new one calls them forgotten instead of taking
+    /// them for its own. It leaves room for 10,000 elections that the old cluster may have held since.
+    pub fn inherited_after(self) -> Self {
+        Self((self.0 / 10).saturating_add(10_000).min(u64::MAX / 10) * 10)
+    }
+
+    /// Whether a cluster can be founded in this epoch: no member could have proposed it.
+    pub fn can_be_inherited(self) -> bool {
+        self >= Self::INHERITED && self.proposer().is_none()
+    }
+
     /// Whether an operator has forced a recovery between `earlier` and this epoch.
     pub fn is_forced_since(self, earlier: Self) -> bool {
         self.0 / Self::ERA > earlier.0 / Self::ERA + 1
