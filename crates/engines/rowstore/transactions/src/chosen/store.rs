@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use super::prefix::Prefix;
 use super::writer::Unflushed;
 use super::{Layer, Snapshot};
-use crate::engine::{FirstFault, ReadView, Rocks, StorageEngine};
+use crate::engine::{FirstFault, ReadView, Rocks, StorageEngine, Update};
 use crate::watermark::Watermark;
 use crate::{Catalog, Error, Fault, Options, Result};
 
@@ -205,12 +205,12 @@ impl Store {
         self.shared().flush_written()
     }
 
-    /// Makes a new folder `dir` that opens as a store at the returned position or later. On the same file
+    /// Makes a new folder `dir` that opens as a store at the returned position. On the same file
     /// system it takes no space until this store's files change. It blocks the calling thread.
     pub fn checkpoint(&self, dir: &Path) -> Result<Position> {
         self.check()?;
-        let position = self.flush()?;
-        self.shared().engine.checkpoint(dir).map(|()| position)
+        self.flush()?;
+        self.shared().engine.checkpoint(dir)
     }
 
     /// Reads every row from disk, to find damage before a client does. It blocks the calling thread.
@@ -222,6 +222,14 @@ impl Store {
     /// Flushes, and lets go of the folder even if snapshots are still held. It blocks the calling thread.
     pub fn close(&self) -> Result<()> {
         self.0.close()
+    }
+
+    /// Closes the store, and makes its rows those that a new cluster is founded with at `tip`. The parts of any
+    /// unfinished transaction are given up by that cluster's first batch, as at any change of epoch.
+    pub fn close_for_founding(&self, tip: Tip) -> Result<()> {
+        assert!(self.flush()? <= tip.position, "rows are never founded below their own position");
+        self.engine().write(&Update { tip, puts: Vec::new(), catalog: None, dropped: Vec::new() })?;
+        self.close()
     }
 
     /// Makes a primary's own chosen layer visible. Unlike [`apply`](Self::apply) it never waits, because

@@ -105,8 +105,8 @@ pub(crate) trait StorageEngine: Send + Sync {
     /// take now. It was measured at the last write or flush, so asking never waits for the engine.
     fn pending_bytes(&self) -> u64;
 
-    /// Makes `dir` a copy that holds all updates so far.
-    fn checkpoint(&self, dir: &Path) -> Result<()>;
+    /// Makes `dir` a copy that holds all updates so far, and returns the position of its last.
+    fn checkpoint(&self, dir: &Path) -> Result<Position>;
 
     /// Reads every row from disk, telling `pace` how many bytes at a time, while it says to go on.
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> Result<()>;

@@ -90,6 +90,19 @@ impl Rocks {
         Ok(Self { shared, dir: dir.into(), scrubbing: Mutex::new(()), freezes: AtomicU64::new(0), pending })
     }
 
+    /// Makes `dir` a copy of the database, out of hard links to its files.
+    fn link_files(&self, dir: &Path) -> Result<()> {
+        let made = self.shared.with(|open| {
+            open.db.flush().map_err(classify)?;
+            match Checkpoint::new(&open.db).and_then(|checkpoint| checkpoint.create_checkpoint(dir)) {
+                Ok(()) => Ok(Ok(())),
+                Err(error) => open.check_files(&self.dir).map(|()| Err(error)),
+            }
+        })?;
+        // The trouble is with the copy's folder, and the store itself can go on.
+        Ok(made.map_err(|error| Fault::Disk(format!("cannot make {}: {error}", dir.display())))?)
+    }
+
     /// Runs a write or a flush, and then measures the space that is pending.
     fn change(&self, work: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
         self.shared.with(|OpenDb { db, .. }| {
@@ -110,14 +123,7 @@ impl Shared {
 impl StorageEngine for Rocks {
     fn head(&self) -> Result<(Tip, Catalog)> {
         self.shared.with(|OpenDb { db, .. }| {
-            let tip = match db.get(TIP_KEY).map_err(classify)?.as_deref() {
-                None => Tip::default(),
-                Some([FORMAT, tip @ ..]) => codec::decode(tip).map_err(|_| unreadable("the tip"))?,
-                Some([other, ..]) => {
-                    return Err(Fault::Incompatible(format!("the store is of format {other}")));
-                }
-                Some([]) => return Err(unreadable("the tip")),
-            };
+            let tip = read_tip(db)?;
             let catalog = match db.get(CATALOG_KEY).map_err(classify)? {
                 None => Catalog::default(),
                 Some(bytes) => Catalog::decode(&bytes)
@@ -184,16 +190,11 @@ impl StorageEngine for Rocks {
         self.pending.bytes()
     }
 
-    fn checkpoint(&self, dir: &Path) -> Result<()> {
-        let made = self.shared.with(|open| {
-            open.db.flush().map_err(classify)?;
-            match Checkpoint::new(&open.db).and_then(|checkpoint| checkpoint.create_checkpoint(dir)) {
-                Ok(()) => Ok(Ok(())),
-                Err(error) => open.check_files(&self.dir).map(|()| Err(error)),
-            }
-        })?;
-        // The trouble is with the copy's folder, and the store itself can go on.
-        Ok(made.map_err(|error| Fault::Disk(format!("cannot make {}: {error}", dir.display())))?)
+    fn checkpoint(&self, dir: &Path) -> Result<Position> {
+        self.link_files(dir)?;
+        // Updates go on meanwhile, so only the copy itself can say which was its last.
+        let copy = DB::open_for_read_only(&tuning::for_scrub(), dir, false).map_err(classify)?;
+        Ok(read_tip(&copy)?.position)
     }
 
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> Result<()> {
@@ -202,7 +203,7 @@ impl StorageEngine for Rocks {
         let copy = self.dir.join(SCRUB_FOLDER);
         let mut resume = Some(Vec::new());
         while let Some(from) = resume {
-            self.checkpoint(&copy)?;
+            self.link_files(&copy)?;
             let step = scrub_step(&copy, &from, pace);
             remove_scrub_folders(&self.dir);
             resume = self.shared.with(|_| step.map_err(classify))?;
@@ -362,6 +363,15 @@ pub fn scrub_checkpoint(dir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> Result
         resume = scrub_step(dir, &from, pace).map_err(classify)?;
     }
     Ok(())
+}
+
+fn read_tip(db: &DB) -> Result<Tip, Fault> {
+    match db.get(TIP_KEY).map_err(classify)?.as_deref() {
+        None => Ok(Tip::default()),
+        Some([FORMAT, tip @ ..]) => codec::decode(tip).map_err(|_| unreadable("the tip")),
+        Some([other, ..]) => Err(Fault::Incompatible(format!("the store is of format {other}"))),
+        Some([]) => Err(unreadable("the tip")),
+    }
 }
 
 fn remove_scrub_folders(dir: &Path) {
