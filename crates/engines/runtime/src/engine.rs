@@ -94,7 +94,7 @@ pub trait Engine: Clone + Send + Sync + 'static {
     fn promote(&self, epoch: Epoch, tip: Tip) -> (Self::Term, Self::Writer);
 
     /// Makes a new folder `dir`, of subfolders and plain files that never change, which [`open`](Self::open)
-    /// turns into a database at the returned position or later. Writes go on meanwhile. The files must be
+    /// turns into a database at the returned position. Writes go on meanwhile. The files must be
     /// durable, since they are still sent after a power cut, and no name may end in `.part`. It may take as
     /// long as it needs, provided that it keeps writing in `dir` or beside it. Blocks.
     fn checkpoint(&self, dir: &Path) -> io::Result<Position>;

@@ -5,7 +5,7 @@
 //! engine/       the rows
 //! binlog/       what this store sequenced as primary
 //! incoming/     a checkpoint being fetched
-//! outgoing/N/   a checkpoint being sent to member N
+//! outgoing/N/   a checkpoint being sent to member N; `outgoing/backup-P/` has the one for a backup to place P
 //! repairs       how often this process has found damage, and rebuilt
 //! retired/      rows that were replaced; removed once there are good ones again
 //! divergence    where the rows last diverged, until there are good ones again

@@ -39,6 +39,7 @@ mod state;
 mod supervisor;
 mod verify;
 
+pub use checkpoint::{Download, Manifest, TransferError};
 pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
 pub use error::Error;
 pub use folder::{Folder, Repairs, engine_folder, side_by_side};

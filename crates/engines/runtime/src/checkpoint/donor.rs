@@ -1,13 +1,17 @@
-//! The sending end of a checkpoint transfer. It keeps at most one checkpoint for each other member.
+//! The sending end of a checkpoint transfer. It keeps at most one checkpoint for each other member,
+//! and one for each place that is backed up to.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use synod_net::{Connection, Sender};
 use synod_types::{MemberId, Position};
@@ -17,11 +21,14 @@ use super::listing::Listing;
 use super::{Answer, CHUNK_BYTES, CheckpointDir, Manifest, Piece, Request, hash_next};
 use crate::error::blocking;
 use crate::state::State;
-use crate::{Engine, Role};
+use crate::{Engine, Role, folder};
 
 /// A checkpoint that nobody has read for this long is deleted, because it keeps both the log and superseded
 /// engine files on disk. This is long enough for a recipient to reboot.
 const KEEP_UNUSED: Duration = Duration::from_secs(10 * 60);
+
+/// The same for a backup, which nothing restarts by itself. It is about as long as a backup of 2 TB takes.
+const KEEP_UNUSED_FOR_BACKUP: Duration = Duration::from_secs(6 * 60 * 60);
 
 /// How often a recipient hears that its checkpoint is still being made. It gives up after five times as long.
 const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
@@ -30,9 +37,45 @@ const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 /// it has read this much.
 const KEEP_ALIVE_EVERY_BYTES: u64 = 16 << 20;
 
+/// Whom a checkpoint is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Taker {
+    Member(MemberId),
+    Backup { place: u64 },
+}
+
+impl Taker {
+    fn folder_name(self) -> String {
+        match self {
+            Self::Member(member) => member.to_string(),
+            Self::Backup { place } => format!("backup-{place}"),
+        }
+    }
+
+    fn of_folder(name: &str) -> Option<Self> {
+        match name.strip_prefix("backup-") {
+            Some(place) => Some(Self::Backup { place: place.parse().ok()? }),
+            None => name.parse().ok().map(Self::Member),
+        }
+    }
+
+    fn is_backup(self) -> bool {
+        matches!(self, Self::Backup { .. })
+    }
+}
+
+impl fmt::Display for Taker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(member) => write!(f, "member {member}"),
+            Self::Backup { .. } => f.write_str("a backup"),
+        }
+    }
+}
+
 pub(crate) struct Donor {
     outgoing: PathBuf,
-    transfers: Mutex<BTreeMap<MemberId, Transfer>>,
+    transfers: Mutex<BTreeMap<Taker, Transfer>>,
     /// Held while a checkpoint is made or deleted, because the calls of a restarted recipient can overlap.
     changing_dirs: tokio::sync::Mutex<()>,
 }
@@ -46,7 +89,12 @@ impl Donor {
     /// Resumes the transfers that an earlier run left in `outgoing`.
     pub fn open(outgoing: PathBuf) -> io::Result<Self> {
         let donor = Self { outgoing, transfers: Mutex::default(), changing_dirs: Default::default() };
-        for recipient in (1..=MemberId::MAX).map(MemberId::new) {
+        let entries = match fs::read_dir(&donor.outgoing) {
+            Err(error) if folder::is_missing(&error) => return Ok(donor),
+            entries => entries?,
+        };
+        for entry in entries {
+            let Some(recipient) = entry?.file_name().to_str().and_then(Taker::of_folder) else { continue };
             let dir = donor.dir(recipient);
             match dir.manifest()? {
                 Some(manifest) => donor.note(recipient, manifest.into()),
@@ -63,8 +111,10 @@ impl Donor {
 
     /// Drops the transfers that have gone unused for too long.
     pub async fn expire(&self) {
-        let is_stale =
-            |(id, transfer): (&MemberId, &Transfer)| (transfer.used.elapsed() > KEEP_UNUSED).then_some(*id);
+        let is_stale = |(&taker, transfer): (&Taker, &Transfer)| {
+            let limit = if taker.is_backup() { KEEP_UNUSED_FOR_BACKUP } else { KEEP_UNUSED };
+            (transfer.used.elapsed() > limit).then_some(taker)
+        };
         let stale: Vec<_> = self.transfers.lock().iter().filter_map(is_stale).collect();
         for recipient in stale {
             self.end_transfer(recipient).await;
@@ -75,7 +125,7 @@ impl Donor {
     pub async fn serve<E: Engine>(
         &self,
         Connection { mut receiver, sender, .. }: Connection,
-        recipient: MemberId,
+        recipient: Taker,
         state: &State<E>,
     ) -> Result<(), synod_net::Error> {
         let Request::Open { resume } = receiver.recv().await? else { return Ok(()) };
@@ -85,9 +135,19 @@ impl Donor {
         };
         sender.send(&opened.clone().map_or_else(Answer::Declined, Answer::Ready)).await?;
         let Ok(manifest) = opened else { return Ok(()) };
-        while let Request::Read { index, offset } = receiver.recv().await? {
+        loop {
+            let request = receiver.recv().await?;
+            let (Request::Read { index, offset } | Request::Range { index, offset, .. }) = request else {
+                break;
+            };
             let Some((name, _)) = manifest.files.get(index) else { return Ok(()) };
-            if let Err(error) = self.send_file(&sender, recipient, manifest.id, name, offset).await {
+            let sent = match request {
+                Request::Range { length, .. } => {
+                    self.send_range(&sender, recipient, manifest.id, name, (offset, length)).await
+                }
+                _ => self.send_file(&sender, recipient, manifest.id, name, offset).await,
+            };
+            if let Err(error) = sent {
                 sender.send(&Answer::<Piece>::Declined(format!("cannot send {name}: {error}"))).await?;
                 break;
             }
@@ -118,13 +178,17 @@ impl Donor {
 
     async fn open_transfer<E: Engine>(
         &self,
-        recipient: MemberId,
+        recipient: Taker,
         resume: Option<u64>,
         state: &State<E>,
     ) -> Result<Arc<Manifest>, String> {
         let _changing_dirs = self.changing_dirs.lock().await;
         if let Some(manifest) = resume.and_then(|id| self.touch(recipient, id)) {
             return Ok(manifest);
+        }
+        // Whoever takes a backup chooses the member for a new one afresh, since this one may now be the primary.
+        if resume.is_some() && recipient.is_backup() {
+            return Err("it no longer has the checkpoint".into());
         }
         if state.role() == Role::Recovering {
             return Err("it is recovering itself".into());
@@ -133,7 +197,7 @@ impl Donor {
         let (dir, engine) = (self.dir(recipient), state.engine());
         let made = blocking(move || make(&dir, &engine)).await;
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
-        tracing::info!("sending member {recipient} a checkpoint at position {}", manifest.position);
+        tracing::info!("sending {recipient} a checkpoint at position {}", manifest.position);
         self.note(recipient, manifest.clone());
         Ok(manifest)
     }
@@ -141,7 +205,7 @@ impl Donor {
     async fn send_file(
         &self,
         to: &Sender,
-        recipient: MemberId,
+        recipient: Taker,
         id: u64,
         name: &str,
         offset: u64,
@@ -176,25 +240,42 @@ impl Donor {
         }
     }
 
-    async fn end_transfer(&self, recipient: MemberId) {
+    async fn send_range(
+        &self,
+        to: &Sender,
+        recipient: Taker,
+        id: u64,
+        name: &str,
+        (offset, length): (u64, u64),
+    ) -> io::Result<()> {
+        let path = self.dir(recipient).files().join(name);
+        let mut bytes = vec![0; length.min(CHUNK_BYTES as u64) as usize];
+        let bytes =
+            blocking(move || File::open(path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)).await;
+        // This check comes after the read, so the bytes cannot belong to a later checkpoint.
+        self.touch(recipient, id).ok_or_else(|| io::Error::other("the transfer has ended"))?;
+        to.send(&Answer::Ready(Bytes::from(bytes?))).await.map_err(io::Error::other)
+    }
+
+    async fn end_transfer(&self, recipient: Taker) {
         let _changing_dirs = self.changing_dirs.lock().await;
         self.transfers.lock().remove(&recipient);
         let dir = self.dir(recipient);
         if let Err(error) = blocking(move || dir.clear()).await {
-            tracing::warn!("cannot remove the checkpoint made for member {recipient}: {error}");
+            tracing::warn!("cannot remove the checkpoint made for {recipient}: {error}");
         }
     }
 
-    fn dir(&self, recipient: MemberId) -> CheckpointDir {
-        CheckpointDir(self.outgoing.join(recipient.to_string()))
+    fn dir(&self, recipient: Taker) -> CheckpointDir {
+        CheckpointDir(self.outgoing.join(recipient.folder_name()))
     }
 
-    fn note(&self, recipient: MemberId, manifest: Arc<Manifest>) {
+    fn note(&self, recipient: Taker, manifest: Arc<Manifest>) {
         self.transfers.lock().insert(recipient, Transfer { manifest, used: Instant::now() });
     }
 
     /// Notes a use of checkpoint `id`, if that is still the one kept for `recipient`.
-    fn touch(&self, recipient: MemberId, id: u64) -> Option<Arc<Manifest>> {
+    fn touch(&self, recipient: Taker, id: u64) -> Option<Arc<Manifest>> {
         let mut transfers = self.transfers.lock();
         let transfer = transfers.get_mut(&recipient).filter(|transfer| transfer.manifest.id == id)?;
         transfer.used = Instant::now();

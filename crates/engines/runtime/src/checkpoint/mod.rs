@@ -5,20 +5,28 @@
 //! of either the transfer resumes at the byte that it had reached. Each file is checksummed from one disk to
 //! the other, and the whole is scrubbed before it is used. Both also report the checkpoint's position as
 //! needed, so that the log after it is not trimmed meanwhile.
+//!
+//! A backup reads a donor's checkpoint too, through a [`Download`].
 
 mod donor;
+mod download;
 mod listing;
 mod recipient;
 
 use std::io::{self, Read};
 use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use synod_net::Connection;
 use synod_types::Position;
+use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
-pub(crate) use self::donor::Donor;
+pub(crate) use self::donor::{Donor, Taker};
+pub use self::download::Download;
 pub(crate) use self::recipient::Recipient;
 use crate::folder;
 
@@ -28,17 +36,20 @@ const VERSION: u32 = 2;
 /// One message's worth of a file, and so about all that a transfer holds in memory.
 const CHUNK_BYTES: usize = 1 << 20;
 
+/// A donor that says nothing for this long is given up on. It sends keep-alives during long steps.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// What a checkpoint consists of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Manifest {
+pub struct Manifest {
     /// Drawn at random: two checkpoints may have files of the same name and different content.
-    id: u64,
-    /// The checkpoint holds every transaction up to here, and perhaps more.
-    position: Position,
+    pub id: u64,
+    /// The checkpoint holds every transaction up to here.
+    pub position: Position,
     /// The path of each subfolder, since some may be empty.
-    folders: Vec<String>,
+    pub folders: Vec<String>,
     /// The path and size of each file.
-    files: Vec<(String, u64)>,
+    pub files: Vec<(String, u64)>,
 }
 
 /// What the recipient sends.
@@ -50,12 +61,14 @@ enum Request {
     Read { index: usize, offset: u64 },
     /// The checkpoint is needed no more.
     Done,
+    /// Asks for some [`Bytes`] of the manifest's file number `index`, at most a chunk.
+    Range { index: usize, offset: u64, length: u64 },
 }
 
 /// What the donor sends.
 #[derive(Debug, Serialize, Deserialize)]
 enum Answer<T> {
-    /// A [`Manifest`] or a [`Piece`].
+    /// What was asked for.
     Ready(T),
     /// Why it cannot help.
     Declined(String),
@@ -69,6 +82,27 @@ enum Piece {
     Chunk(Bytes),
     /// Ends a file, with the checksum of all of it, whatever offset it was read from.
     End(u64),
+}
+
+/// Why a donor did not send what was asked for.
+#[derive(Debug, thiserror::Error)]
+pub enum TransferError {
+    /// It may be back soon, with the same checkpoint.
+    #[error(transparent)]
+    Unreachable(#[from] synod_net::Error),
+    /// It is of no use for now, for this reason.
+    #[error("{0}")]
+    Declined(String),
+}
+
+async fn receive<T: DeserializeOwned>(from: &mut Connection) -> Result<T, TransferError> {
+    loop {
+        match timeout(IDLE_TIMEOUT, from.receiver.recv()).await.unwrap_or(Err(synod_net::Error::TimedOut))? {
+            Answer::Ready(answer) => return Ok(answer),
+            Answer::Declined(why) => return Err(TransferError::Declined(why)),
+            Answer::Working => {}
+        }
+    }
 }
 
 /// A folder that holds a manifest and, below it, the files.
@@ -99,12 +133,13 @@ impl CheckpointDir {
 }
 
 impl Manifest {
-    fn bytes(&self) -> u64 {
+    /// The size of all files.
+    pub fn bytes(&self) -> u64 {
         self.files.iter().fold(0, |sum, (_, size)| sum.saturating_add(*size))
     }
 
     /// Whether every name stays inside the folder that it is joined to.
-    fn has_plain_names(&self) -> bool {
+    pub fn has_plain_names(&self) -> bool {
         let mut names = self.files.iter().map(|(name, _)| name).chain(&self.folders);
         let is_plain = |part| matches!(part, Component::Normal(_));
         names.all(|name| !name.is_empty() && Path::new(name).components().all(is_plain))

@@ -8,22 +8,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
-use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
 use synod_types::{DiskSpace, MemberId, Position};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Answer, CheckpointDir, Manifest, Piece, Request, hash_next};
+use super::{CheckpointDir, Manifest, Piece, Request, TransferError, hash_next, receive};
 use crate::error::blocking;
 use crate::port::protocol::Call;
 use crate::progress::Meter;
 use crate::state::{Rebuild, State};
 use crate::{Engine, Error, Fault, folder};
-
-/// A donor that says nothing for this long is given up on. It sends keep-alives during long steps.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Starting over with another donor throws away what has been fetched. So an unreachable donor is waited for
 /// about as long as fetching that again would take at a gigabit: at least long enough for a process to
@@ -64,6 +60,15 @@ enum Failure {
 impl From<synod_net::Error> for Failure {
     fn from(error: synod_net::Error) -> Self {
         Self::Unreachable(error.to_string())
+    }
+}
+
+impl From<TransferError> for Failure {
+    fn from(error: TransferError) -> Self {
+        match error {
+            TransferError::Unreachable(error) => error.into(),
+            TransferError::Declined(why) => Self::Declined(why),
+        }
     }
 }
 
@@ -302,14 +307,4 @@ async fn complete(paths: Vec<PathBuf>) -> io::Result<()> {
 
 fn part_of(path: &Path) -> PathBuf {
     path.with_added_extension("part")
-}
-
-async fn receive<T: DeserializeOwned>(from: &mut Connection) -> Result<T, Failure> {
-    loop {
-        match timeout(IDLE_TIMEOUT, from.receiver.recv()).await.unwrap_or(Err(synod_net::Error::TimedOut))? {
-            Answer::Ready(answer) => return Ok(answer),
-            Answer::Declined(why) => return Err(Failure::Declined(why)),
-            Answer::Working => {}
-        }
-    }
 }

@@ -1,5 +1,5 @@
 //! The store's own port, for peers and operators. Only holders of the cluster's certificates get
-//! in, and only members may fetch rows in bulk.
+//! in, and only members and administrators may fetch rows in bulk.
 
 pub mod admin;
 pub(crate) mod protocol;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use self::admin::{CommitTimes, StoreStatus};
 use self::protocol::Call;
-use crate::checkpoint::Donor;
+use crate::checkpoint::{Donor, Taker};
 use crate::state::State;
 use crate::{Engine, Role, verify};
 
@@ -64,7 +64,7 @@ pub(crate) async fn serve<E: Engine>(
                         continue;
                     }
                     Call::Verify => &mut verifies,
-                    Call::Checkpoint => &mut transfers,
+                    Call::Checkpoint | Call::Backup { .. } => &mut transfers,
                 };
                 if calls.len() < MAX_CALLS {
                     let knows = knows_revocations.subscribe();
@@ -116,7 +116,10 @@ async fn give_rows<E: Engine>(
             Ok(())
         }
         (Call::Verify, _) => verify::serve(connection, state.engine()).await,
-        (Call::Checkpoint, Identity::Member(recipient)) => donor.serve(connection, recipient, &state).await,
+        (Call::Checkpoint, Identity::Member(member)) => {
+            donor.serve(connection, Taker::Member(member), &state).await
+        }
+        (Call::Backup { place }, _) => donor.serve(connection, Taker::Backup { place }, &state).await,
         _ => Ok(()),
     };
 }

@@ -11,6 +11,8 @@ pub(crate) enum Call {
     Verify,
     /// A peer fetches a checkpoint.
     Checkpoint,
+    /// An administrator reads a checkpoint for a backup. `place` is a hash of the name of its destination.
+    Backup { place: u64 },
 }
 
 impl Purpose for Call {
@@ -20,6 +22,7 @@ impl Purpose for Call {
         match self {
             Self::Status | Self::Verify => matches!(caller, Identity::Member(_) | Identity::Admin),
             Self::Checkpoint => matches!(caller, Identity::Member(_)) && caller != listener,
+            Self::Backup { .. } => caller == Identity::Admin,
         }
     }
 
