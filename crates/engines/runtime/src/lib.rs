@@ -26,12 +26,14 @@ mod checkpoint;
 mod engine;
 mod error;
 mod folder;
+mod founding;
 mod handle;
 mod metrics;
 mod port;
 mod pressure;
 mod process;
 mod progress;
+mod replay;
 mod scrub;
 #[cfg(feature = "solo")]
 mod solo;
@@ -43,10 +45,12 @@ pub use checkpoint::{Download, Manifest, TransferError};
 pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
 pub use error::Error;
 pub use folder::{Folder, Repairs, engine_folder, side_by_side};
+pub use founding::{copy_tree, give_rows, sync_tree};
 pub use handle::{PrimaryAddress, Recovering, Runtime, WaitError};
 pub use port::admin;
 pub use pressure::Throttling;
 pub use progress::Progress;
+pub use replay::replay;
 pub use state::{Admission, Role};
 pub use verify::{
     Comparison, Difference, RangeDigest, RowRange, Sample, Snapshot, TableList, VerifyError, verify,

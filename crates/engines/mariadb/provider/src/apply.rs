@@ -70,8 +70,11 @@ pub fn leave(member: &Member, position: Position, error: &[u8]) {
 
 /// Applies jobs until the queue is closed.
 pub fn run(member: &Member, applier: &Applier) {
-    let is_in_force =
-        |epoch| member.runtime().and_then(|it| it.lease_holder()).is_some_and(|(_, it)| it == epoch);
+    // In a replay, something is sure to follow a schema change.
+    let is_in_force = |epoch| {
+        member.is_replaying
+            || member.runtime().and_then(|it| it.lease_holder()).is_some_and(|(_, it)| it == epoch)
+    };
     while let Some(Job { entries, ending }) = member.queue.take(&member.order, is_in_force) {
         let tip = entries[0].tip;
         match entries[0].record() {

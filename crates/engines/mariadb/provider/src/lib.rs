@@ -35,6 +35,7 @@ mod order;
 mod park;
 mod queue;
 mod reads;
+mod replay;
 mod schema;
 mod sequencer;
 mod session;

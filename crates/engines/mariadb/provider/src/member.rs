@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use synod_config::{Config, ConfigFile};
-use synod_mariadb_server::{BINARY_VARIABLE, CONFIG_VARIABLE, Marker};
+use synod_mariadb_server::{BINARY_VARIABLE, CONFIG_VARIABLE, Feed, Marker};
 use synod_runtime::{Admission, Fault, Role, Runtime};
 use synod_telemetry::{Counter, Histogram, Metrics, logging};
 use synod_types::Tip;
@@ -24,6 +25,7 @@ use crate::order::Order;
 use crate::park::{self, block_on};
 use crate::queue::Queue;
 use crate::reads::{self, Reads};
+use crate::replay;
 use crate::schema::Schema;
 use crate::sequencer::Sequencer;
 use crate::session::{self, Session, Sessions};
@@ -58,8 +60,12 @@ pub struct Member {
     pub joined: SetOnce<()>,
     /// Set when the runtime has let go of the rows.
     pub closed: SetOnce<()>,
+    /// Whether the server replays an archive for `synod restore`, and so belongs to no cluster.
+    pub is_replaying: bool,
+    /// Where that archive comes from, until the replay begins.
+    feed: Mutex<Option<Feed>>,
     metrics: Metrics,
-    /// `None` if the server was stopped before the runtime had started.
+    /// `None` if the server replays, or was stopped before the runtime had started.
     runtime: SetOnce<Option<Runtime<MariaDb>>>,
     is_stopped: AtomicBool,
     /// The `synod` binary and the configuration file.
@@ -83,6 +89,7 @@ impl Member {
         let paths = [variable(BINARY_VARIABLE)?, variable(CONFIG_VARIABLE)?];
         let config = Config::load(&paths[1]).map_err(|error| error.to_string())?;
         let marker = Marker::read(".".as_ref()).map_err(|error| error.to_string())?;
+        let feed = Feed::of_this_server().map_err(|error| error.to_string())?;
         let mut tasks = tokio::runtime::Builder::new_multi_thread();
         let tasks = tasks.worker_threads(2).thread_name("synod-worker").enable_all().build();
         let metrics = Metrics::new();
@@ -120,6 +127,8 @@ impl Member {
             fault: SetOnce::new(),
             joined: SetOnce::new(),
             closed: SetOnce::new(),
+            is_replaying: feed.is_some(),
+            feed: Mutex::new(feed),
             metrics,
             runtime: SetOnce::new(),
             is_stopped: false.into(),
@@ -156,6 +165,11 @@ impl Member {
                 return drop(self.runtime.set(None));
             }
             tokio::time::sleep(POLL).await;
+        }
+        let feed = self.feed.lock().take();
+        if let Some(feed) = feed {
+            let _ = self.runtime.set(None);
+            return replay::run(self, feed).await.unwrap_or_else(|error| exit(&error));
         }
         self.show_metrics();
         self.keeper.start(self).unwrap_or_else(|error| exit(&error));

@@ -12,8 +12,8 @@ use synod_mariadb_audit::{QueryError, Row, Session, check_tables, find_missing_f
 use synod_types::Position;
 
 use crate::error::at;
-use crate::launch::{owner, sync_tree};
-use crate::{Error, Founding, Stamp, backup, programs};
+use crate::launch::owner;
+use crate::{Error, backup, programs};
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -23,7 +23,6 @@ const PRIVILEGED: &str = "SELECT DISTINCT grantee FROM information_schema.user_p
 
 /// A data directory that is fit to found a cluster with.
 pub struct Adopted {
-    dir: PathBuf,
     /// The position to found the cluster at.
     pub position: Position,
     /// The accounts in it that could bypass the log.
@@ -41,7 +40,7 @@ impl Adopted {
     ) -> Result<Self, Error> {
         let server = programs::server(config)?;
         check_kind(backup, &server)?;
-        copy_tree(backup, dir)?;
+        synod_runtime::copy_tree(backup, dir).map_err(at(backup))?;
         let position = backup::prepare(config, dir)?.max(Position(1));
 
         let mut scratch = ScratchServer::start(&server, dir, tie)?;
@@ -55,22 +54,7 @@ impl Adopted {
         }
         let privileged = scratch.privileged_accounts().map_err(|error| at(dir)(error.into()))?;
         scratch.stop()?;
-        Ok(Self { dir: dir.into(), position, privileged })
-    }
-
-    /// Gives each of the `founders` its own durable copy. The last takes the original.
-    pub fn give_to(self, founders: &[Config]) -> Result<(), Error> {
-        for (index, config) in founders.iter().enumerate() {
-            let (store, rows) = (&config.store.dir, synod_runtime::engine_folder(config));
-            assert_eq!(config.founded_at, Some(self.position), "a cluster is founded at its rows' position");
-            fs::create_dir_all(store).map_err(at(store))?;
-            if index + 1 < founders.len() || fs::rename(&self.dir, &rows).is_err() {
-                copy_tree(&self.dir, &rows)?;
-            }
-            Founding(Stamp::of(config.founding_tip())).write(&rows).map_err(at(&rows))?;
-            sync_tree(store).map_err(at(store))?;
-        }
-        Ok(())
+        Ok(Self { position, privileged })
     }
 }
 
@@ -99,18 +83,6 @@ fn check_kind(backup: &Path, server: &Path) -> Result<(), Error> {
             "it is from MariaDB {version}; upgrade that to the series of {}",
             server.display()
         ));
-    }
-    Ok(())
-}
-
-fn copy_tree(from: &Path, to: &Path) -> Result<(), Error> {
-    if !from.is_dir() {
-        return fs::copy(from, to).map(drop).map_err(at(from));
-    }
-    fs::create_dir(to).map_err(at(to))?;
-    for entry in fs::read_dir(from).map_err(at(from))? {
-        let name = entry.map_err(at(from))?.file_name();
-        copy_tree(&from.join(&name), &to.join(&name))?;
     }
     Ok(())
 }

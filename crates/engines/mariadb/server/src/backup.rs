@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use synod_config::Config;
+use synod_runtime::sync_tree;
 use synod_types::Position;
 
 use crate::error::at;
-use crate::launch::{owner, sync_tree};
+use crate::launch::owner;
 use crate::{Error, Founding, Marker, Stamp, programs};
 
 /// Where `--prepare` leaves the position of the rows, if they have one.

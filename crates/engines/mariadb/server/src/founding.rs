@@ -10,7 +10,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use crate::Stamp;
+use synod_types::Tip;
+
+use crate::error::at;
+use crate::{Error, Marker, Stamp};
 
 const FILE: &str = "synod-founding";
 
@@ -19,6 +22,11 @@ const FILE: &str = "synod-founding";
 pub struct Founding(pub Stamp);
 
 impl Founding {
+    /// Makes the data directory `dir`, which is not in use, the rows that a cluster is founded with at `tip`.
+    pub fn begin(dir: &Path, tip: Tip) -> Result<(), Error> {
+        Marker::remove(dir).and_then(|()| Self(Stamp::of(tip)).write(dir)).map_err(at(dir))
+    }
+
     /// The record in the data directory `dir`, if it has one.
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
         let text = match fs::read_to_string(dir.join(FILE)) {

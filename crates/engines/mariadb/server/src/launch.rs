@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
 use synod_config::Config;
-use synod_runtime::{Folder, side_by_side};
+use synod_runtime::{Folder, sync_tree};
 
 use crate::error::at;
 use crate::programs::LIBRARY;
@@ -47,20 +47,38 @@ pub struct Launcher<'a> {
 impl Launcher<'_> {
     /// Returns the command that is to replace this process.
     pub fn prepare(&self) -> Result<Command, Error> {
+        let (programs, folder) = self.take_folder()?;
+        let mut server = self.member(&programs, self.recover_or_install(&programs, &folder)?);
+        server.arg(format!("--init-file={}", self.path("init.sql").display()));
+        Ok(server)
+    }
+
+    /// The same for rows that must be used as they are. Their accounts are left alone, since the log that is to
+    /// be applied may name them.
+    pub(crate) fn prepare_existing(&self) -> Result<Command, Error> {
+        let (programs, folder) = self.take_folder()?;
+        let recovered = self.recover(&programs, &folder.engine())?;
+        let stamp = recovered.map_err(|output| Error::Server { task: "recover the rows", output })?;
+        Ok(self.member(&programs, stamp))
+    }
+
+    fn take_folder(&self) -> Result<(Programs, Folder), Error> {
         let programs = Programs::find(self.config, self.binary)?;
         self.check_options(&programs)?;
         let folder = Folder::take(&self.config.store.dir, self.config.cluster)?;
         self.write_files(&programs)?;
-        let stamp = self.recover_or_install(&programs, &folder)?;
+        Ok((programs, folder))
+    }
 
-        let mut server = self.server(&programs);
-        server.arg(format!("--init-file={}", self.path("init.sql").display()));
+    /// A server with Synod's library, on rows that are at `stamp`.
+    fn member(&self, programs: &Programs, stamp: Stamp) -> Command {
+        let mut server = self.server(programs);
         server.args([&format!("--plugin-load-add={LIBRARY}"), "--plugin-synod=FORCE_PLUS_PERMANENT"]);
         if stamp.position.0 > 0 {
             server.arg(format!("--wsrep-start-position={stamp}"));
         }
         server.env(CONFIG_VARIABLE, self.config_file).env(BINARY_VARIABLE, self.binary);
-        Ok(server)
+        server
     }
 
     /// Has the server read the operator's file, so that its groups and includes count as they will later.
@@ -243,16 +261,4 @@ fn make_empty(dir: &Path) -> Result<(), Error> {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(dir)(error)),
         _ => fs::create_dir(dir).map_err(at(dir)),
     }
-}
-
-pub(crate) fn sync_tree(path: &Path) -> io::Result<()> {
-    let mut paths = vec![path.to_owned()];
-    let mut next = 0;
-    while let Some(path) = paths.get(next) {
-        for entry in path.is_dir().then(|| fs::read_dir(path)).transpose()?.into_iter().flatten() {
-            paths.push(entry?.path());
-        }
-        next += 1;
-    }
-    side_by_side(&paths, |path| File::open(path)?.sync_all())
 }

@@ -65,6 +65,12 @@ impl Marker {
         replace_file(dir, FILE, &format!("{text}\n{footprint}"))
     }
 
+    /// Removes the marker, if there is one, because the rows are to follow another log.
+    pub(crate) fn remove(dir: &Path) -> io::Result<()> {
+        let files = [dir.join(FILE), draft_of(dir, FILE)];
+        files.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)
+    }
+
     /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
     /// schema change was cut short, and nobody can tell how far it got.
     pub fn settle(dir: &Path, recovered: Stamp) -> io::Result<Option<Stamp>> {

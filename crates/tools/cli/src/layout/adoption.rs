@@ -1,52 +1,64 @@
-//! Founding a cluster with an existing MariaDB database.
+//! Founding a cluster with rows: those of an existing MariaDB database, or those that a restore has made.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use synod_config::{Config, EngineKind};
-use synod_mariadb_server::Adopted;
-use synod_types::Position;
+use synod_mariadb_server::{Adopted, Founding};
 use tempfile::TempDir;
 
 use super::Folder;
 use crate::system;
 
-/// Rows that have been checked, and wait for the members' folders to be written.
-pub(super) struct Adoption {
-    rows: Adopted,
-    _scratch: TempDir,
+const SCRATCH_PREFIX: &str = "founding-";
+
+/// An engine's folder that is at a new cluster's founding tip, and waits for the members' folders to be written.
+pub struct FoundingRows {
+    /// Where it lies.
+    pub dir: PathBuf,
+    /// The [`Folder::scratch`] that it lies in.
+    pub scratch: TempDir,
 }
 
 impl Folder {
-    /// Copies and checks `backup`, for members that are configured like `template`.
-    pub(super) fn adopt(&self, template: &Config, backup: &Path) -> Result<Adoption> {
+    /// A folder in which to prepare rows. It is on the same disk as the members, so that the last of them needs no
+    /// copy. Those of earlier attempts that were killed are removed, since each may be as large as the database.
+    pub fn scratch(&self) -> Result<TempDir> {
+        let create = || {
+            let root = std::path::absolute(self.path())?;
+            fs::create_dir_all(&root)?;
+            for entry in fs::read_dir(&root)? {
+                let entry = entry?;
+                if entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
+                    fs::remove_dir_all(entry.path())?;
+                }
+            }
+            TempDir::with_prefix_in(SCRATCH_PREFIX, &root)
+        };
+        create().with_context(|| format!("cannot write in {self}"))
+    }
+
+    /// Copies and checks `backup`, and has `template` found the cluster with it.
+    pub(super) fn adopt(&self, template: &mut Config, backup: &Path) -> Result<FoundingRows> {
         ensure!(template.engine == EngineKind::MariaDb, "--adopt needs --engine mariadb");
-        // On the same disk as the members, so that the last of them needs no copy.
-        let root = std::path::absolute(self.path())?;
-        let scratch =
-            std::fs::create_dir_all(&root).and_then(|()| TempDir::with_prefix_in("adopting-", &root));
-        let scratch = scratch.with_context(|| format!("cannot write in {self}"))?;
-        let rows =
-            Adopted::from_backup(template, backup, &scratch.path().join("rows"), system::die_with_parent)?;
-        if !rows.privileged.is_empty() {
-            let accounts = rows.privileged.join(", ");
+        let scratch = self.scratch()?;
+        let dir = scratch.path().join("rows");
+        let adopted = Adopted::from_backup(template, backup, &dir, system::die_with_parent)?;
+        if !adopted.privileged.is_empty() {
+            let accounts = adopted.privileged.join(", ");
             eprintln!(
                 "warning: these accounts could bypass the log, so keep them from applications: {accounts}"
             );
         }
-        Ok(Adoption { rows, _scratch: scratch })
-    }
-}
-
-impl Adoption {
-    pub fn position(&self) -> Position {
-        self.rows.position
+        template.founded_at = Some(adopted.position);
+        Founding::begin(&dir, template.founding_tip())?;
+        Ok(FoundingRows { dir, scratch })
     }
 
     /// Puts the rows in every member's store.
-    pub fn finish(self, folder: &Folder) -> Result<()> {
-        let founders: Vec<_> =
-            folder.members().into_iter().map(|id| folder.member(id)).collect::<Result<_>>()?;
-        Ok(self.rows.give_to(&founders)?)
+    pub(super) fn give_to_founders(&self, rows: FoundingRows) -> Result<()> {
+        let founders: Vec<_> = self.members().into_iter().map(|id| self.member(id)).collect::<Result<_>>()?;
+        synod_runtime::give_rows(&rows.dir, &founders).context("cannot give the members their rows")
     }
 }

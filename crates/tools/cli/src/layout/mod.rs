@@ -21,8 +21,9 @@ use synod_config::{AdminConfig, Config, ConfigFile};
 pub use synod_remote::Process;
 use synod_types::MemberId;
 
+pub use self::adoption::FoundingRows;
 pub use self::pid_file::PidFile;
-pub use self::plan::{Host, Plan};
+pub use self::plan::{Draft, Host, Plan};
 
 /// The folder of one cluster.
 #[derive(Clone, Debug)]

@@ -16,7 +16,7 @@ use synod_config::{
 use synod_net::{Authority, CertificateOptions, Identity};
 use synod_types::{ClusterId, MemberId, Serial};
 
-use super::adoption::Adoption;
+use super::adoption::FoundingRows;
 use super::certificates::write_secret;
 use super::{Folder, edit};
 
@@ -142,10 +142,25 @@ impl Plan {
     }
 }
 
+/// A cluster that has an identity, and no files yet.
+pub struct Draft {
+    /// What the members' files have in common.
+    pub template: Config,
+    login: Login,
+}
+
 impl Folder {
     /// Writes a new cluster's configuration and certificates. Starts nothing, and creates no data unless it
     /// adopts some.
     pub fn lay_out(&self, plan: &Plan) -> Result<()> {
+        let mut draft = self.draft(plan)?;
+        // This comes first, so that a backup which is refused leaves no part of a cluster behind.
+        let rows = plan.adopt.as_ref().map(|backup| self.adopt(&mut draft.template, backup)).transpose()?;
+        self.write_cluster(plan, draft, rows)
+    }
+
+    /// The first half of [`lay_out`](Self::lay_out), which writes nothing.
+    pub fn draft(&self, plan: &Plan) -> Result<Draft> {
         ensure!(
             !self.exists() && !self.path().join("tls").exists() && self.members().is_empty(),
             "{self} already holds a cluster, or part of one: choose another --dir, or remove it"
@@ -155,15 +170,17 @@ impl Folder {
             password: Alphanumeric.sample_string(&mut rand::rng(), 20),
             database: plan.database.clone(),
         };
-        let mut template = plan.template(&login)?;
-        // This comes first, so that a backup which is refused leaves no part of a cluster behind.
-        let adoption = plan.adopt.as_ref().map(|backup| self.adopt(&template, backup)).transpose()?;
-        template.founded_at = adoption.as_ref().map(Adoption::position);
+        Ok(Draft { template: plan.template(&login)?, login })
+    }
+
+    /// The second half, for a cluster that may be founded with `rows`.
+    pub fn write_cluster(&self, plan: &Plan, draft: Draft, rows: Option<FoundingRows>) -> Result<()> {
+        let Draft { template, login } = draft;
         let authority = plan.tls.then(|| self.create_authority(template.cluster)).transpose()?;
         for (peer, host) in template.peers.iter().zip(&plan.hosts) {
             self.write_member(template.clone(), peer.id, host, plan, authority.as_ref(), Serial::default())?;
         }
-        adoption.map(|adoption| adoption.finish(self)).transpose()?;
+        rows.map(|rows| self.give_to_founders(rows)).transpose()?;
         if plan.password.is_none() {
             write_secret(&self.password_file(), &format!("{}\n", login.password))?;
         }

@@ -1,0 +1,109 @@
+//! Replaying an archived log on a restored data directory.
+//!
+//! The server is started as for a member, but with no network and no log node. Its provider reads batches from
+//! the standard input instead, gives them to the usual appliers, and answers with the tip that the rows have reached.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use synod_net::frame;
+use synod_types::{Batch, Tip};
+
+use crate::error::at;
+use crate::{Error, Launcher};
+
+/// Set in the environment of a server that is to replay.
+const VARIABLE: &str = "SYNOD_STORE_REPLAY";
+
+/// More appliers than this only wait for each other's turns to commit.
+const MAX_APPLIERS: usize = 16;
+
+/// One end of the socket between `synod restore` and the server. Its calls block.
+pub struct Feed {
+    socket: UnixStream,
+    received: Vec<u8>,
+}
+
+impl Feed {
+    /// The server's end, if it was started to replay. Call it early, for the server closes its standard input.
+    pub fn of_this_server() -> io::Result<Option<Self>> {
+        let input = std::env::var_os(VARIABLE).map(|_| io::stdin().as_fd().try_clone_to_owned());
+        Ok(input.transpose()?.map(|input| Self { socket: input.into(), received: Vec::new() }))
+    }
+
+    /// Sends one message.
+    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        frame::encode(message, &mut bytes);
+        self.socket.write_all(&bytes)
+    }
+
+    /// The next message, or `None` once the other end has sent its last.
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let mut buffer = [0; 64 << 10];
+        loop {
+            let decoded = frame::decode(&self.received, frame::MAX_BODY_BYTES).map_err(io::Error::other)?;
+            if let Some((message, size)) = decoded {
+                self.received.drain(..size);
+                return Ok(Some(message));
+            }
+            match self.socket.read(&mut buffer) {
+                Ok(0) => return Ok(None),
+                Ok(count) => self.received.extend_from_slice(&buffer[..count]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+impl Launcher<'_> {
+    /// Applies `batches` to the rows in the store's folder, shuts the server down, and returns the rows' tip.
+    /// The batches must not end between a schema change and its result.
+    pub fn replay(&self, batches: impl Iterator<Item = Batch>) -> Result<Tip, Error> {
+        let appliers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_APPLIERS);
+        let mut command = self.prepare_existing()?;
+        command.args(["--skip-networking", &format!("--wsrep-slave-threads={appliers}")]);
+        // A restore that is cut short starts again from the backup, so nothing has to survive a crash.
+        command.args(["--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0"]);
+        command.arg("--event-scheduler=DISABLED").env(VARIABLE, "1");
+
+        let log = self.config.store.dir.join("replay.out");
+        let (ours, theirs) = UnixStream::pair().map_err(at(&log))?;
+        command.stdin(OwnedFd::from(theirs)).stderr(File::create(&log).map_err(at(&log))?);
+        (self.tie)(&mut command);
+        let mut server = command.spawn().map_err(at(command.get_program().as_ref()))?;
+        // The command holds the server's end of the socket, which must close when the server exits.
+        drop(command);
+
+        let tip = converse(Feed { socket: ours, received: Vec::new() }, batches).ok().flatten();
+        let is_clean = stop(&mut server, if tip.is_some() { Signal::TERM } else { Signal::KILL });
+        tip.filter(|_| is_clean).ok_or_else(|| {
+            let messages = fs::read_to_string(&log).unwrap_or_default();
+            let complaints: Vec<_> = messages.lines().filter(|line| !line.contains("[Note]")).collect();
+            Error::Server {
+                task: "replay the log",
+                output: complaints[complaints.len().saturating_sub(10)..].join("\n"),
+            }
+        })
+    }
+}
+
+fn converse(mut feed: Feed, mut batches: impl Iterator<Item = Batch>) -> io::Result<Option<Tip>> {
+    batches.try_for_each(|batch| feed.send(&batch))?;
+    feed.socket.shutdown(Shutdown::Write)?;
+    feed.receive()
+}
+
+/// Returns whether the server has shut down cleanly.
+fn stop(server: &mut Child, signal: Signal) -> bool {
+    let _ = kill_process(Pid::from_child(server), signal);
+    server.wait().is_ok_and(|status| status.success())
+}

@@ -1,0 +1,25 @@
+//! Applying an archived log to rows that belong to no running cluster, as a restore does.
+
+use synod_types::{Batch, Tip};
+use tokio::sync::mpsc;
+
+use crate::{Engine, Fault};
+
+/// Applies `batches` until the channel is closed, and returns the engine's tip once it shows them all. The engine
+/// checks that they continue its rows, as it does on a replica.
+pub async fn replay(engine: &impl Engine, mut batches: mpsc::Receiver<Batch>) -> Result<Tip, Fault> {
+    let apply = async {
+        let mut last = engine.position();
+        while let Some(batch) = batches.recv().await {
+            last = last.max(batch.through().position);
+            engine.apply(batch).await?;
+        }
+        engine.wait_applied(last).await.map_err(|closed| Fault::Disk(closed.to_string()))?;
+        Ok(engine.applied())
+    };
+    tokio::select! {
+        biased;
+        fault = engine.failed() => Err(fault),
+        applied = apply => applied,
+    }
+}
