@@ -69,6 +69,19 @@ tests:
           - exp_labels: {cluster: a, peer: "2", severity: ticket}
             exp_annotations: {summary: "Member 2 of a is much slower than its peers. `synod status` says why."}
 
+  - name: a wrong clock is named once, and only if it stays wrong
+    interval: 15s
+    input_series:
+      - {series: 'synod_log_peer_clock_error_seconds{cluster="a", instance="1", peer="2"}', values: "3600x6"}
+      - {series: 'synod_log_peer_clock_error_seconds{cluster="a", instance="3", peer="2"}', values: "3600x6"}
+      - {series: 'synod_log_peer_clock_error_seconds{cluster="a", instance="1", peer="3"}', values: "5 5 0x4"}
+    alert_rule_test:
+      - alertname: SynodClockWrong
+        eval_time: 75s
+        exp_alerts:
+          - exp_labels: {cluster: a, peer: "2", severity: ticket}
+            exp_annotations: {summary: "The clock of member 2 of a is 3600 s from the others."}
+
   - name: only a long schema change pages
     interval: 15s
     input_series:

@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "Member {{ $labels.peer }} of {{ $labels.cluster }} is much slower than its peers. `synod status` says why."
 
+      - alert: SynodClockWrong
+        expr: max by (cluster, peer) (synod_log_peer_clock_error_seconds) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of member {{ $labels.peer }} of {{ $labels.cluster }} is {{ $value }} s from the others."
+
       - alert: SynodFsyncSlow
         expr: histogram_quantile(0.99, rate(synod_log_fsync_seconds_bucket[5m])) > 0.02
         for: 10m

@@ -43,4 +43,4 @@ pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};
 pub use symptom::Symptom;
 pub use throttle::{DiskFull, Throttle};
-pub use timestamp::Timestamp;
+pub use timestamp::{CommitClock, Timestamp};

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use synod_config::Config;
 use synod_telemetry::Counter;
-use synod_types::{Batch, Epoch, Position, Tip, TxnId};
+use synod_types::{Batch, CommitClock, Epoch, Position, Tip, TxnId};
 
 use crate::Snapshot;
 
@@ -149,6 +149,10 @@ pub trait Term: Send + Sync + 'static {
     /// Limits commits to the `headroom` bytes that the disks can still take, and refuses them at zero.
     /// It is called at each renewal with the time since the last, and returns whether any were held back.
     fn throttle(&self, headroom: u64, elapsed: Duration) -> bool;
+
+    /// Gives the clock from which to read commit times. It is called before any session has the writer, and
+    /// again at each renewal.
+    fn set_clock(&self, clock: CommitClock);
 
     /// Stops sequencing for good. What was sequenced can still be taken, and goes on waiting for its
     /// outcome. It may be called more than once.

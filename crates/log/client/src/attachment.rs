@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use synod_net::{BusyPoll, Receiver, Sender};
-use synod_types::{Epoch, Headroom, Position, Symptom, TurnedAway, TxnId};
+use synod_types::{CommitClock, Epoch, Headroom, Position, Symptom, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
 use crate::{Client, Error, Lease, Report};
@@ -113,6 +113,7 @@ pub struct Attachment {
     links: Arc<Links>,
     period: Duration,
     headroom: Headroom,
+    clock: CommitClock,
     /// The last position that the log node has said to be chosen.
     chosen: Position,
     busy_poll: BusyPoll,
@@ -147,6 +148,7 @@ impl Client {
             links,
             period,
             headroom: Headroom::UNLIMITED,
+            clock: CommitClock::default(),
             chosen: Position(0),
             busy_poll: BusyPoll::default(),
         })
@@ -163,6 +165,12 @@ impl Attachment {
     /// down as this shrinks and refuse writes once it is used up, or the log nodes will stop.
     pub fn headroom(&self) -> Headroom {
         self.headroom
+    }
+
+    /// The clock for commit times, as of the last event read. It is set before a lease is granted, and again
+    /// every second while that is held.
+    pub fn clock(&self) -> CommitClock {
+        self.clock
     }
 
     /// A handle for reporting and standing.
@@ -219,6 +227,10 @@ impl Attachment {
         Ok(Some(match message {
             ToStore::Headroom(headroom) => {
                 self.headroom = headroom;
+                return Ok(None);
+            }
+            ToStore::Time(time) => {
+                self.clock = CommitClock::agreeing_with(time);
                 return Ok(None);
             }
             ToStore::Granted { epoch, tip } => Event::Granted(Lease::new(self.reporter(), epoch, tip)),

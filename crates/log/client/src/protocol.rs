@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::{
     Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Position, Preference, Serial,
-    Survivor, Symptom, Tip, TurnedAway, TxnId,
+    Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId,
 };
 
 use crate::{Outline, Report, Status, View};
@@ -90,6 +90,7 @@ pub enum ToStore {
     LeaseEnded { epoch: Epoch },
     Closed { epoch: Epoch, at: Position },
     Headroom(Headroom),
+    Time(Timestamp),
 }
 
 /// What a subscription brings.
@@ -134,6 +135,8 @@ pub enum Question {
     /// An administrator's order. A node that does not lead answers [`Answer::AskLeader`].
     Order(Order),
     Outline,
+    /// A peer asks for the time of day by this machine's clock.
+    Time,
 }
 
 impl Question {
@@ -147,6 +150,7 @@ impl Question {
             | Self::Outcome { .. }
             | Self::Status
             | Self::Survivor
+            | Self::Time
             | Self::Fence(..) => caller != Identity::Binlog,
         }
     }
@@ -198,6 +202,8 @@ pub enum Answer {
     AskLeader(MemberId, String),
     /// The outline of the chosen log.
     Outline(Outline),
+    /// The time of day.
+    Time(Timestamp),
 }
 
 /// Why a [`Question`] got no answer. Each stands for the [`Error`](crate::Error) of the same name.

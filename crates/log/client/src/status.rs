@@ -72,6 +72,8 @@ pub struct Status {
     pub standbys: Vec<(MemberId, Position)>,
     /// The members that are alive but much slower than a majority, as its leader last said.
     pub sick: Vec<(MemberId, Symptom)>,
+    /// The members whose time of day is far from the median, and by how many seconds it is ahead.
+    pub wrong_clocks: Vec<(MemberId, i64)>,
     /// The certificate that it uses, unless there is no TLS.
     pub certificate: Option<CertificateStatus>,
     /// The state of its log files and their disk.

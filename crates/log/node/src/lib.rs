@@ -15,6 +15,7 @@
 //!
 //! Any disk error stops the node: after a failed fsync nobody knows what the file holds.
 
+mod clocks;
 mod disk;
 mod failovers;
 mod given_up;

@@ -23,6 +23,8 @@ pub struct Meters {
     handovers: [Counter; 2],
     /// One for each number that a member can have.
     sick: Vec<Gauge>,
+    /// Likewise.
+    clock_errors: Vec<Gauge>,
 }
 
 impl Meters {
@@ -38,6 +40,10 @@ impl Meters {
         let sick = |member: u8| {
             let help = "1 if that member is alive but much slower than a majority, as the leader last said";
             metrics.labelled("peer", &member.to_string()).gauge("synod_log_peer_sick", help)
+        };
+        let clock_error = |member: u8| {
+            let help = "How far that member's time of day is from the median, or 0 if it is within 2 seconds";
+            metrics.labelled("peer", &member.to_string()).gauge("synod_log_peer_clock_error_seconds", help)
         };
         Self {
             fsync: metrics.durations("synod_log_fsync_seconds", "Time to write and sync what was queued"),
@@ -55,6 +61,7 @@ impl Meters {
             refusals: REASONS.map(refusals),
             handovers: ["sick", "preference"].map(handovers),
             sick: (1..=MemberId::MAX).map(sick).collect(),
+            clock_errors: (1..=MemberId::MAX).map(clock_error).collect(),
         }
     }
 
@@ -65,6 +72,13 @@ impl Meters {
     pub fn show_sick(&self, sick: &[(MemberId, Symptom)]) {
         for (number, gauge) in (1..).zip(&self.sick) {
             gauge.set(sick.iter().any(|(member, _)| member.get() == number).into());
+        }
+    }
+
+    pub fn show_wrong_clocks(&self, wrong: &[(MemberId, i64)]) {
+        for (number, gauge) in (1..).zip(&self.clock_errors) {
+            let ahead = wrong.iter().find(|(member, _)| member.get() == number);
+            gauge.set(ahead.map_or(0, |(_, seconds)| seconds.unsigned_abs()));
         }
     }
 

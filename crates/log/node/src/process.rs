@@ -21,7 +21,7 @@ use crate::disk::Disk;
 use crate::history::History;
 use crate::meters::Meters;
 use crate::node::{Context as NodeContext, Shared};
-use crate::{given_up, revocations, serve};
+use crate::{clocks, given_up, revocations, serve};
 
 /// Writes a founding member's first state. The folder must be empty or missing.
 pub fn create(config: &Config) -> Result<()> {
@@ -115,6 +115,7 @@ fn run_loop(
         let node = Shared::new(context, recovered, disk);
         tokio::task::spawn_local(serve::accept(node.clone(), listener));
         revocations::ask_peers(&node).await;
+        tokio::task::spawn_local(clocks::compare(node.clone()));
         let driver = tokio::task::spawn_local(node.clone().drive(synced));
         let retired = async {
             // This returns when the sender is dropped. Nothing is ever sent on the channel.

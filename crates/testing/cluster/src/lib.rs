@@ -34,7 +34,7 @@ pub use self::ports::{PortBlock, Ports};
 pub use self::process::Process;
 pub use self::processes::Processes;
 pub use self::setup::Setup;
-pub use self::shim::Knob;
+pub use self::shim::{Knob, Shim};
 pub use self::supervisor::{Check, Supervisor, Verdicts};
 
 /// A member's number, from 1.

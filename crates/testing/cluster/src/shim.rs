@@ -46,6 +46,7 @@ pub struct Shim {
 }
 
 impl Shim {
+    /// Puts the library in `dir`. A `first_port` of 0 leaves connections as they are.
     pub fn install(dir: &Path, first_port: u16, relay_port: Option<u16>) -> Result<Shim> {
         std::fs::create_dir_all(dir)?;
         std::fs::write(dir.join("shim.so"), LIBRARY)?;

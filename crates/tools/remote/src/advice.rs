@@ -19,6 +19,7 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
     on_the_whole(primary, votes, members)
         .into_iter()
         .chain(members.iter().filter_map(on_sickness))
+        .chain(members.iter().filter_map(on_clock))
         .chain(on_each)
         .collect()
 }
@@ -31,6 +32,14 @@ fn on_sickness(member: &MemberReport) -> Option<String> {
         Symptom::Network => "its network, and whether its log node gets to run",
     };
     Some(format!("Member {id} is sick: {symptom}. Another is the primary if one can be. Check {suspect}."))
+}
+
+fn on_clock(member: &MemberReport) -> Option<String> {
+    let (id, ahead) = (member.id, member.clock_ahead_seconds?);
+    let (seconds, way) = (ahead.unsigned_abs(), if ahead > 0 { "ahead of" } else { "behind" });
+    Some(format!(
+        "Member {id}'s clock is {seconds} s {way} the others. Commit times follow the others. Check its time service."
+    ))
 }
 
 fn present(members: &[MemberReport]) -> usize {
@@ -149,6 +158,7 @@ mod tests {
             copy: None,
             awaited: None,
             sick: None,
+            clock_ahead_seconds: None,
             candidacy: Default::default(),
             sql: String::new(),
             chosen: None,

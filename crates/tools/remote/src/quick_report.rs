@@ -40,8 +40,8 @@ impl Remote {
     }
 
     fn vouched_by(&self, leader: &Status, engine: String) -> Option<ClusterReport> {
-        let primary =
-            leader.view.primary.filter(|&primary| primary == leader.node.member && leader.sick.is_empty())?;
+        let names_nobody = leader.sick.is_empty() && leader.wrong_clocks.is_empty();
+        let primary = leader.view.primary.filter(|&primary| primary == leader.node.member && names_nobody)?;
         let own = (primary, leader.store?.applied);
         let vouch = |Member { id, addresses, .. }: &Member| {
             let &(_, applied) = leader.standbys.iter().chain([&own]).find(|(member, _)| member == id)?;
@@ -60,6 +60,7 @@ impl Remote {
                 store_build: None,
                 awaited: None,
                 sick: None,
+                clock_ahead_seconds: None,
                 candidacy: leader.view.membership.candidacy(*id),
                 log_bytes: is_primary.then_some(leader.history.bytes),
                 disks: Disks::default(),

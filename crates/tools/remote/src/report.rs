@@ -68,6 +68,8 @@ pub struct MemberReport {
     pub awaited: Option<Vec<MemberId>>,
     /// What makes it much slower than a majority, or did when it lately handed over for that.
     pub sick: Option<Symptom>,
+    /// How far its time of day is ahead of the other members', if it is far from theirs.
+    pub clock_ahead_seconds: Option<i64>,
     /// Whether an operator prefers it as the primary, or has barred or drained it.
     #[serde(flatten)]
     pub candidacy: Candidacy,
@@ -222,6 +224,7 @@ impl MemberReport {
         let obstacle = Obstacle::of(id, seen, poll);
         let awaited = log.and_then(|log| log.awaited.clone());
         let sick = poll.best_log_node().map_or(&[][..], |(_, status)| &status.sick);
+        let clocks = poll.best_log_node().map_or(&[][..], |(_, status)| &status.wrong_clocks);
         let report = Self {
             id,
             role: role(id, seen, poll),
@@ -229,6 +232,7 @@ impl MemberReport {
             copy: None,
             awaited,
             sick: sick.iter().find(|(member, _)| *member == id).map(|&(_, symptom)| symptom),
+            clock_ahead_seconds: clocks.iter().find(|(member, _)| *member == id).map(|&(_, ahead)| ahead),
             candidacy: poll.membership().map(|membership| membership.candidacy(id)).unwrap_or_default(),
             sql: seen.addresses.sql.clone(),
             chosen: log.map(|log| log.chosen),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use synod_mariadb_record::Draft;
 use synod_runtime::{Fault, Term};
-use synod_types::{Batch, BatchBuilder, Epoch, MAX_TXN_BYTES, Position, Throttle, Timestamp, Tip, TxnId};
+use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Position, Throttle, Tip, TxnId};
 use tokio::sync::Notify;
 use wsrep::{Flags, Loan, Thread};
 
@@ -72,6 +72,7 @@ struct State {
     ids: Ids,
     conflicts: Conflicts,
     throttle: Throttle,
+    clock: CommitClock,
     /// The schema change that nothing may follow until it has finished.
     schema_change: Option<Position>,
     is_deposed: bool,
@@ -100,6 +101,7 @@ impl Sequencer {
             ids: Ids::default(),
             conflicts: Conflicts::new(tip.position),
             throttle: Throttle::default(),
+            clock: CommitClock::default(),
             schema_change: None,
             is_deposed: false,
         });
@@ -199,7 +201,8 @@ impl Sequencer {
             None => state.ids.fresh(),
         };
         let is_first = state.batches.bytes() == 0;
-        state.batches.set_time(Timestamp::now());
+        let now = state.clock.now();
+        state.batches.set_time(now);
         let tip = state.batches.push(number, payload);
         state.pending.push_back(Pending { tip, ticket, loan, to_apply });
         drop(state);
@@ -327,6 +330,10 @@ impl Term for MariaDbTerm {
         let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.number, user);
         self.0.member.keeper.wake();
         is_fenced.then(|| state.batches.tip().position)
+    }
+
+    fn set_clock(&self, clock: CommitClock) {
+        self.0.state.lock().clock = clock;
     }
 
     fn throttle(&self, headroom: u64, elapsed: Duration) -> bool {

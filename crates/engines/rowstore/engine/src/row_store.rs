@@ -8,7 +8,7 @@ use std::time::Duration;
 use synod_config::{Config, Descriptors};
 use synod_runtime::{Closed, Engine, Fault, Term};
 use synod_transactions::{self as store, Options, Primary, PrimaryTerm, Store};
-use synod_types::{Batch, Epoch, Position, Tip, TxnId};
+use synod_types::{Batch, CommitClock, Epoch, Position, Tip, TxnId};
 
 use crate::binlog::FileBinlog;
 use crate::snapshot::RowSnapshot;
@@ -145,6 +145,10 @@ impl Term for RowTerm {
 
     fn throttle(&self, headroom: u64, elapsed: Duration) -> bool {
         self.0.throttle(headroom, elapsed)
+    }
+
+    fn set_clock(&self, clock: CommitClock) {
+        self.0.set_clock(clock);
     }
 
     fn depose(&self) {

@@ -14,7 +14,7 @@ use synod_config::Config;
 use synod_runtime::{
     Closed, Engine, Fault, NoBinlog, RangeDigest, RowRange, Sample, Snapshot, TableList, Term,
 };
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Timestamp, Tip, TxnId, codec};
+use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, Position, Tip, TxnId, codec};
 use tokio::sync::{Notify, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -97,7 +97,13 @@ impl Engine for Guestbook {
     fn promote(&self, epoch: Epoch, tip: Tip) -> (GuestbookTerm, Writer) {
         let (committed, acknowledged) = watch::channel(self.position());
         let batches = BatchBuilder::new(epoch, tip);
-        let sequencer = Sequencer { batches, in_flight: VecDeque::new(), is_deposed: false, is_full: false };
+        let sequencer = Sequencer {
+            batches,
+            clock: CommitClock::default(),
+            in_flight: VecDeque::new(),
+            is_deposed: false,
+            is_full: false,
+        };
         let writer =
             Writer { sequencer: Arc::new(Mutex::new(sequencer)), queued: Arc::default(), acknowledged };
         (GuestbookTerm { book: self.clone(), writer: writer.clone(), committed }, writer)
@@ -124,6 +130,7 @@ impl Engine for Guestbook {
 /// What the commit lock guards.
 pub struct Sequencer {
     batches: BatchBuilder,
+    clock: CommitClock,
     in_flight: VecDeque<Batch>,
     is_deposed: bool,
     is_full: bool,
@@ -134,7 +141,7 @@ impl Sequencer {
     pub fn push(&mut self, line: &str) -> Option<Tip> {
         let has_room = !self.is_full && self.batches.bytes() + line.len() <= MAX_QUEUED_BYTES;
         let number = self.batches.tip().position.next().0;
-        self.batches.set_time(Timestamp::now());
+        self.batches.set_time(self.clock.now());
         (has_room && !self.is_deposed).then(|| self.batches.push(number, line.as_bytes()))
     }
 }
@@ -201,6 +208,10 @@ impl Term for GuestbookTerm {
 
     fn throttle(&self, headroom: u64, _: Duration) -> bool {
         std::mem::replace(&mut self.writer.sequencer.lock().is_full, headroom == 0)
+    }
+
+    fn set_clock(&self, clock: CommitClock) {
+        self.writer.sequencer.lock().clock = clock;
     }
 
     fn depose(&self) {

@@ -40,6 +40,7 @@ pub(super) async fn serve<E: Engine>(
 ) -> Interruption {
     let (engine, epoch, period) = (supervisor.state.engine(), lease.epoch(), attachment.period());
     let (term, writer) = engine.promote(epoch, lease.tip());
+    term.set_clock(attachment.clock());
     supervisor.state.serve(Some(writer));
     supervisor.counters.promotions.inc();
     supervisor.peers(carryover);
@@ -209,6 +210,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         }
         self.pace(observation.at);
         self.throttle(observation.at);
+        self.term.set_clock(self.attachment.clock());
         // This call takes the engine's commit lock, so an engine whose commit path is stuck renews nothing.
         self.term.sequenced();
         self.lease.renew();

@@ -8,18 +8,22 @@
 //! renew nor append in an earlier one's epoch, even if it knows the number.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use synod_client::Report;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::Sender;
 use synod_paxos::{Core, StoreReport, Time};
-use synod_types::{Batch, Closing, Epoch, Headroom, Position, Tip, TurnedAway, TxnId};
+use synod_types::{Batch, Closing, Epoch, Headroom, Position, Timestamp, Tip, TurnedAway, TxnId};
 use tokio::sync::oneshot;
 
 /// A store that leaves this many bytes unread is taken to be frozen. It is then sent no fences,
 /// refusals or notices that a later one replaces. A grant, the end of a lease and the closing of an
 /// epoch are always sent, since there is at most one of each for every time that the store stands.
 const MAX_BACKLOG: usize = 4 << 20;
+
+/// How often a primary is told the cluster's time.
+const TELL_TIME_EVERY: Duration = Duration::from_secs(1);
 
 pub struct AttachedStore {
     /// Names this attachment to the connection that carries its batches.
@@ -28,6 +32,7 @@ pub struct AttachedStore {
     sender: Sender,
     report: Option<Report>,
     stands: bool,
+    told_time_at: Time,
     term: Option<PrimaryTerm>,
     fences: HashMap<u64, oneshot::Sender<Position>>,
     fences_sent: u64,
@@ -51,6 +56,7 @@ impl AttachedStore {
             sender,
             report: None,
             stands: false,
+            told_time_at: now,
             term: None,
             fences: HashMap::new(),
             fences_sent: 0,
@@ -141,6 +147,17 @@ impl AttachedStore {
         if is_news && self.send_unless_backlogged(&ToStore::Headroom(headroom)) {
             self.term.iter_mut().for_each(|term| term.headroom = Some(headroom));
         }
+    }
+
+    /// Whether it is the primary, and has not been told the time lately.
+    pub(super) fn needs_time(&self, now: Time) -> bool {
+        self.lease().is_some() && now >= self.told_time_at + TELL_TIME_EVERY
+    }
+
+    /// Tells the store the cluster's time of day, for its commit times.
+    pub(super) fn tell_time(&mut self, now: Time, time: Timestamp) {
+        self.told_time_at = now;
+        self.send_unless_backlogged(&ToStore::Time(time));
     }
 
     pub(super) fn end_lease(&mut self, epoch: Epoch) {

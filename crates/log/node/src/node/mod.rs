@@ -11,12 +11,13 @@ use synod_client::{Status, View};
 use synod_config::Config;
 use synod_net::{BusyPoll, Credentials};
 use synod_paxos::{Core, Halt, Output, Ticket, Time};
-use synod_types::{Build, Epoch, Holdings, MemberId, Position, Recovered, Slot};
+use synod_types::{Build, Epoch, Holdings, MemberId, Position, Recovered, Slot, Timestamp};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 
 pub use self::attached_store::AttachedStore;
 pub use self::shared::Shared;
+use crate::clocks::{Clocks, Readings};
 use crate::disk::Disk;
 use crate::failovers::Failovers;
 use crate::history::History;
@@ -48,6 +49,7 @@ pub struct Node {
     pub failovers: Failovers,
     /// Why the next poll must stop the node, if that was found outside the core.
     halt: Option<Halt>,
+    pub clocks: Clocks,
     disk: Disk,
     busy_poll: BusyPoll,
     /// The core's outputs. The vector is kept between polls to save allocating it.
@@ -70,6 +72,7 @@ impl Node {
             view: watch::Sender::new(view_of(&core, Duration::ZERO)),
             failovers: Failovers::new(core.config().lease_validity()),
             halt: None,
+            clocks: Clocks::default(),
             disk,
             busy_poll: BusyPoll::default(),
             outputs: Vec::new(),
@@ -92,6 +95,7 @@ impl Node {
             followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
             standbys: self.core.standbys(now).collect(),
             sick: self.core.sick_members().to_vec(),
+            wrong_clocks: self.read_clocks(now).wrong(),
             certificate: context.credentials.status(),
             history: context.history.status(),
             holdings: Holdings {
@@ -121,6 +125,12 @@ impl Node {
     /// The epoch whose lease the local store holds, if it does.
     pub fn lease(&self) -> Option<Epoch> {
         self.store.as_ref()?.lease()
+    }
+
+    fn read_clocks(&self, now: Time) -> Readings {
+        let me = self.core.node().member;
+        let members = self.core.membership().members().iter().map(|member| member.id);
+        self.clocks.read(now, (Timestamp::now(), me), &Vec::from_iter(members.filter(|&id| id != me)))
     }
 
     fn is_voter(&self) -> bool {

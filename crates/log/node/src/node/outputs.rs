@@ -80,7 +80,9 @@ impl Node {
             }
             Output::Granted { epoch, tip } => {
                 info!("granted the lease of epoch {epoch} to the store, at position {}", tip.position);
+                let time = self.read_clocks(now).cluster_time();
                 let store = self.store.as_mut().expect("a store that goes away gives up its claim");
+                store.tell_time(now, time);
                 store.grant(&mut self.core, now, epoch, tip);
             }
             Output::LeaseEnded { epoch, reason } => {
@@ -146,11 +148,16 @@ impl Node {
         meters.voter.set((self.is_voter() && !is_surveying).into());
         meters.has_primary.set(self.core.primary(now).is_some().into());
         meters.show_sick(self.core.sick_members());
+        let clocks = self.read_clocks(now);
+        meters.show_wrong_clocks(&clocks.wrong());
 
         shared.history.exchange_with(&mut self.core, peers);
         self.core.set_headroom(Headroom::of(shared.history.status().disk));
         if let Some(store) = &mut self.store {
             store.tell_headroom(self.core.headroom(now));
+            if store.needs_time(now) {
+                store.tell_time(now, clocks.cluster_time());
+            }
             if let Some(successor) = store.lease().and_then(|_| self.core.successor_with_room(now))
                 && self.core.prefer(now, successor)
             {

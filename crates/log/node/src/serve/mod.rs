@@ -16,7 +16,7 @@ use synod_net::{Caller, Connection, Error, Identity, Listener};
 use tokio::task::spawn_local;
 use tracing::warn;
 
-pub use self::orders::retire;
+pub use self::orders::{Relay, retire};
 use crate::links::Inbox;
 use crate::node::Shared;
 
@@ -83,6 +83,9 @@ async fn peer(
 ) -> Result<(), Error> {
     let Identity::Member(member) = peer else { return Ok(()) };
     let sender = Rc::new(sender);
-    node.update(|node, _| node.links.greet(member, bulk, &sender));
+    node.update(|node, _| {
+        node.links.greet(member, bulk, &sender);
+        node.clocks.ask_soon();
+    });
     Err(node.receive(member, receiver).await)
 }

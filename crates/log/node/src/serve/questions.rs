@@ -6,7 +6,7 @@ use std::time::Duration;
 use synod_client::Outline;
 use synod_client::protocol::{Answer, Question, Refusal};
 use synod_net::{Caller, Connection, Error};
-use synod_types::{Closing, Position, Serial};
+use synod_types::{Closing, Position, Serial, Timestamp};
 use tokio::task::JoinSet;
 
 use super::orders::{self, Relay};
@@ -83,6 +83,7 @@ async fn answer(
             vetting::check(node, relay, shown, &order).await.map_err(Refusal::OrderRefused)?;
             orders::route(node, order).await?
         }
+        Question::Time => Answer::Time(Timestamp::now()),
         Question::Fence(id, user) => orders::fence(node, id, user).await,
         Question::Outline => outline(node).await.map_or(Answer::NotYet, Answer::Outline),
     })

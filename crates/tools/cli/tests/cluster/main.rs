@@ -11,6 +11,7 @@ mod advice;
 mod audit;
 mod catch_up;
 mod clients;
+mod clocks;
 mod commands;
 mod copies;
 mod dashboard;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use synod_types::{Batch, BatchBuilder, Epoch, Position, Throttle, Timestamp, Tip};
+use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, Position, Throttle, Tip};
 
 use super::ids::IdAllocator;
 use crate::chosen::Layer;
@@ -21,6 +21,7 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 pub(super) struct Sequencer {
     pub ids: IdAllocator,
     pub throttle: Throttle,
+    pub clock: CommitClock,
     /// The catalog after all that is sequenced.
     pub catalog: Arc<Catalog>,
     /// Whether the last attempt to take a batch found none, so that the taker needs waking.
@@ -43,6 +44,7 @@ impl Sequencer {
             catalog,
             ids: IdAllocator::default(),
             throttle: Throttle::default(),
+            clock: CommitClock::default(),
             awaited: false,
             open: BatchBuilder::new(epoch, after),
             assembled: Vec::new(),
@@ -69,7 +71,7 @@ impl Sequencer {
             self.close_batch();
         }
         let payload = self.stretch.add_maps(self.position().next(), record, tables);
-        self.open.set_time(Timestamp::now());
+        self.open.set_time(self.clock.now());
         self.open.push(number, &payload)
     }
 

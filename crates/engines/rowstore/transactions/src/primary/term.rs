@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use synod_types::{Batch, Epoch, Position};
+use synod_types::{Batch, CommitClock, Epoch, Position};
 use tokio::sync::Notify;
 
 use super::{Primary, RowTable, Sequencer, Shared};
@@ -79,6 +79,11 @@ impl PrimaryTerm {
                 batch => return batch,
             }
         }
+    }
+
+    /// Gives the clock from which to read commit times.
+    pub fn set_clock(&self, clock: CommitClock) {
+        self.shared().sequencer.lock().clock = clock;
     }
 
     /// Limits commits to what the disks can take, which is `headroom` bytes. Call it several times a
