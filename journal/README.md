@@ -39,6 +39,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [store-locks](store-locks.md): locks, unchosen versions and being deposed
 - [store-snapshots](store-snapshots.md): layers over a frozen engine
+- [commit-clock](commit-clock.md): commit times that one wrong clock cannot hold still
 - [change-records](change-records.md): half the bytes, readable from any position without a store; commit times
 - [large-transactions](large-transactions.md): sent ahead in parts, so that other commits pass
 - [speed-store](speed-store.md): what the store's reads, writes and compactions cost, and what was worth changing

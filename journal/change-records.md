@@ -68,3 +68,4 @@ a time that goes backward. The tip carries it, so a new primary continues from i
 the running checksum covers it. One time for each batch would have been smaller, but would depend on where batches are split.
 
 The price of never going backward: after a primary whose clock was a day ahead, the time stands still for a day.
+So [one clock no longer decides](commit-clock.md).
