@@ -25,6 +25,13 @@ const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
 /// The time of day at which every run begins, in 2027.
 const BEGAN: Duration = Duration::from_secs(1_800_000_000);
 
+/// The survivor whose log a recovery must go on from. This is worked out here and not taken from the plan, so that
+/// a wrong choice there cannot excuse itself.
+fn best_log(survivors: &[Survivor]) -> Option<&Survivor> {
+    let members = survivors.iter().filter(|it| it.log.membership.get(it.node.member).is_some());
+    members.max_by_key(|it| (it.log.epoch(), it.log.slot))
+}
+
 impl World {
     /// Injects the faults of `fault_plan` again for a while, takes a majority away, and forces a recovery.
     /// Returns whether the cluster goes on.
@@ -37,34 +44,15 @@ impl World {
                 self.note(|| format!("force is refused: {refusal}"));
                 if let ForceRefused::Incomplete { needed, .. } = refusal {
                     self.counts.forces_refused += 1;
-                    // A store that is ahead of every log has all the data, but the cluster cannot go on from
-                    // it. And a member that some log has removed is not asked at all.
-                    let is_listed = |member, it: &Survivor| {
-                        it.log.slot == Slot(0) || it.log.membership.get(member).is_some()
-                    };
-                    // A store is also ahead of a log that is long enough, but holds a transaction that was
-                    // never chosen where the store has its last.
-                    let leaders =
-                        survivors.iter().filter(|it| it.log.membership.get(it.node.member).is_some());
-                    let best = leaders.max_by_key(|it| (it.log.epoch(), it.log.slot));
-                    let parts_from = |applied: Position, it: &Survivor| {
-                        let mut unchosen = (0..=it.log.tip.position.0).rev().zip(it.unchosen.iter().rev());
-                        unchosen.any(|(at, &id)| at == applied.0 && id != self.oracle.tip_at(applied).id)
-                    };
-                    let usable = up.iter().copied().filter(|&member| {
-                        let applied = self.applied(member);
-                        applied <= needed
-                            && !best.is_some_and(|it| parts_from(applied, it))
-                            && survivors.iter().all(|it| is_listed(member, it))
-                    });
-                    ensure!(self.rebuilt_by(usable) < needed, "force is refused, though all is there");
+                    self.check_refusal(&up, &survivors, needed)?;
                 }
                 return Ok(false);
             }
         };
         self.note(|| format!("forcing: {recovery:?}"));
         let kept: Vec<_> = recovery.keep.iter().map(|node| node.member).collect();
-        let source = survivors.iter().find(|it| it.node.member == recovery.source).expect("it answered");
+        let source = best_log(&survivors).filter(|best| best.node.member == recovery.source);
+        let source = source.ok_or("force goes on from a log that is not the best")?;
         self.accept_the_loss(&recovery, source, &kept)?;
         self.force(&recovery, &kept)?;
         self.plan.loses_majority_of_disks = false;
@@ -77,6 +65,28 @@ impl World {
         }
         self.counts.forces += 1;
         Ok(true)
+    }
+
+    /// Force has been refused because the members that are `up` cannot rebuild the rows through `needed`. That
+    /// must be true of their real disks.
+    fn check_refusal(&mut self, up: &[MemberId], survivors: &[Survivor], needed: Position) -> Verdict {
+        let best = best_log(survivors).filter(|best| best.log.tip.position == needed);
+        let best = best.ok_or("force is refused for a log that is not the best")?;
+        // A store that is ahead of the best log may have all the data, but the cluster cannot go on from it. It is
+        // also ahead if that log holds a transaction that was never chosen where the store has its last.
+        let is_ahead = |applied: Position| {
+            let mut unchosen = (0..=needed.0).rev().zip(best.unchosen.iter().rev());
+            applied > needed
+                || unchosen.any(|(at, &id)| at == applied.0 && id != self.oracle.tip_at(applied).id)
+        };
+        // A member that some log has removed is not asked at all.
+        let is_listed = |member| {
+            survivors.iter().all(|it| it.log.slot == Slot(0) || it.log.membership.get(member).is_some())
+        };
+        let usable =
+            up.iter().copied().filter(|&member| is_listed(member) && !is_ahead(self.applied(member)));
+        ensure!(self.rebuilt_by(usable) < needed, "force is refused, though all is there");
+        Ok(())
     }
 
     /// Returns the members that still run.
