@@ -99,6 +99,26 @@ in just the wrong order. At first 50,000 seeds missed it, and that showed a weak
 delivered what was already on its way, so a new leader's epoch record nearly always got out. With that mended, seed 16666
 found it (44922 as of 6749a98).
 
+### When the loss went out of reach
+
+Later, 420,000 seeds lost no entry to that bug. To see where the trail ended, both versions ran the first act of seeds 0 to 99,999
+with the bug planted, and counted the seeds that got through each step:
+
+| | 5b3795b | 5e80d11 |
+|---|--:|--:|
+| an inherited entry is chosen too early | 19,901 | 10,725 |
+| while a voter's log ends in a higher epoch, and could replace it | 76 | 21 |
+| that voter wins, and the entry is lost | 4 | 0 |
+
+So nothing masks the bug, but the simulator had become weaker at it, and had always been weak. The drop comes with power cuts and lost
+disks. Of the first 4,000 seeds, the 362 that have neither took the first step 65 times before and 60 times after. The others took it 755 times
+before and 361 times after. We take the cause to be the [survey](old-disks.md): a member that has rebooted now adopts the highest log before it
+votes, which evens out the very tails that the bug needs. That was not tested by itself, and the last row's numbers are too small to compare.
+
+Picking a lucky seed again would only have hidden this. Seeds from 5 x 10^11 on now cut nine leaders in ten off within a few round trips
+of their election, and send one entry at a time. They know nothing about the bug. Five of the first 325 lose an entry to it, and
+30,000 pass without it. The oracle's check of the rule itself is switched off while this bug is planted, so `make planted` must show the loss.
+
 ## Long runs since the simulator has stores
 
 Seeds 100,000 to 279,403 were run in stretches, each on the code as mended after the stretch before, and not all again at the end.

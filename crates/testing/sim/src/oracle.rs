@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use synod_paxos::{Core, Event, Halt, Output, Ticket};
+use synod_types::planted::{self, Bug};
 use synod_types::{
     Base, BatchBuilder, Entry, Epoch, MemberId, Membership, NodeId, Position, Record, Recovery, Slot, Tip,
     TxnId,
@@ -161,9 +162,12 @@ impl Oracle {
         }
         // Whoever is first to choose an entry has chosen its own epoch's record too. Otherwise another leader
         // could still replace that entry, though it takes four elections in just the wrong order to see it.
+        // The planted bug is let through here, to show that the simulator reaches the loss itself.
         let epoch = core.base().epoch();
         ensure!(
-            self.base.slot <= known || epoch.proposer() == Some(member),
+            self.base.slot <= known
+                || epoch.proposer() == Some(member)
+                || planted::is_on(Bug::CountInherited),
             "member {member} chose an entry of epoch {epoch} before any record of its own"
         );
         if core.has_joined_leader() {

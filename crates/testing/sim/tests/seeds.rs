@@ -1,7 +1,7 @@
 //! The simulator and the model checker, at a size that every change can afford.
 
 use synod_sim::model::{self, Bounds};
-use synod_sim::simulation::{self, Counts, INHERITING_SEEDS, SICK_SEEDS};
+use synod_sim::simulation::{self, Counts, INHERITING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS};
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -33,6 +33,13 @@ fn a_thousand_seeds_with_sick_members_are_safe_and_make_progress() {
     let counts = simulation::run_many(SICK_SEEDS..SICK_SEEDS + 1000, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     assert!(counts.handovers >= 100, "primaries hardly hand over any more: {counts:?}");
+}
+
+#[test]
+fn three_hundred_seeds_with_short_lived_leaders_are_safe_and_make_progress() {
+    let counts = simulation::run_many(TURBULENT_SEEDS.start..TURBULENT_SEEDS.start + 300, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    assert!(counts.cuts >= 300, "unchosen entries are hardly ever replaced any more: {counts:?}");
 }
 
 #[test]

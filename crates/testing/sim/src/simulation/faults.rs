@@ -252,6 +252,21 @@ impl World {
         self.strike(member, kind)
     }
 
+    /// In a turbulent run, mostly cuts a new leader off: before anyone has its first entry, or a few entries later.
+    pub(super) fn threaten_leader(&mut self, leader: MemberId) {
+        if self.plan.is_turbulent && self.random.random_bool(0.9) {
+            let round_trip = 2 * self.plan.latency + self.plan.fsync;
+            let reign = pick(&mut self.random, &[0, 3]) * round_trip;
+            let delay = around(&mut self.random, reign);
+            self.schedule(self.now + delay, Step::CutOff(leader));
+        }
+    }
+
+    pub(super) fn cut_off(&mut self, leader: MemberId) -> Verdict {
+        let time = around(&mut self.random, LEASE);
+        if self.plan.is_turbulent { self.inject(leader, Fault::Isolate(time)) } else { Ok(()) }
+    }
+
     fn strike(&mut self, member: MemberId, kind: FaultKind) -> Verdict {
         let (time, other) = (self.draw_duration(), self.draw_member());
         let fault = match kind {

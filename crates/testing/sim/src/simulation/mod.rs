@@ -38,7 +38,7 @@ use rand::seq::SliceRandom;
 use synod_types::MemberId;
 
 pub use self::faults::{DiskFault, Fault};
-pub use self::plan::{INHERITING_SEEDS, LEASE, Plan};
+pub use self::plan::{INHERITING_SEEDS, LEASE, Plan, TURBULENT_SEEDS};
 pub use self::sickness::Sickness;
 pub use self::world::{Counts, World};
 use crate::Verdict;

@@ -3,6 +3,7 @@
 //! Each kind of fault is left out of about half the runs. A run with every kind at once mostly
 //! shows a cluster that is down, and a cluster that is down is never wrong.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -14,6 +15,10 @@ use synod_paxos::Config;
 
 /// The lease period of every simulated cluster.
 pub const LEASE: Duration = Duration::from_secs(1);
+
+/// In these seeds most leaders are cut off within moments of their election, so that logs end in entries of many
+/// epochs that only a minority holds. Other seeds hardly ever line up the four such elections of Raft's Figure 8.
+pub const TURBULENT_SEEDS: Range<u64> = 500_000_000_000..INHERITING_SEEDS;
 
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
@@ -65,6 +70,8 @@ pub struct Plan {
     pub(super) gap: Duration,
     /// The chance of a fault right after a step that matters, such as a promise or a choice.
     pub(super) targeting: f64,
+    /// Whether most leaders are cut off just after their election.
+    pub(super) is_turbulent: bool,
     pub(super) loses_majority_of_disks: bool,
     /// Whether every lost disk comes back rolled back, so that several rollbacks overlap.
     pub(super) only_rollbacks: bool,
@@ -103,6 +110,7 @@ impl Plan {
             kinds: Vec::new(),
             gap: LEASE,
             targeting: 0.0,
+            is_turbulent: false,
             loses_majority_of_disks: false,
             only_rollbacks: false,
             loss: 0.0,
@@ -151,6 +159,7 @@ impl Plan {
             chaos: LEASE * random.random_range(3..10),
             gap: millis(pick(random, &[80, 300, 1000])),
             targeting: pick(random, &[0.0, 0.1, 0.4]),
+            is_turbulent: TURBULENT_SEEDS.contains(&seed),
             loses_majority_of_disks: kinds.contains(&LoseDisk) && random.random_bool(0.2),
             only_rollbacks,
             kinds,
@@ -175,6 +184,11 @@ impl Plan {
         if seed >= super::SICK_SEEDS {
             (plan.gap, plan.targeting) = (10 * plan.gap, plan.targeting / 4.0);
             (plan.loss, plan.latency) = (plan.loss / 4.0, plan.latency.min(millis(5)));
+        }
+        // One entry travels at a time, so that a follower can get an inherited entry without the record behind it.
+        if plan.is_turbulent {
+            (plan.config.in_flight_bytes, plan.config.slice_bytes) = (1, 1);
+            (plan.chaos, plan.gap, plan.targeting) = (4 * plan.chaos, 30 * plan.gap, 0.0);
         }
         // No run has enough elections to fill an epoch table of the real size.
         if random.random_bool(0.25) {

@@ -96,6 +96,8 @@ pub(super) enum Step {
     Input(MemberId, Option<u64>, Input),
     Start(MemberId),
     Strike,
+    /// The end of a short term as leader.
+    CutOff(MemberId),
     Sicken,
     Starve(MemberId),
     RollBack(MemberId),
@@ -249,6 +251,7 @@ impl World {
             Step::RollBack(member) => self.roll_back_unseen(member),
             Step::LoseDisk(member) => self.lose_disk(member),
             Step::Strike => self.strike_at_random(),
+            Step::CutOff(leader) => self.cut_off(leader),
             Step::Sicken => self.sicken_at_random(),
             Step::Starve(member) => self.starve(member),
             Step::Start(member) => self.start(member),
@@ -422,7 +425,10 @@ impl World {
             Output::Event(Event::Standing { .. }) => self.counts.candidacies += 1,
             Output::Skipped { .. } => self.counts.skips += 1,
             Output::Confirmed { .. } => self.counts.reads += 1,
-            Output::Event(Event::Leading { .. }) => self.counts.epochs += 1,
+            Output::Event(Event::Leading { .. }) => {
+                self.counts.epochs += 1;
+                self.threaten_leader(member);
+            }
             Output::Event(Event::Cut { .. }) => self.counts.cuts += 1,
             Output::Event(Event::VoteGiven { .. }) => self.counts.votes_given += 1,
             Output::Event(Event::Renounced { .. }) => {
