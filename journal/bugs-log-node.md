@@ -23,8 +23,17 @@ the load as before, 480 of 480 runs passed.
 
 | seeds | what happened | state |
 |---|---|---|
-| 225792, 317772, 404745 | After `force`, and with the epoch table overflowed, a new member filled a hole from a member that had been given up and did not know yet. It took given-up entries for history | Fixed: such entries are taken only from a peer whose last entry shows that it followed the recovery. A subscriber that fetches them straight from a peer has no such check. And a healthy peer is refused while its last entry is not yet chosen, which may delay the filling: its last *chosen* entry should be asked for |
-| 33347 | A gap of two epoch records was given up, and every unknown ID of earlier epochs then read `forgotten` | Fixed. The member had also got its vote back before it reported that gap, which is not fixed |
-| 243651 | The sole survivor of `force` found a damaged page of outcomes. It lost all later outcomes with it, stayed stuck at the gap while its log was trimmed, and later IDs read `forgotten` | **Open: this seed still fails** |
+| 225792, 317772, 404745 | After `force`, and with the epoch table overflowed, a new member filled a hole from a member that had been given up and did not know yet. It took given-up entries for history | Fixed, at the second attempt: see below |
+| 33347 | A gap of two epoch records was given up, and every unknown ID of earlier epochs then read `forgotten` | Fixed. The member had also got its vote back before it reported that gap. [Both](outcomes.md#gaps) |
+| 243651 | The sole survivor of `force` found a damaged page of outcomes. It lost all later outcomes with it, stayed stuck at the gap while its log was trimmed, and later IDs read `forgotten` | [Fixed](outcomes.md#gaps) |
 
-These seeds ran with `CountInherited` planted, and each failure was then repeated without it. The two fixed causes have no named test yet.
+These seeds ran with `CountInherited` planted, and each failure was then repeated without it.
+
+**The first fix for given-up entries was wrong in three ways,** each shown by a test in `given_up.rs` before 77654b1 mended it. It asked the core's
+view of the log whether there had been a recovery, and that view trails a skip by a tenth of a second, so given-up entries could still fill a hole.
+It judged a peer by its last *written* entry, which under load is never chosen yet. And it lived in filling alone: a subscriber was safe, but only
+because it refused such entries from every peer, for good. Checking once, when a peer is dialled, would cost a round trip and could go stale, since
+a connection outlives a skip. So every answer with entries names the peer's last chosen entry, and the connection judges it by the files' own table.
+
+Two siblings were looked at. Outcomes from a given-up peer are refused by their anchor, which now has a test. A checkpoint from one can be installed,
+but by our reading its rows serve nothing until they are checked against the log, and are then set aside like any that have diverged. That has no test of its own.

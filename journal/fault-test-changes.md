@@ -61,3 +61,6 @@ file lists those changes.
 | simulator: when `force` may be refused | Seed 189921 demanded a forced recovery from a log whose last three transactions were never chosen, because the stores had applied three others and so were at the same position. Stores that are ahead of every log were exempt already, but by position alone. A store is now exempt too if that log holds another transaction where the store has its last, going by the true log. | The test was wrong, and the refusal right. The first version let any log of that length excuse a refusal; only the best one does now, as the checker asked |
 | simulator: a new check on choosing | `scripts/planted` stopped finding `CountInherited`: none of seeds 0 to 420,000 lost an entry to it. The script's seeds and limits are unchanged. The oracle now also fails whoever chooses an entry before a record of its own epoch, which seed 106022 shows | Sound, and no weaker on real code. But **`scripts/planted` proves less**: it catches the broken rule, and no longer shows that random schedules reach the loss. Why they do not is open. A scripted test still plays it |
 | the story `commits-interrupted` | It failed in CI, and then in three runs of six: "KILL QUERY interrupts" needs one of about 160 kills to find a request before its commit, and since statements became cheaper only zero to two do. The random kills, their seed and every check are unchanged. After them, twelve more requests are now held before their commits by a lock and killed there, and a new check demands that each is stopped | pending |
+| simulator, seeds from 5 x 10^11 to 10^12, and `scripts/planted` | They cut most new leaders off at once. Other seeds draw the same plans and faults as before. The script looks for `CountInherited` in 2,000 of them, with the oracle's check of the rule switched off for that planted bug alone, and demands a lost entry. Its lucky start seed is gone. `seeds.rs` runs 300 of them | pending |
+| simulator: when `force` may be refused | The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now also fails a plan or a refusal that went by another | pending |
+| tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | pending |

@@ -45,3 +45,26 @@ Under load the log's saved base always trails by up to a lease period, so "wait 
 save. So each save makes a draft, and writes the newest draft that the log has caught up with. At first only one draft was
 kept. Trimming waits for saved outcomes, and so trailed by one to two lease periods of writes: a test of disk use saw 22 MB
 where it allows 12, and failed.
+
+## Gaps
+
+Outcomes used to be complete *up to a point*, with one more stretch beyond it that lived only in memory. A damaged page moved the point
+back, and everything after it had to be gathered again. That is harmless while a peer has it all. In seed 243651 the sole survivor of a forced
+recovery found an old page damaged. It still had every later ID in its other pages, but no longer knew that it had. It waited for a member
+that was away, its log was trimmed meanwhile, and in the end it gave up the current epoch too.
+
+| option | why not |
+|---|---|
+| Keep the stretch beyond the damaged page in memory | A restart loses it, and a new member is never told of it. That member then gives the stretch up, and passes its `forgotten` on |
+| Trim nothing while there is a gap | The member that might close it can be away until the disk is full |
+| **Keep a set of spans, save it, and send it** | Chosen, in 5e80d11. A damaged page takes out its own span and no more, and a peer is asked for exactly the gaps |
+
+Writing the tests for this found three more faults. Entries beyond a gap were trimmed without ever being recorded, if they dated from before
+a restart. A gap of nothing but epoch records waited for every member, and held up a vote. And giving up a gap that ended with an epoch's
+record forgot that epoch too, though none of its transactions was in the gap.
+
+In seed 33347 a member got its vote back, and only then reported a gap. At a start it had called its outcomes safe because it knew of no hole,
+but damage is found only by reading. It now reports nothing until it has read the entries whose outcomes it had not saved.
+
+**What is left.** IDs are not in log order, so giving up one transaction still turns every *unknown* ID of its epoch, and of earlier ones, from
+`aborted` into `forgotten`. While a gap is open, an unknown ID after it is `pending`. And a damaged page goes unnoticed until a lookup, a peer or the scrubber reads it.
