@@ -63,6 +63,10 @@ Writing the tests for this found three more faults. Entries beyond a gap were tr
 a restart. A gap of nothing but epoch records waited for every member, and held up a vote. And giving up a gap that ended with an epoch's
 record forgot that epoch too, though none of its transactions was in the gap.
 
+The first version gave up one gap for each round of questions, and a round waits six seconds for a member that is gone. In seed 1048164 a recovery left
+seven gaps, and no vote could be given for over half a minute. They now go together, less whatever a peer's files still hold. Before, only a gap's first entry was
+looked for, so the rest could be given up while a peer had it.
+
 In seed 33347 a member got its vote back, and only then reported a gap. At a start it had called its outcomes safe because it knew of no hole,
 but damage is found only by reading. It now reports nothing until it has read the entries whose outcomes it had not saved.
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use synod_segments::{Point, Seek, Span};
 use synod_storage::{Completeness, Import, Read, Spans};
-use synod_types::{Base, Entry, Epoch, Position, Slot};
+use synod_types::{Base, Entry, Epoch, MemberId, Position, Slot};
 
 use crate::host::blocking_with;
 use crate::peer::PeerConnection;
@@ -108,7 +108,7 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
     let Some(gap) = gaps.iter().next() else { return Ok(false) };
     // Epoch records and member changes have no outcomes, so nobody need be asked for them.
     if gap.after.key == gap.through.key {
-        return give_up(shared, gap).await;
+        return give_up(shared, &Spans::from_iter([gap])).await;
     }
     let Some(asked) = import_from_peers(shared, &gaps).await? else { return Ok(true) };
     let is_nowhere = match reader.fetch(Seek::Index(gap.after.index + 1)).await {
@@ -117,12 +117,12 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
         Fetched::Unlikely => false,
         Fetched::Unknown => return Ok(false),
     };
-    if lost_part(shared, gap, &asked, is_nowhere).is_some() {
-        // A peer may have recorded the entries, and trimmed them, between the two questions.
+    if !lost_part(shared, &gaps, &asked, is_nowhere).is_empty() {
+        // A peer trims no entry before it has its outcomes. So what it does not hold now, and has no outcomes
+        // for afterwards, it never had.
+        let Some(held) = held_by(shared, &asked.members).await else { return Ok(false) };
         let Some(asked) = import_from_peers(shared, &gaps).await? else { return Ok(true) };
-        if let Some(lost) = lost_part(shared, gap, &asked, is_nowhere) {
-            return give_up(shared, lost).await;
-        }
+        return give_up(shared, &lost_part(shared, &gaps.without(&held), &asked, is_nowhere)).await;
     }
     if !is_nowhere {
         *shared.unobtainable_outcomes.lock() = if asked.is_majority { gaps } else { Spans::default() };
@@ -138,6 +138,7 @@ fn record(shared: &Shared<impl Host>, entries: &[Entry]) -> bool {
 
 /// Which members have said that they have none of the missing outcomes. This node counts as one of them.
 struct Asked {
+    members: Vec<MemberId>,
     is_majority: bool,
     is_every_voter: bool,
     is_everyone: bool,
@@ -162,6 +163,7 @@ async fn import_from_peers(shared: &Arc<Shared<impl Host>>, gaps: &Spans) -> io:
         is_majority: knows_all && shared.is_majority_with(&answered),
         is_every_voter: knows_all && shared.voters_besides(&answered) == 0,
         is_everyone: knows_all && answered.len() == peers.len(),
+        members: answered,
     }))
 }
 
@@ -196,38 +198,54 @@ async fn import_from<H: Host>(
     }
 }
 
-/// The part of `gap` whose outcomes there is no use in waiting for. `is_nowhere` says whether every peer lacks
-/// its first entry.
-///
-/// That is all of it if every member has said that it has nothing. If only the voters have, it is the part from
-/// before a forced recovery, which was lost with the majority. Waiting for the lost members would leave every
-/// later ID unsettled.
-fn lost_part(shared: &Shared<impl Host>, gap: Span, asked: &Asked, is_nowhere: bool) -> Option<Span> {
-    if is_nowhere && asked.is_everyone {
-        return Some(gap);
+/// The entries that are in the files of any of `members`, unless one of them does not say.
+async fn held_by(shared: &Arc<Shared<impl Host>>, members: &[MemberId]) -> Option<Spans> {
+    let mut held = Spans::default();
+    for address in shared.peers().iter().filter(|(member, _)| members.contains(member)) {
+        let mut peer = PeerConnection::dial(shared, address).await?;
+        let Response::Inventory(spans) = peer.ask(Request::Inventory).await? else { return None };
+        held = held.with(&spans.into());
     }
-    let chosen = &shared.consensus.borrow().chosen;
-    let forced = chosen.first_forced_after(Slot(gap.after.index + 1)).filter(|_| asked.is_every_voter)?;
-    let before_force = Point { index: forced.slot.previous().0, key: forced.after.0 };
-    Some(Span { through: gap.through.min(before_force), ..gap }).filter(|lost| !lost.is_empty())
+    Some(held)
 }
 
-/// Closes `gap` for good, without its outcomes. Returns whether it could.
-async fn give_up(shared: &Arc<Shared<impl Host>>, gap: Span) -> io::Result<bool> {
-    let (chosen, last) = (shared.consensus.borrow().chosen.clone(), Slot(gap.through.index));
-    if last > chosen.slot.min(shared.files.chosen()) {
-        return Ok(false);
+/// The part of `gaps` whose outcomes there is no use in waiting for. `is_nowhere` says whether every peer lacks
+/// their first entry.
+///
+/// That is all of them if every member has said that it has nothing. If only the voters have, it is the part from
+/// before a forced recovery, which was lost with the majority. Waiting for the lost members would leave every
+/// later ID unsettled.
+fn lost_part(shared: &Shared<impl Host>, gaps: &Spans, asked: &Asked, is_nowhere: bool) -> Spans {
+    if is_nowhere && asked.is_everyone {
+        return gaps.clone();
     }
-    let epoch =
-        (gap.through.key > gap.after.key).then(|| latest_epoch_of(&chosen, Position(gap.through.key)));
-    if let Some(epoch) = epoch {
-        tracing::warn!(
-            "no member has the outcomes up to slot {last}; IDs up to epoch {epoch} may be forgotten"
-        );
+    let chosen = &shared.consensus.borrow().chosen;
+    let before_force = |gap: Span| {
+        let forced = chosen.first_forced_after(Slot(gap.after.index + 1)).filter(|_| asked.is_every_voter)?;
+        let end = Point { index: forced.slot.previous().0, key: forced.after.0 };
+        Some(Span { through: gap.through.min(end), ..gap })
+    };
+    gaps.iter().filter_map(before_force).collect()
+}
+
+/// Closes `gaps` for good, without their outcomes. Returns whether it could close any.
+async fn give_up(shared: &Arc<Shared<impl Host>>, gaps: &Spans) -> io::Result<bool> {
+    let chosen = shared.consensus.borrow().chosen.clone();
+    let known = chosen.slot.min(shared.files.chosen());
+    let gaps: Vec<_> = gaps.iter().filter(|gap| gap.through.index <= known.0).collect();
+    for &gap in &gaps {
+        let (first, last) = (gap.after.index + 1, gap.through.index);
+        let epoch =
+            (gap.through.key > gap.after.key).then(|| latest_epoch_of(&chosen, Position(gap.through.key)));
+        if let Some(epoch) = epoch {
+            tracing::warn!(
+                "no member has the outcomes of slots {first} to {last}; IDs up to epoch {epoch} may be forgotten"
+            );
+        }
+        shared.outcomes.begin_repair().give_up(gap, epoch);
     }
-    shared.outcomes.begin_repair().give_up(gap, epoch);
     save_now(shared).await?;
-    Ok(true)
+    Ok(!gaps.is_empty())
 }
 
 /// The epoch of the transaction at `position`. If the table has dropped it, this is the highest that it can be.

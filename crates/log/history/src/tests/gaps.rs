@@ -94,3 +94,23 @@ fn a_node_does_not_count_as_a_copy_while_damage_may_hide_a_gap_in_its_outcomes()
     cluster.run_for(5 * SECOND);
     assert_eq!(a.covers_after(), Some(0));
 }
+
+/// Each round of questions waits seconds for the member that is gone, and votes wait for the last gap.
+#[test]
+fn the_gaps_that_a_forced_recovery_left_are_given_up_together() {
+    let forced = FIRST.forced_for(A, Duration::ZERO);
+    let mut cluster = Cluster::new(Log::of(1).then(forced, 10).with_learner(B));
+    cluster.world.lock().frozen.push(B);
+    let a = cluster.start(A, &[(0, 3), (4, 7), (8, 11), (12, 15), (16, 19), (20, 40)]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!((a.outcome(forced, 99, 40), a.covers_after()), (Aborted, Some(20)));
+}
+
+#[test]
+fn what_a_peer_s_log_still_holds_of_a_gap_is_not_given_up_with_the_rest() {
+    let mut cluster = Cluster::new(Log::of(2));
+    let (a, _b) = (cluster.start(A, &[(20, 30)]), cluster.add(B, &[(10, 30)]));
+    a.allow_trimming(20, 20);
+    cluster.run_for(5 * SECOND);
+    assert_eq!([5, 15].map(|number| a.outcome(FIRST, number, 30)), [Forgotten, Committed]);
+}
