@@ -110,6 +110,8 @@ impl Storage {
         if log.end() != keep || !log.is_end_certain() {
             log.skip(keep.min(log.end()), keep)?;
         }
+        // A log that has lost its end may be continued with other entries, if a recovery is forced.
+        log.remove_patches_beyond_end()?;
 
         let history = HistoryFiles::new(folder, options.cluster, log.segments().clone(), &durable.base);
         let mut storage = Storage::new(log, state, saved, receipts, history, &durable.base, lock);

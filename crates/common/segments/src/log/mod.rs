@@ -15,6 +15,7 @@ use std::sync::Arc;
 use crate::format::{Location, SegmentKind};
 use crate::{File, Folder, Point, Span};
 use appender::Appender;
+use catalog::Segment;
 use watermark::Watermark;
 
 pub use catalog::{SegmentInfo, Segments};
@@ -138,6 +139,16 @@ impl Log {
             return self.rewind(location);
         }
         self.move_tail(keep.min(self.end()), resume)
+    }
+
+    /// Durably removes the patches that reach beyond the end. A cut or a skip leaves every patch alone, since
+    /// patched records are never meant to be cut. Whoever does so anyway must call this before appending.
+    pub fn remove_patches_beyond_end(&mut self) -> io::Result<()> {
+        let (end, folder) = (self.end(), &self.segments.folder);
+        let is_stray = |it: &mut Segment| it.kind == SegmentKind::Patch && it.span.through.index > end.index;
+        let stray: Vec<_> = self.segments.catalog().segments.extract_if(.., is_stray).collect();
+        stray.iter().try_for_each(|patch| folder.remove(&patch.name()))?;
+        if stray.is_empty() { Ok(()) } else { folder.sync() }
     }
 
     /// Ends the tail at `location`. Raising the generation is what invalidates the records beyond it.

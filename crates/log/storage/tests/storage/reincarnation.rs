@@ -307,6 +307,24 @@ fn a_vote_is_lost_once_for_each_cause_and_the_cause_is_named() {
     }
 }
 
+/// A forced recovery may give those slots to other entries, and the patch would then be taken for them.
+#[test]
+fn no_patch_outlives_the_log_that_it_was_part_of() {
+    let (chain, disk) = (Chain::through(20), created(0));
+    let mut storage = open(&disk).storage;
+    storage.write(&Write::Skip { keep: Base::FOUNDING_SLOT, durable: chain.durable_at(20) }).unwrap();
+    let mut filler = storage.history().filler();
+    chain.between(10, 14).iter().for_each(|entry| filler.push(entry).unwrap());
+    filler.finish().unwrap();
+    drop((filler, storage));
+    assert_eq!(open(&disk).storage.history().held().len(), 1);
+
+    ["state-a", "state-b"].iter().for_each(|name| disk.delete(name));
+    assert_eq!(open(&disk).storage.history().held(), []);
+    disk.crash();
+    assert!(disk.files().iter().all(|(name, _)| !name.ends_with(".patch")));
+}
+
 #[test]
 fn a_folder_of_another_version_is_not_reported_as_a_failed_disk() {
     let (disk, future) = (created(0), Wrapper { magic: b"SynodSta", version: 99 });
