@@ -37,3 +37,11 @@ a connection outlives a skip. So every answer with entries names the peer's last
 
 Two siblings were looked at. Outcomes from a given-up peer are refused by their anchor, which now has a test. A checkpoint from one can be installed,
 but by our reading its rows serve nothing until they are checked against the log, and are then set aside like any that have diverged. That has no test of its own.
+
+## Found in the next search
+
+| seed | what happened | fix |
+|---|---|---|
+| 1048164 | After `force`, seven gaps in the outcomes were given up one at a time, and votes waited for the last. Our change for seed 243651 had caused this | [They go together](outcomes.md#gaps) |
+| 1145103 | A folder that had lost its state files kept a `.patch` of its old log. After `force` the new log grew over those slots, and the patch's positions hid entries that the member held | Opening a folder removes patches beyond the end of the log |
+| 2006586 | `force` counted on a log file whose damage nobody had read yet, and the cluster could never serve | [The command has the files read first](force.md#what-is-left) |

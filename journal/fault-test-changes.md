@@ -64,3 +64,4 @@ file lists those changes.
 | simulator, seeds from 5 x 10^11 to 10^12, and `scripts/planted` | They cut most new leaders off at once. Other seeds draw the same plans and faults as before. The script looks for `CountInherited` in 2,000 of them, with the oracle's check of the rule switched off for that planted bug alone, and demands a lost entry. Its lucky start seed is gone. `seeds.rs` runs 300 of them | pending |
 | simulator: when `force` may be refused | The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now also fails a plan or a refusal that went by another | pending |
 | tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | pending |
+| simulator: the operator of `force` | Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed 2006586 had stalled after a plan that counted on a damaged file. The checks are the same | pending |

@@ -49,6 +49,9 @@ pub struct Recovery {
     pub give_up: Vec<MemberId>,
     /// Every commit up to here is kept, and the kept members can rebuild the rows from what they hold.
     pub safe: Position,
+    /// The kept stores have flushed the rows up to here. For the rest the plan counts on log files, which must be
+    /// read before it is believed, since damage is found only by reading.
+    pub flushed: Position,
     /// The transactions after `safe`, which forcing commits. Each may have been acknowledged, but it
     /// may just as well have been refused by an election of which no survivor has heard.
     pub in_doubt: Vec<TxnId>,
@@ -120,6 +123,7 @@ impl Recovery {
             give_up: members.filter(|&id| keep.iter().all(|node| node.member != id)).collect(),
             keep,
             safe,
+            flushed: holdings.iter().map(|it| it.flushed).max().unwrap_or_default(),
             in_doubt: best.unchosen[safe.since(best.chosen_position()) as usize..].to_vec(),
             stores_ahead,
         })

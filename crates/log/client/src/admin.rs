@@ -2,7 +2,9 @@
 //!
 //! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
-use synod_types::{Addresses, ArchiveState, Identity, Level, MemberId, Preference, Serial, Survivor};
+use synod_types::{
+    Addresses, ArchiveState, Identity, Level, MemberId, Position, Preference, Serial, Survivor,
+};
 
 use crate::protocol::{Answer, Order, Question};
 use crate::{Client, Error, Status, View};
@@ -66,6 +68,15 @@ impl Client {
     /// first. Returns once the change is chosen. Harmless to repeat.
     pub async fn raise_level(&self, level: Level) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Raise(level))).await
+    }
+
+    /// Has the log node read its files after a position, so that [`survivor`](Self::survivor) offers nothing
+    /// there that is damaged. It takes as long as the disk needs.
+    pub async fn check_log(&self, after: Position) -> Result<(), Error> {
+        match self.ask(&Question::CheckLog { after }).await? {
+            Answer::Position(_) => Ok(()),
+            _ => Err(Error::unexpected_answer()),
+        }
     }
 
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].

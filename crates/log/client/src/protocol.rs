@@ -137,6 +137,9 @@ pub enum Question {
     Outline,
     /// A peer asks for the time of day by this machine's clock.
     Time,
+    CheckLog {
+        after: Position,
+    },
 }
 
 impl Question {
@@ -144,7 +147,7 @@ impl Question {
     /// so it may not even look up an outcome, which can abort a transaction.
     pub fn permits(&self, caller: Identity) -> bool {
         match self {
-            Self::Order(_) | Self::Force { .. } => caller == Identity::Admin,
+            Self::Order(_) | Self::Force { .. } | Self::CheckLog { .. } => caller == Identity::Admin,
             Self::Confirm | Self::Outline => true,
             Self::ClosedAt { .. }
             | Self::Outcome { .. }

@@ -186,6 +186,14 @@ impl<H: Host> History<H> {
         self.0.files.positions(chosen)
     }
 
+    /// Reads the entries after `position` from the disk, at full speed, so that [`positions`](Self::positions)
+    /// leaves out any that are damaged. This waits for the disk.
+    pub fn check_after(&self, position: Position) -> io::Result<()> {
+        let mut scrubber = self.0.files.scrubber_after(position);
+        while scrubber.step(READ_BYTES)? {}
+        Ok(())
+    }
+
     /// A reader for one subscription.
     pub fn reader(&self) -> Reader<H> {
         Reader::new(self.0.clone())

@@ -89,6 +89,12 @@ impl History {
         }
     }
 
+    /// See [`synod_history::History::check_after`].
+    pub async fn check_after(&self, position: Position) -> std::io::Result<()> {
+        let history = self.inner.clone();
+        blocking(move || history.check_after(position)).await
+    }
+
     /// See [`synod_history::History::outcome`]. A file that cannot be read leaves the outcome pending.
     pub async fn outcome(&self, id: TxnId, last_chance: Option<Position>) -> Outcome {
         let (history, _turn) = (self.inner.clone(), self.lookups.acquire().await);

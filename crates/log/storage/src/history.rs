@@ -154,6 +154,13 @@ impl HistoryFiles {
         Scrubber { reader, next: Base::FOUNDING_SLOT.next(), last: self.chosen() }
     }
 
+    /// Starts one pass over the files that hold anything beyond `position`.
+    pub fn scrubber_after(&self, position: Position) -> Scrubber {
+        let first = self.held().into_iter().find(|span| span.through.key > position.0);
+        let next = first.map_or(self.chosen(), |span| Slot(span.after.max(FOUNDING).index)).next();
+        Scrubber { next, ..self.scrubber() }
+    }
+
     /// Makes a writer that puts entries from a peer into a hole.
     pub fn filler(&self) -> Filler {
         Filler { history: self.clone(), patch: None }

@@ -83,6 +83,11 @@ async fn answer(
             vetting::check(node, relay, shown, &order).await.map_err(Refusal::OrderRefused)?;
             orders::route(node, order).await?
         }
+        Question::CheckLog { after } => {
+            let checked = node.history.check_after(after).await;
+            checked.map_err(|error| Refusal::OrderRefused(format!("cannot read the log: {error}")))?;
+            Answer::Position(after)
+        }
         Question::Time => Answer::Time(Timestamp::now()),
         Question::Fence(id, user) => orders::fence(node, id, user).await,
         Question::Outline => outline(node).await.map_or(Answer::NotYet, Answer::Outline),

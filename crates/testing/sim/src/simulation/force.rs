@@ -37,7 +37,10 @@ impl World {
     /// Returns whether the cluster goes on.
     pub(super) fn lose_majority_and_force(&mut self, fault_plan: Plan) -> Result<bool, String> {
         let up = self.lose_majority(fault_plan)?;
-        let survivors: Vec<_> = up.iter().filter_map(|&member| self.survivor(member)).collect();
+        if let Ok(draft) = Recovery::plan(&self.survivors(&up)) {
+            draft.keep.iter().try_for_each(|node| self.check_log(node.member, draft.flushed))?;
+        }
+        let survivors = self.survivors(&up);
         let recovery = match Recovery::plan(&survivors) {
             Ok(recovery) => recovery,
             Err(refusal) => {
@@ -126,6 +129,18 @@ impl World {
         self.heal(&up);
         self.run_for(4 * LEASE)?;
         Ok(up)
+    }
+
+    /// Has a member read the log files that a plan counts on, as the command does.
+    fn check_log(&mut self, member: MemberId, after: Position) -> Verdict {
+        let process = self.machine(member).process.as_ref().expect("it answered");
+        process.upkeep.history.check_after(after).map_err(|error| error.to_string())?;
+        self.refresh_contents(member);
+        Ok(())
+    }
+
+    fn survivors(&mut self, up: &[MemberId]) -> Vec<Survivor> {
+        up.iter().filter_map(|&member| self.survivor(member)).collect()
     }
 
     /// What that member would tell the command.

@@ -27,7 +27,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
-    let recovery = plan(&remote.poll(ANSWER_WITHIN).await).await?;
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    check_logs(&poll, &plan(&poll).await?).await?;
+    let recovery = plan(&poll).await?;
     explain(&recovery);
     ensure!(args.yes || is_confirmed()?, "nothing was changed; to accept the loss, repeat with --yes");
 
@@ -63,6 +65,16 @@ async fn plan(poll: &ClusterPoll) -> Result<Recovery> {
         survivors.push(Survivor { store, ..survivor });
     }
     Ok(Recovery::plan(&survivors)?)
+}
+
+/// Has the kept members read the log files that `draft` counts on, so that the next plan knows of any damage.
+async fn check_logs(poll: &ClusterPoll, draft: &Recovery) -> Result<()> {
+    say!("Checking the log files after position {}.", draft.flushed);
+    for member in kept(draft) {
+        let checked = poll.0[&member].client.check_log(draft.flushed).await;
+        checked.with_context(|| format!("member {member} could not check its log"))?;
+    }
+    Ok(())
 }
 
 fn explain(recovery: &Recovery) {

@@ -171,6 +171,20 @@ async fn a_kept_member_whose_outcomes_and_rows_outlived_its_log_goes_by_the_forc
 }
 
 #[tokio::test]
+async fn force_refuses_a_survivor_whose_log_has_damage_that_nobody_has_read_yet() {
+    let cluster = Cluster::of(3).set("log.segment_size=256KiB").start().await;
+    let payments = cluster.pay_with(1, MEMO_BYTES).await;
+    payments.wait_for_more(200).await;
+    payments.finish().await;
+    cluster.wait_until_settled().await;
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.kill(store(3));
+    let files = files_in(&cluster.data(log(3)));
+    flip_a_bit(files.iter().filter(|file| file.extension().is_some_and(|it| it == "seg")).min().unwrap());
+    force(&cluster, "--yes").await.fails(1, "could never serve");
+}
+
+#[tokio::test]
 async fn force_names_a_refused_transaction_that_it_would_commit() {
     // The lease outlasts the time that the commit takes to reach the primary's own log.
     let cluster = Cluster::of(3).set("lease=3s").proxied().start().await;
