@@ -15,6 +15,7 @@ use crate::session::{self, refuse};
 export_function!("synod_last_commit", [], Integer, last_commit);
 export_function!("synod_position", [], Integer, position);
 export_function!("synod_role", [], Text, role);
+export_function!("synod_snapshot", [], Integer, snapshot);
 export_function!("synod_txn_id", [], Text, txn_id);
 export_function!("synod_txn_status", [Text], Text, txn_status);
 export_function!("synod_wait", [Integer, Integer], Integer, wait);
@@ -40,6 +41,26 @@ fn position(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
 
 fn role(_: &Thread, _: &[Value]) -> Result<String, Refusal> {
     Ok(Member::get().runtime().map_or(Role::Recovering, |runtime| runtime.role()).to_string())
+}
+
+/// Takes the snapshot of a transaction that has read nothing yet, and returns its exact position. Later commits wait
+/// for that instant, and never for the client.
+fn snapshot(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    answer(thread, |member| {
+        if !thread.has_begun() {
+            return Err(Failure::new(failure::BAD_ARGUMENT, "call synod_snapshot right after BEGIN"));
+        }
+        session::with(thread, |local| local.session.admission(member))?;
+        let hold = member.order.hold(None).expect("a hold without a position is never refused");
+        let began = Instant::now();
+        let late =
+            || Failure::new(failure::TIMED_OUT, "a schema change or a large commit is under way; try again");
+        block_on_unless(member.order.reached(hold.position), || {
+            thread.is_interrupted().then(Failure::interrupted).or_else(|| (began.elapsed() > WAIT).then(late))
+        })?;
+        thread.begin_snapshot();
+        Ok(hold.position.0)
+    })
 }
 
 fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {

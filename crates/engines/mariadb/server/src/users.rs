@@ -10,10 +10,11 @@ use crate::programs::LIBRARY;
 /// there is dropped.
 const MARK: &str = "'$.synod_configured'";
 
-const FUNCTIONS: [(&str, &str); 6] = [
+const FUNCTIONS: [(&str, &str); 7] = [
     ("synod_last_commit", "INTEGER"),
     ("synod_position", "INTEGER"),
     ("synod_role", "STRING"),
+    ("synod_snapshot", "INTEGER"),
     ("synod_txn_id", "STRING"),
     ("synod_txn_status", "STRING"),
     ("synod_wait", "INTEGER"),

@@ -49,6 +49,7 @@ symbols! {
     wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
+    begin_snapshot = "_Z28ha_start_consistent_snapshotP3THD": unsafe extern "C" fn(Opaque) -> c_int,
     find_variable = "_Z12find_sys_varP3THDPKcmb": unsafe extern "C" fn(Opaque, *const u8, usize, bool) -> Opaque,
     variable_value = "_ZNK7sys_var9value_ptrEP3THD13enum_var_typePK25st_mysql_const_lex_string":
         unsafe extern "C" fn(Opaque, Opaque, c_int, *const Buffer) -> *const u8,

@@ -143,6 +143,11 @@ impl Thread {
         ask!(self, thd_kill_timeout)
     }
 
+    /// Has InnoDB take the snapshot of the open transaction now, unless it has one.
+    pub fn begin_snapshot(&self) {
+        ask!(self, begin_snapshot);
+    }
+
     /// Whether a transaction that `BEGIN` opened is still open.
     pub fn has_begun(&self) -> bool {
         ask!(self, thd_test_options, BEGUN) != 0
