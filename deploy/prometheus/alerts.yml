@@ -129,6 +129,12 @@ groups:
         annotations:
           summary: "A table lock held up the log on {{ $labels.instance }}, and sessions were closed. The store's log names them."
 
+      - alert: SynodBinlogReaderStranded
+        expr: increase(synod_binlog_stranded_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A reader of {{ $labels.instance }} cannot go on from its position. Its log says why; see docs/binlog.md."
+
       - alert: SynodCertificateExpiring
         expr: synod_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

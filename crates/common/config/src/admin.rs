@@ -18,6 +18,8 @@ pub struct AdminConfig {
     /// The cluster to address.
     #[serde(with = "units::cluster")]
     pub cluster: ClusterId,
+    /// Where binlog readers connect, as `host:port`. `synod status` passes it on.
+    pub binlog: Option<String>,
     /// The operator's certificate.
     pub tls: Option<TlsFiles>,
     /// For the commands that speak SQL.

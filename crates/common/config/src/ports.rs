@@ -27,6 +27,16 @@ impl Ports {
         self.at(10 + member.get())
     }
 
+    /// The binlog server of a MariaDB cluster.
+    pub fn binlog(self) -> SocketAddr {
+        self.at(20)
+    }
+
+    /// The binlog server's metrics and health.
+    pub fn binlog_metrics(self) -> SocketAddr {
+        self.at(30)
+    }
+
     /// A store's port for checkpoints and administration.
     pub fn store(self, member: MemberId) -> SocketAddr {
         self.at(20 + member.get())

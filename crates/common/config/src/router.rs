@@ -1,4 +1,4 @@
-//! `router.toml`: a router's own file.
+//! `router.toml`: a router's own file. A binlog server's `binlog.toml` has the same keys.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -11,7 +11,7 @@ use crate::member::{check_lease, check_peers, default};
 use crate::security::check_exposure;
 use crate::{Config, ConfigFile, Peer, Ports, TlsFiles, VERSION, units};
 
-/// A router's configuration.
+/// The configuration of a router, or of a binlog server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RouterConfig {
@@ -32,7 +32,8 @@ pub struct RouterConfig {
     /// Connections beyond this are refused.
     #[serde(default = "default::max_connections")]
     pub max_connections: usize,
-    /// For asking the members who is primary. A client's own TLS passes through untouched.
+    /// For asking the members who is primary. A router passes a client's own TLS through untouched, and a binlog
+    /// server shows this certificate to its readers.
     pub tls: Option<TlsFiles>,
     /// The members to ask, and the addresses that this router dials for them.
     pub peers: Vec<Peer>,

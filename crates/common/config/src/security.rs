@@ -42,6 +42,9 @@ pub struct User {
     /// What the user may do.
     #[serde(default)]
     pub access: Access,
+    /// Whether the user may read the binlog of a MariaDB cluster, which shows every change to every database.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub binlog: bool,
 }
 
 /// What a SQL user may do. Each level includes those before it.
@@ -60,7 +63,12 @@ pub enum Access {
 impl User {
     /// A user who logs in with `password`.
     pub fn new(name: &str, password: &str) -> Self {
-        Self { name: name.into(), password_hash: PasswordHash::of(password), access: Access::default() }
+        Self {
+            name: name.into(),
+            password_hash: PasswordHash::of(password),
+            access: Access::default(),
+            binlog: false,
+        }
     }
 }
 

@@ -160,6 +160,11 @@ impl Outbox {
         }
     }
 
+    /// Adds bytes that are framed already, as a proxy has them.
+    pub fn framed(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
     #[cold]
     fn split_into_frames(&mut self, start: usize) {
         let payload = self.bytes.split_off(start + HEADER_BYTES);

@@ -19,7 +19,9 @@ impl Folder {
     /// Every process that has a configuration here.
     pub fn processes(&self) -> Vec<Process> {
         let mut processes = Process::of(&self.members());
-        processes.extend(self.config_file(Process::Router).exists().then_some(Process::Router));
+        processes.extend(
+            [Process::Router, Process::Binlog].into_iter().filter(|it| self.config_file(*it).exists()),
+        );
         processes
     }
 
@@ -35,7 +37,9 @@ impl Folder {
 
     /// A process's configuration file.
     pub fn config_file(&self, process: Process) -> PathBuf {
-        process.member().map_or(self.0.join("router.toml"), |member| self.member_file(member))
+        process
+            .member()
+            .map_or(self.0.join(format!("{}.toml", process.kind())), |member| self.member_file(member))
     }
 
     /// Where `synod up` sends a process's messages.

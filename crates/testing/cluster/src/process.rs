@@ -13,6 +13,8 @@ pub enum Process {
     Log(Member),
     /// A member's store.
     Store(Member),
+    /// The binlog server of a MariaDB cluster.
+    Binlog,
 }
 
 impl Process {
@@ -25,6 +27,7 @@ impl Process {
     pub fn port_offsets(self) -> Vec<u8> {
         match self {
             Process::Router => vec![0],
+            Process::Binlog => vec![20],
             Process::Log(member) => vec![10 + member],
             Process::Store(member) => vec![member, 20 + member],
         }
@@ -38,6 +41,7 @@ impl Process {
     /// Who listens at an offset.
     pub fn at_offset(offset: u8) -> Process {
         match (offset / 10, offset % 10) {
+            (2 | 3, 0) => Process::Binlog,
             (_, 0) => Process::Router,
             (1 | 3, member) => Process::Log(member),
             (_, member) => Process::Store(member),
@@ -48,6 +52,7 @@ impl Process {
     pub fn kind(self) -> &'static str {
         match self {
             Process::Router => "router",
+            Process::Binlog => "binlog",
             Process::Log(_) => "log",
             Process::Store(_) => "store",
         }
@@ -56,7 +61,7 @@ impl Process {
     /// Its member.
     pub fn member(self) -> Option<Member> {
         match self {
-            Process::Router => None,
+            Process::Router | Process::Binlog => None,
             Process::Log(member) | Process::Store(member) => Some(member),
         }
     }

@@ -43,6 +43,8 @@ pub struct Remote {
     pub credentials: Credentials,
     /// How to log in over SQL, if the file says.
     pub login: Option<Login>,
+    /// Where binlog readers connect, if the file says.
+    pub binlog: Option<String>,
     /// The file's own addresses, which win over the membership's.
     peers: BTreeMap<MemberId, Addresses>,
     /// Each host's zone, as far as the file says.
@@ -68,11 +70,14 @@ impl Remote {
             );
         }
         if RouterConfig::load(file).is_ok() {
-            bail!("{} is a router's file: give an admin.toml or a member's synod.toml", file.display());
+            bail!(
+                "{} is a router's or a binlog server's file: give an admin.toml or a member's synod.toml",
+                file.display()
+            );
         }
         let config = AdminConfig::load(file)?;
         let remote = Self::new(config.cluster, Identity::Admin, config.tls, config.login, &config.peers)?;
-        Ok(Self { zones: config.zones, ..remote })
+        Ok(Self { binlog: config.binlog, zones: config.zones, ..remote })
     }
 
     fn new(
@@ -87,7 +92,7 @@ impl Remote {
             None => Credentials::plaintext(cluster, identity),
         };
         let peers = peers.iter().map(|peer| (peer.id, peer.addresses())).collect();
-        Ok(Self { credentials, login, peers, zones: BTreeMap::new() })
+        Ok(Self { credentials, login, binlog: None, peers, zones: BTreeMap::new() })
     }
 
     /// The zone of the member at these addresses, if the file says.

@@ -13,6 +13,8 @@ pub enum Process {
     Store(MemberId),
     /// The router.
     Router,
+    /// The binlog server of a MariaDB cluster.
+    Binlog,
 }
 
 impl Process {
@@ -27,6 +29,7 @@ impl Process {
             Self::Log(_) => "log",
             Self::Store(_) => "store",
             Self::Router => "router",
+            Self::Binlog => "binlog",
         }
     }
 }
@@ -37,6 +40,7 @@ impl fmt::Display for Process {
             Self::Log(member) => write!(f, "member {member}'s log node"),
             Self::Store(member) => write!(f, "member {member}'s store"),
             Self::Router => f.write_str("the router"),
+            Self::Binlog => f.write_str("the binlog server"),
         }
     }
 }

@@ -13,7 +13,7 @@
 
 mod dial;
 mod relay;
-mod route;
+pub mod route;
 #[cfg(test)]
 mod tests;
 mod threads;

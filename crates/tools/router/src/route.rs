@@ -17,9 +17,12 @@ use tokio::sync::watch;
 /// The newest epoch that a reachable log node knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Route {
+    /// The epoch.
     pub epoch: Epoch,
     /// Its primary, and that member's SQL address.
     pub primary: Option<(MemberId, String)>,
+    /// The address of the log node of each member in that epoch.
+    pub logs: Vec<(MemberId, String)>,
 }
 
 impl Route {
@@ -30,6 +33,7 @@ impl Route {
         self.epoch > epoch && self.primary.as_ref().is_none_or(|(primary, _)| *primary != member)
     }
 
+    /// Whether there is a primary to lead to.
     pub fn health(&self) -> Health {
         match &self.primary {
             Some((member, sql)) => Ok(format!("member {member} at {sql} is primary in epoch {}", self.epoch)),
@@ -46,8 +50,10 @@ pub async fn follow(credentials: Credentials, peers: &[Peer], publish: watch::Se
         let views = newest_views(&mut watches);
         credentials.revoke(&agreed_revocations(&views));
         let route = directory.route(views);
-        if *publish.borrow() != route {
+        if publish.borrow().health() != route.health() {
             tracing::info!("{}", route.health().unwrap_or_else(|none| none));
+        }
+        if *publish.borrow() != route {
             publish.send_replace(route);
         }
         // The addresses in the router's file stay watched, whatever a view says. Otherwise a removed
@@ -89,13 +95,13 @@ fn newest_views(watches: &mut Watches) -> Vec<View> {
 
 /// The revocations that at least two log nodes report. A removed member could otherwise name
 /// itself primary; and if one node's word were enough, it could say that the others were removed.
-pub fn agreed_revocations(views: &[View]) -> Revocations {
+pub(crate) fn agreed_revocations(views: &[View]) -> Revocations {
     Revocations::seconded(&views.iter().map(|view| view.membership.revoked()).collect::<Vec<_>>())
 }
 
 /// The addresses of every member that the router has heard of, which is nine at most. A member that has
 /// left is kept, since it costs only a dial now and then.
-pub struct Directory {
+pub(crate) struct Directory {
     /// The addresses to dial. They come from the router's file, until the membership adds a member or
     /// changes its address.
     pub dialled: BTreeMap<MemberId, Addresses>,
@@ -125,6 +131,8 @@ impl Directory {
             }
         }
         let primary = best.primary.and_then(|member| Some((member, self.dialled.get(&member)?.sql.clone())));
-        Route { epoch: best.epoch, primary }
+        let logs =
+            best.membership.members().iter().map(|member| (member.id, self.dialled[&member.id].log.clone()));
+        Route { epoch: best.epoch, primary, logs: logs.collect() }
     }
 }

@@ -32,7 +32,7 @@ impl Scene {
     async fn elect(&self, member: MemberId, epoch: u64) -> TcpListener {
         let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let primary = Some((member, store.local_addr().unwrap().to_string()));
-        self.route.send_replace(Route { epoch: Epoch(epoch), primary });
+        self.route.send_replace(Route { epoch: Epoch(epoch), primary, ..Route::default() });
         store
     }
 
@@ -125,6 +125,7 @@ fn only_a_later_epoch_with_another_primary_deposes() {
     let route = |epoch, member: Option<_>| Route {
         epoch: Epoch(epoch),
         primary: member.map(|id| (id, String::new())),
+        ..Route::default()
     };
     assert!(route(22, Some(B)).deposes(A, Epoch(11)));
     assert!(route(22, None).deposes(A, Epoch(11)));

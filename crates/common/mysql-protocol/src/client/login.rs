@@ -70,7 +70,8 @@ impl Tls {
         Ok(Self(builder.with_root_certificates(roots).with_no_client_auth().into()))
     }
 
-    async fn start(&self, address: &str, stream: Stream) -> io::Result<Stream> {
+    /// Encrypts a connection to `address` whose server has just been asked for TLS.
+    pub async fn start(&self, address: &str, stream: Stream) -> io::Result<Stream> {
         let Stream::Plain(socket) = stream else { return Ok(stream) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;

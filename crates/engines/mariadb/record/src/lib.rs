@@ -2,7 +2,7 @@
 //!
 //! A primary collects the server's binlog events in a [`Draft`], and a replica reads them back as a
 //! [`Record`]. Neither copies or parses the events. Only [`to_json`] does, for `synod tail`, and
-//! [`statements`], for a look at a schema change.
+//! [`statements`], for a look at a schema change. [`events`] takes them apart for binlog readers.
 
 #![forbid(unsafe_code)]
 
@@ -10,6 +10,6 @@ mod binlog;
 mod format;
 mod json;
 
-pub use binlog::{statements, with_microseconds};
+pub use binlog::{Event, events, statements, with_microseconds};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

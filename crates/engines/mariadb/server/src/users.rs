@@ -33,11 +33,11 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
         ),
     ];
     for user in &config.users {
-        statements.extend(account(&user.name, &String::from(user.password_hash), user.access));
+        statements.extend(account(&user.name, &String::from(user.password_hash), user.access, user.binlog));
     }
     if config.users.is_empty() {
         // The configuration allows this only on loopback. The empty name matches every other.
-        statements.extend(account("", "", Access::Admin));
+        statements.extend(account("", "", Access::Admin, true));
     }
     statements.extend(
         FUNCTIONS.map(|(name, kind)| {
@@ -49,7 +49,7 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
 
 /// Rights are given on all databases by a pattern, and not globally, because a more exact entry can then take
 /// away the `mysql` database. Whoever can write there can give themselves SUPER, and so bypass the log.
-fn account(name: &str, password_hash: &str, access: Access) -> Vec<String> {
+fn account(name: &str, password_hash: &str, access: Access, reads_binlog: bool) -> Vec<String> {
     let name = quote(name);
     let user = format!("{name}@'%'");
     let rights = if access == Access::ReadOnly { "SELECT, SHOW VIEW" } else { "ALL" };
@@ -63,6 +63,9 @@ fn account(name: &str, password_hash: &str, access: Access) -> Vec<String> {
     ];
     if access == Access::Admin {
         statements.push(format!("GRANT PROCESS, CONNECTION ADMIN ON *.* TO {user}"));
+    }
+    if reads_binlog {
+        statements.push(format!("GRANT REPLICATION SLAVE ON *.* TO {user}"));
     }
     statements
 }

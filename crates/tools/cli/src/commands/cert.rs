@@ -27,7 +27,7 @@ pub enum Command {
     Status(Target),
     /// Issue new certificates and keys; the old ones stay valid until they expire or are revoked
     Renew {
-        /// A member's number, `router` or `admin` [default: all of them]
+        /// A member's number, `router`, `binlog` or `admin` [default: all of them]
         #[arg(value_parser = parse_holder)]
         holders: Vec<Identity>,
         /// How long the new certificates are valid
@@ -40,7 +40,7 @@ pub enum Command {
     ///
     /// Renew and deploy first. Removing a member revokes all of its certificates by itself.
     Revoke {
-        /// A member's number, `router` or `admin`
+        /// A member's number, `router`, `binlog` or `admin`
         #[arg(value_parser = parse_holder, required = true)]
         holders: Vec<Identity>,
         /// The folder that `synod up` or `synod init` wrote
@@ -71,7 +71,11 @@ fn parse_holder(text: &str) -> Result<Identity, &'static str> {
     match text {
         "admin" => Ok(Identity::Admin),
         "router" => Ok(Identity::Router),
-        _ => text.parse().map(Identity::Member).map_err(|_| "give a member's number, `router` or `admin`"),
+        "binlog" => Ok(Identity::Binlog),
+        _ => text
+            .parse()
+            .map(Identity::Member)
+            .map_err(|_| "give a member's number, `router`, `binlog` or `admin`"),
     }
 }
 
@@ -258,6 +262,8 @@ fn deploy(folder: &Folder, holders: &[Identity]) -> Result<()> {
             say!("Copy {} to {host}, and send both processes there SIGHUP.", tls.display());
         } else if holder == Identity::Router {
             say!("Copy {} to any routers on other machines, and send them SIGHUP.", tls.display());
+        } else if holder == Identity::Binlog {
+            say!("Copy {} to any binlog servers on other machines, and send them SIGHUP.", tls.display());
         }
     }
     Ok(())

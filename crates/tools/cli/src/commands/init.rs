@@ -24,6 +24,9 @@ pub struct Args {
     /// Names under which SQL clients reach a router, to be put in the members' certificates
     #[arg(long = "alias", value_name = "HOST,...", value_delimiter = ',')]
     aliases: Vec<Host>,
+    /// The name under which binlog readers reach a MariaDB cluster's binlog server [default: the first host]
+    #[arg(long, value_name = "HOST")]
+    binlog_host: Option<Host>,
     /// The first of the 50 ports to use on each machine
     #[arg(long, default_value = "4400", value_parser = parse_ports)]
     port: Ports,
@@ -37,8 +40,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.hosts.len() <= MemberId::MAX.into(), Usage("give at most 9 --hosts".into()));
     let folder = Folder::new(args.dir);
-    let plan =
-        Plan { hosts: args.hosts, aliases: args.aliases, adopt: args.adopt, ..Plan::local(0, args.port) };
+    let plan = Plan {
+        hosts: args.hosts,
+        aliases: args.aliases,
+        binlog_host: args.binlog_host,
+        adopt: args.adopt,
+        ..Plan::local(0, args.port)
+    };
     let plan = args.options.apply_to(plan);
     folder.lay_out(&plan)?;
     warn_of_shared_hosts(&plan.hosts);
@@ -57,6 +65,10 @@ pub fn run(args: Args) -> Result<()> {
     say!("  synod store --config synod.toml");
     say!("A router needs router.toml and tls/router:");
     say!("  synod router --config router.toml");
+    if let Some(address) = folder.admin()?.binlog {
+        say!("Binlog readers connect to {address}. That machine needs binlog.toml and tls/binlog:");
+        say!("  synod binlog --config binlog.toml");
+    }
     say!("Then check with `synod status --dir {folder}`, log in as {}, and run:", plan.user);
     say!("  CREATE DATABASE `{}`;", plan.database);
     if plan.password.is_none() {

@@ -67,6 +67,8 @@ enum Command {
     Store(serve::Args),
     /// Run a router, a MySQL port that always leads to the primary, in the foreground
     Router(serve::Args),
+    /// Run a binlog server, at which stock binlog readers follow a MariaDB cluster, in the foreground
+    Binlog(serve::Args),
     /// Show who is primary, who is behind, and what to do about it
     ///
     /// Answers within 2 s even if members are frozen. The exit status is 0 whatever it finds.
@@ -144,6 +146,7 @@ fn run(command: Command) -> Result<()> {
         Command::Log(args) => serve::log(args),
         Command::Store(args) => serve::store(args),
         Command::Router(args) => serve::router(args),
+        Command::Binlog(args) => serve::binlog(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Dashboard(args) => block_on(dashboard::run(args)),
         Command::Txn(args) => block_on(txn::run(args)),

@@ -1,4 +1,4 @@
-//! `synod log`, `synod store` and `synod router`: one server each, in the foreground.
+//! `synod log`, `synod store`, `synod router` and `synod binlog`: one server each, in the foreground.
 //!
 //! Each runs until SIGTERM or SIGINT and then exits with 0, or until it cannot safely go on and
 //! then exits with 1, having said why. SIGHUP makes it read its certificates again.
@@ -20,6 +20,8 @@ use crate::system;
 const LOG_WORKERS: usize = 2;
 /// For accepting and for following the primary. The router starts its own threads to relay.
 const ROUTER_WORKERS: usize = 1;
+/// A stream runs on one thread at a time, and one thread serves several readers at peak.
+const BINLOG_WORKERS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -106,6 +108,12 @@ pub fn router(args: Args) -> Result<()> {
     let config = RouterConfig::load(args.config)?;
     let _claim = begin(config.pid_file.as_deref())?;
     system::run(ROUTER_WORKERS, async { synod_router::run(config, system::termination()?).await })
+}
+
+pub fn binlog(args: Args) -> Result<()> {
+    let config = RouterConfig::load(args.config)?;
+    let _claim = begin(config.pid_file.as_deref())?;
+    system::run(BINLOG_WORKERS, async { synod_binlog::run(config, system::termination()?).await })
 }
 
 fn begin(pid_file: Option<&Path>) -> Result<Option<PidFile>> {

@@ -26,13 +26,25 @@ pub struct Args {
     watch: bool,
 }
 
+/// What the members say, and what only the configuration knows.
+#[derive(Serialize)]
+struct Json<'a> {
+    #[serde(flatten)]
+    report: &'a ClusterReport,
+    binlog: &'a Option<String>,
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let remote = args.target.remote()?;
     let is_redrawn = args.watch && !args.json && io::stdout().is_terminal();
     loop {
         let next = tokio::time::sleep(WATCH_EVERY);
         let report = remote.report().await;
-        let text = if args.json { serde_json::to_string(&report)? } else { describe(&report) };
+        let text = match &remote.binlog {
+            binlog if args.json => serde_json::to_string(&Json { report: &report, binlog })?,
+            Some(address) => format!("{}\n\nBinlog readers connect to {address}.", describe(&report)),
+            None => describe(&report),
+        };
         let written = writeln!(io::stdout(), "{}{text}", if is_redrawn { CLEAR_SCREEN } else { "" });
         if !args.watch || written.is_err() {
             return Ok(());

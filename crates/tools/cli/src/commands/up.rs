@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use synod_config::{Config, ConfigFile, Login, Ports, RouterConfig, Setting};
+use synod_config::{Config, ConfigFile, EngineKind, Login, Ports, RouterConfig, Setting};
 use synod_mysql_protocol::client::{Connection, Options};
 use synod_types::MemberId;
 use tokio::time::{sleep, timeout};
@@ -146,7 +146,9 @@ fn check_free(plan: &Plan) -> Result<()> {
             .map(|at| at(ports, id))
     };
     let members = (1..=plan.hosts.len() as u8).map(MemberId::new);
-    for address in [ports.router(), ports.router_metrics()].into_iter().chain(members.flat_map(of_member)) {
+    let binlog = (plan.engine == EngineKind::MariaDb).then(|| [ports.binlog(), ports.binlog_metrics()]);
+    let front_ends = [ports.router(), ports.router_metrics()].into_iter().chain(binlog.into_iter().flatten());
+    for address in front_ends.chain(members.flat_map(of_member)) {
         TcpListener::bind(address)
             .map_err(|error| anyhow!("cannot use {address} ({error}): choose another --port"))?;
     }
@@ -159,7 +161,9 @@ pub fn change_settings(folder: &Folder, settings: &[Setting]) -> Result<()> {
         let new = old.with(settings).map_err(|problem| anyhow!(problem))?;
         if new != old {
             new.save(folder.member_file(member))?;
-            edit(&folder.router_file(), |router: &mut RouterConfig| router.lease = new.lease)?;
+            for process in folder.front_ends() {
+                edit(&folder.config_file(process), |config: &mut RouterConfig| config.lease = new.lease)?;
+            }
             if Process::of(member).into_iter().any(|process| folder.pid(process).is_some()) {
                 eprintln!("note: member {member} keeps its old settings until it is restarted");
             }
@@ -226,6 +230,9 @@ fn describe(folder: &Folder, started: usize, chosen_password: Option<&str>) -> R
         "That port always leads to the primary. The members' own are {}.",
         sql_ports.collect::<Result<Vec<_>>>()?.join(", ")
     );
+    if let Some(address) = folder.admin()?.binlog {
+        say!("Binlog readers connect to {address}, with the same login.");
+    }
     let binary = std::env::args().next().unwrap_or("synod".into());
     say!("Look with `{binary} status --dir {folder}`; stop with `{binary} down --dir {folder}`.");
     Ok(())

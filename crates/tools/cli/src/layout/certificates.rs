@@ -23,7 +23,8 @@ impl Folder {
     /// Everyone whose certificate is kept here.
     pub fn holders(&self) -> Vec<Identity> {
         let members = self.members().into_iter().map(Identity::Member);
-        members.chain([Identity::Router, Identity::Admin]).collect()
+        let binlog = self.binlog_file().exists().then_some(Identity::Binlog);
+        members.chain([Identity::Router]).chain(binlog).chain([Identity::Admin]).collect()
     }
 
     /// The folder with a holder's certificate, its key, and the authorities that it trusts.

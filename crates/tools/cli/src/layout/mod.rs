@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! admin.toml  router.toml  password  tls/{authority,admin,router}/  router.pid  router.out
+//! binlog.toml  tls/binlog/  binlog.pid  binlog.out                     (only on MariaDB)
 //! mN/  synod.toml  tls/  log/  store/  log.pid  store.pid  log.out  store.out
 //! ```
 //!
@@ -59,8 +60,12 @@ impl Folder {
 
     /// Every process that has a configuration here.
     pub fn processes(&self) -> Vec<Process> {
-        let router = self.router_file().exists().then_some(Process::Router);
-        self.members().into_iter().flat_map(Process::of).chain(router).collect()
+        self.members().into_iter().flat_map(Process::of).chain(self.front_ends()).collect()
+    }
+
+    /// Those of the router and the binlog server that have a configuration here.
+    pub fn front_ends(&self) -> impl Iterator<Item = Process> {
+        [Process::Router, Process::Binlog].into_iter().filter(|&process| self.config_file(process).exists())
     }
 
     /// A member's own folder.
@@ -112,10 +117,12 @@ impl Folder {
         self.config_file(process).with_file_name(format!("{}.pid", process.command()))
     }
 
-    fn config_file(&self, process: Process) -> PathBuf {
+    /// A process's configuration file.
+    pub fn config_file(&self, process: Process) -> PathBuf {
         match process {
             Process::Log(member) | Process::Store(member) => self.member_file(member),
             Process::Router => self.router_file(),
+            Process::Binlog => self.binlog_file(),
         }
     }
 }

@@ -23,6 +23,9 @@ use super::{Folder, edit};
 /// Stands in for the operator in `admin.toml`, so that a chosen password is never written down.
 const TOOLS_USER: &str = "synod_tools";
 
+/// Each reader has a subscription, and a log node takes a limited number of connections from one certificate.
+const BINLOG_READERS: usize = 64;
+
 /// A machine's DNS name or IP address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Host(String);
@@ -45,11 +48,21 @@ impl Host {
 
     /// A member on this host, at its usual ports.
     pub fn peer(&self, id: MemberId, ports: Ports) -> Peer {
-        let at = |local: SocketAddr| match self.0.parse() {
+        Peer { id, log: self.at(ports.log(id)), store: self.at(ports.store(id)), sql: self.at(ports.sql(id)) }
+    }
+
+    /// The address on this host with the port of `local`.
+    fn at(&self, local: SocketAddr) -> String {
+        match self.0.parse() {
             Ok(ip) => SocketAddr::new(ip, local.port()).to_string(),
             Err(_) => format!("{self}:{}", local.port()),
-        };
-        Peer { id, log: at(ports.log(id)), store: at(ports.store(id)), sql: at(ports.sql(id)) }
+        }
+    }
+
+    /// The names for the certificate of a server on this host.
+    fn names(&self, aliases: &[Host]) -> Vec<String> {
+        let own = [self.clone(), Host::loopback(), Host("localhost".into())];
+        own.iter().chain(aliases).map(Host::to_string).collect()
     }
 
     /// Every interface, since the address that others dial need not be one of the machine's own.
@@ -89,6 +102,8 @@ pub struct Plan {
     pub zones: BTreeMap<String, String>,
     /// More names for the members' certificates: those under which SQL clients reach a router.
     pub aliases: Vec<Host>,
+    /// Where binlog readers connect to a MariaDB cluster; the first member's machine if none.
+    pub binlog_host: Option<Host>,
     /// The ports, the same block on every machine.
     pub ports: Ports,
     /// Whether to make certificates and use them.
@@ -114,6 +129,7 @@ impl Plan {
             hosts: vec![Host::loopback(); members.into()],
             zones: BTreeMap::new(),
             aliases: Vec::new(),
+            binlog_host: None,
             ports,
             tls: true,
             engine: EngineKind::default(),
@@ -134,6 +150,7 @@ impl Plan {
         config.database = Some(self.database.clone());
         config.users.extend(self.password.iter().map(|password| User::new(&self.user, password)));
         config.users.push(User { access: Access::Admin, ..User::new(&login.user, &login.password) });
+        config.users.iter_mut().for_each(|user| user.binlog = self.engine == EngineKind::MariaDb);
         config.tls = self.tls.then(|| TlsFiles::in_folder("tls"));
         config.log.pid_file = Some("log.pid".into());
         config.store.pid_file = Some("store.pid".into());
@@ -198,6 +215,9 @@ impl Folder {
         router.pid_file = Some("router.pid".into());
         listen_on(&plan.hosts[0], [Some(&mut router.listen), router.metrics.as_mut()]);
         router.save(self.router_file())?;
+        let has_binlog = template.engine == EngineKind::MariaDb;
+        let binlog =
+            has_binlog.then(|| self.write_binlog(&template, plan, authority.as_ref())).transpose()?;
 
         // This file is written last, because its presence says that the layout is complete.
         let (cluster, peers, tls) =
@@ -205,6 +225,7 @@ impl Folder {
         Ok(AdminConfig {
             version: VERSION,
             cluster,
+            binlog,
             tls,
             login: Some(login),
             peers,
@@ -252,8 +273,7 @@ impl Folder {
         config.member = id;
         place(&mut config, host, plan.ports);
         if let Some(authority) = authority {
-            let names = [host.clone(), Host::loopback(), Host("localhost".into())];
-            let hosts = names.iter().chain(&plan.aliases).map(Host::to_string).collect();
+            let hosts = host.names(&plan.aliases);
             self.issue(
                 authority,
                 Identity::Member(id),
@@ -262,6 +282,27 @@ impl Folder {
             config.tls = Some(TlsFiles::in_folder("tls"));
         }
         Ok(config.save(self.member_file(id))?)
+    }
+
+    /// Writes the binlog server's files, and returns the address that readers dial.
+    fn write_binlog(&self, template: &Config, plan: &Plan, authority: Option<&Authority>) -> Result<String> {
+        let host = plan.binlog_host.as_ref().unwrap_or(&plan.hosts[0]);
+        if let Some(authority) = authority {
+            let options =
+                CertificateOptions { hosts: host.names(&plan.aliases), ..CertificateOptions::default() };
+            self.issue(authority, Identity::Binlog, &options)?;
+        }
+        let mut config = RouterConfig {
+            pid_file: Some("binlog.pid".into()),
+            listen: plan.ports.binlog(),
+            metrics: Some(plan.ports.binlog_metrics()),
+            max_connections: BINLOG_READERS,
+            tls: authority.map(|_| TlsFiles::in_folder("tls/binlog")),
+            ..RouterConfig::local(template, plan.ports)
+        };
+        listen_on(host, [Some(&mut config.listen), config.metrics.as_mut()]);
+        config.save(self.binlog_file())?;
+        Ok(host.at(config.listen))
     }
 
     /// Sets or removes a member's entry in every file's `[[peers]]`.
@@ -274,7 +315,9 @@ impl Folder {
         for member in self.members() {
             edit(&self.member_file(member), |config: &mut Config| change(&mut config.peers))?;
         }
-        edit(&self.router_file(), |config: &mut RouterConfig| change(&mut config.peers))?;
+        for process in self.front_ends() {
+            edit(&self.config_file(process), |config: &mut RouterConfig| change(&mut config.peers))?;
+        }
         edit(&self.admin_file(), |config: &mut AdminConfig| change(&mut config.peers))
     }
 }

@@ -44,7 +44,8 @@ impl Folder {
         let processes = match holder {
             Identity::Member(member) => Process::of(member).into(),
             Identity::Router => vec![Process::Router],
-            Identity::Admin | Identity::Binlog => Vec::new(),
+            Identity::Binlog => vec![Process::Binlog],
+            Identity::Admin => Vec::new(),
         };
         for (process, pid) in processes.into_iter().filter_map(|process| Some((process, self.pid(process)?)))
         {
@@ -58,7 +59,7 @@ impl Folder {
         Ok(match process {
             Process::Log(member) => self.member(member)?.log.listen,
             Process::Store(member) => self.member(member)?.store.sql,
-            Process::Router => RouterConfig::load(self.router_file())?.listen,
+            Process::Router | Process::Binlog => RouterConfig::load(self.config_file(process))?.listen,
         })
     }
 

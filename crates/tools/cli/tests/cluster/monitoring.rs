@@ -47,7 +47,9 @@ async fn promtool_accepts_the_metrics_and_the_alerts_use_only_real_ones() {
         served += &text;
     }
     let mariadb = Cluster::of(1).options(&["--engine", "mariadb"]).start().await;
-    served += &mariadb.get(store(1), "/metrics").await.1;
+    for process in [store(1), Process::Binlog] {
+        served += &mariadb.get(process, "/metrics").await.1;
+    }
     fn names(text: &str) -> BTreeSet<&str> {
         let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
         words.filter(|word| word.starts_with("synod_") || word.starts_with("process_")).collect()
@@ -113,7 +115,7 @@ async fn sigterm_on_a_primary_hands_over_first() {
 
 #[tokio::test]
 async fn the_systemd_units_run_commands_that_exist() {
-    for role in ["log", "store", "router"] {
+    for role in ["log", "store", "router", "binlog"] {
         let unit = std::fs::read_to_string(format!("{DEPLOY}/systemd/synod-{role}@.service")).unwrap();
         let command =
             unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/synod ")).unwrap();

@@ -1,4 +1,4 @@
-//! Reads the binlog events in a record, as far as `synod tail` needs them. Replicas never come here: they
+//! Reads the binlog events in a record, as far as `synod tail` and `synod binlog` need them. Replicas never come here: they
 //! give the events to the server.
 //!
 //! The `mysql_common` crate reads MySQL's events, and gets some of MariaDB's wrong: see
@@ -40,20 +40,48 @@ pub(crate) enum Change<'a> {
     Row { table: &'a Table<'a>, before: Option<Image>, after: Option<Image> },
 }
 
-/// Shows each change in `events` to `visit`, in order. Gives `None` at the first event that it cannot read.
-pub(crate) fn for_each_change(events: &[u8], mut visit: impl FnMut(Change<'_>)) -> Option<()> {
-    let (mut events, mut tables, mut trailer) = (Cursor(events), Vec::<Table<'_>>::new(), 0);
-    while !events.is_empty() {
-        let mut header = Cursor(events.take(HEADER_BYTES)?);
-        let (_time, kind, _server) = (header.take(4)?, header.byte()?, header.take(4)?);
-        let body = events.take((header.little(4)? as usize).checked_sub(HEADER_BYTES)?)?;
-        if kind == FORMAT_DESCRIPTION {
-            // It says whether the events after it end in a checksum. The log has checked them already.
-            let algorithm = *body.iter().nth_back(CHECKSUM_BYTES)?;
-            trailer = if algorithm == 0 { 0 } else { CHECKSUM_BYTES };
-            continue;
-        }
-        let body = Cursor(&body[..body.len().checked_sub(trailer)?]);
+/// One binlog event, without its place in any file, and without a checksum.
+#[derive(Clone, Copy, Debug)]
+pub struct Event<'a> {
+    /// When its statement began, in seconds since 1970.
+    pub time: u32,
+    /// The server's number for its type.
+    pub kind: u8,
+    /// The flags of its header.
+    pub flags: u16,
+    /// What follows the header.
+    pub body: &'a [u8],
+}
+
+/// The events in a record, less any description of their format. If one cannot be read, the last item is `None`.
+pub fn events(bytes: &[u8]) -> impl Iterator<Item = Option<Event<'_>>> {
+    let (mut rest, mut trailer) = (Cursor(bytes), 0);
+    let all = std::iter::from_fn(move || {
+        (!rest.is_empty())
+            .then(|| next_event(&mut rest, &mut trailer).or_else(|| rest.take(rest.0.len()).and(None)))
+    });
+    all.filter(|event| event.is_none_or(|event| event.kind != FORMAT_DESCRIPTION))
+}
+
+/// `trailer` is the size of the checksum that events have. The log has checked them already.
+fn next_event<'a>(events: &mut Cursor<'a>, trailer: &mut usize) -> Option<Event<'a>> {
+    let mut header = Cursor(events.take(HEADER_BYTES)?);
+    let (time, kind, _server) = (header.little(4)? as u32, header.byte()?, header.take(4)?);
+    let (size, _end, flags) = (header.little(4)? as usize, header.take(4)?, header.little(2)? as u16);
+    let body = events.take(size.checked_sub(HEADER_BYTES)?)?;
+    if kind == FORMAT_DESCRIPTION {
+        let algorithm = *body.iter().nth_back(CHECKSUM_BYTES)?;
+        *trailer = if algorithm == 0 { 0 } else { CHECKSUM_BYTES };
+    }
+    Some(Event { time, kind, flags, body: &body[..body.len().checked_sub(*trailer)?] })
+}
+
+/// Shows each change in `bytes` to `visit`, in order. Gives `None` at the first event that it cannot read.
+pub(crate) fn for_each_change(bytes: &[u8], mut visit: impl FnMut(Change<'_>)) -> Option<()> {
+    let mut tables = Vec::<Table<'_>>::new();
+    for event in events(bytes) {
+        let Event { kind, body, .. } = event?;
+        let body = Cursor(body);
         match kind {
             QUERY => visit(statement(body)?),
             TABLE_MAP => {

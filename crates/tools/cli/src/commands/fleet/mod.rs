@@ -209,6 +209,9 @@ fn export(fleet: &Path, host: Option<&Host>, routers: bool, to: &Path) -> Result
             wanted.extend(
                 members_on(&folder, host)?.into_iter().map(|id| (folder.clone(), Identity::Member(id))),
             );
+            if folder.admin()?.binlog.is_some_and(|address| Host::of(&address) == *host) {
+                wanted.push((folder, Identity::Binlog));
+            }
         }
     }
     if routers {
@@ -235,7 +238,8 @@ async fn up_on_host(fleet: &Path, host: &Host, create: bool) -> Result<()> {
         if create {
             members.iter().try_for_each(|&member| folder.found(&std::env::current_exe()?, member))?;
         }
-        folder.start(&members.into_iter().flat_map(Process::of).collect::<Vec<_>>()).await
+        let binlog = folder.front_ends().filter(|process| *process == Process::Binlog);
+        folder.start(&members.into_iter().flat_map(Process::of).chain(binlog).collect::<Vec<_>>()).await
     };
     each(&format!("have their member on {host} running"), folders, start).await
 }

@@ -1,5 +1,6 @@
 //! Clusters of real MariaDB servers.
 
+mod binlog;
 mod commands;
 mod commits;
 mod copies;

@@ -1,6 +1,7 @@
-//! The commands in docs/runbook.md and docs/mariadb.md, as they are written there.
+//! The commands in docs/runbook.md, docs/mariadb.md and docs/binlog.md, as they are written there.
 
 const RUNBOOK: &str = include_str!("../../../../../../docs/runbook.md");
+const BINLOG: &str = include_str!("../../../../../../docs/binlog.md");
 const MARIADB: &str = include_str!("../../../../../../docs/mariadb.md");
 
 /// The text under one heading.
@@ -13,6 +14,10 @@ impl Section {
 
     pub fn on_mariadb(heading: &str) -> Self {
         Self::within(MARIADB, heading)
+    }
+
+    pub fn on_the_binlog(heading: &str) -> Self {
+        Self::within(BINLOG, heading)
     }
 
     fn within(document: &'static str, heading: &str) -> Self {

@@ -139,7 +139,7 @@ impl Cluster {
         match process {
             Process::Log(member) => self.config(member.get()).log.dir,
             Process::Store(member) => self.config(member.get()).store.dir,
-            Process::Router => panic!("a router has no data"),
+            Process::Router | Process::Binlog => panic!("{process} has no data"),
         }
     }
 
@@ -274,5 +274,6 @@ fn untyped(process: Process) -> synod_cluster::Process {
         Process::Log(member) => synod_cluster::Process::Log(member.get()),
         Process::Store(member) => synod_cluster::Process::Store(member.get()),
         Process::Router => synod_cluster::Process::Router,
+        Process::Binlog => synod_cluster::Process::Binlog,
     }
 }

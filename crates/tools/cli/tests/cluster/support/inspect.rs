@@ -130,6 +130,7 @@ impl Cluster {
             Process::Log(member) => self.ports.log_metrics(member),
             Process::Store(member) => self.ports.store_metrics(member),
             Process::Router => self.ports.router_metrics(),
+            Process::Binlog => self.ports.binlog_metrics(),
         };
         eventually(&format!("{process} to serve {path}"), async || http_get(address, path).await.ok()).await
     }

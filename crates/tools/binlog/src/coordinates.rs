@@ -1,0 +1,262 @@
+//! How GTIDs, file names and offsets stand for places in the log.
+//!
+//! ```text
+//! GTID    1590861807-1000000022-40003              the cluster, the epoch, the position
+//! file    synod-00c0ffee00c0ffee.220000000001      the cluster, the epoch, (position - 1) / 40,000
+//! offset  300000 to 400000                         the transaction's slot in that file
+//! ```
+//!
+//! No file exists, and an offset counts no bytes before its transaction. It could not, since the bytes before may
+//! have been trimmed. Each transaction has a slot of the same size instead, and readers accept the holes.
+//! Both forms name the epoch, so neither can be mistaken for a transaction that took the same position after a forced
+//! recovery.
+
+use synod_client::Outline;
+use synod_types::{ClusterId, Epoch, Position};
+
+use crate::error::Stranded;
+
+/// The size of a slot. A larger transaction runs over into the offsets of the next ones: see [`is_resumable`].
+pub const SLOT_BYTES: u64 = 100_000;
+/// This leaves room below 2^32 for the largest transaction to run over from the last slot.
+const SLOTS_PER_FILE: u64 = 40_000;
+
+/// A file's number is its epoch, followed by this many decimal places for its index, so it rises with the log.
+const INDEXES: u64 = 10_000_000_000;
+/// The number has room for this many epochs. Higher digits, which only a forced recovery brings, go before the dot.
+const EPOCHS: u64 = 1_000_000;
+
+/// The server ID of the binlog server itself. Those of events lie above it, so that no replica with an ordinary ID
+/// skips them as its own.
+pub const SERVER_ID: u32 = 1_000_000_000;
+/// A prime, so that the round epochs of forced recoveries get different IDs.
+const SERVER_IDS: u64 = 999_999_937;
+
+/// The place in the stream just after one transaction. The default is the beginning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Point {
+    pub epoch: Epoch,
+    pub position: Position,
+}
+
+impl Point {
+    /// The point after `position` in the log that `outline` describes.
+    pub fn at(position: Position, outline: &Outline) -> Result<Self, Stranded> {
+        match outline.epoch_at(position) {
+            Some(epoch) => Ok(Self { epoch, position }),
+            None if position > outline.head => Err(Stranded::Ahead { wanted: position, head: outline.head }),
+            None => {
+                let known = outline.epochs.first().map_or(outline.head, |start| start.after).next();
+                Err(Stranded::Trimmed { wanted: position, first: known.max(outline.trimmed.next()) })
+            }
+        }
+    }
+
+    pub fn server_id(self) -> u32 {
+        SERVER_ID + (self.epoch.0 % SERVER_IDS) as u32
+    }
+
+    pub fn file(self) -> File {
+        File { epoch: self.epoch, index: self.position.previous().0 / SLOTS_PER_FILE }
+    }
+
+    /// The end of the transaction's slot.
+    pub fn offset(self) -> u64 {
+        (self.position.0 - self.file().index * SLOTS_PER_FILE + 1) * SLOT_BYTES
+    }
+}
+
+/// The transactions of one epoch among a fixed run of positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct File {
+    epoch: Epoch,
+    index: u64,
+}
+
+/// The last point of each file that the log has some of, and of the newest file in any case.
+pub fn file_ends(outline: &Outline) -> Vec<Point> {
+    let first = outline.trimmed.next().min(outline.head);
+    let ends = outline.spans().filter(|(_, span)| *span.end() >= first).flat_map(|(epoch, span)| {
+        let index = |position| Point { epoch, position }.file().index;
+        let end = *span.end();
+        (index(first.max(*span.start()))..=index(end))
+            .map(move |index| Point { epoch, position: end.min(Position((index + 1) * SLOTS_PER_FILE)) })
+    });
+    ends.chain((outline.head == Position(0)).then(Point::default)).collect()
+}
+
+/// Whether a reader can be served from `offset`. The last digit tells: 0 between transactions, and 2 between two events
+/// inside their slot. Events that run over end in neither, since their offsets would be taken for those of a later
+/// transaction.
+pub fn is_resumable(offset: u64) -> bool {
+    matches!(offset % 10, 0 | 2)
+}
+
+/// Where a stream begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Start {
+    /// The last transaction that the reader has all of.
+    pub after: Point,
+    /// The file that the reader takes itself to be in.
+    pub file: File,
+    /// Its offset there, which may lie inside the next transaction.
+    pub offset: u64,
+}
+
+impl From<Point> for Start {
+    fn from(after: Point) -> Self {
+        Self { after, file: after.file(), offset: after.offset() }
+    }
+}
+
+/// Spells and reads the coordinates of one cluster.
+#[derive(Clone, Copy)]
+pub struct Names(pub ClusterId);
+
+impl Names {
+    /// The GTID domain. It is never 0, which is every ordinary server's, and fits a signed integer.
+    pub fn domain(self) -> u32 {
+        1 + (self.0.0 % i32::MAX as u64) as u32
+    }
+
+    /// The GTID state at `point`, which is empty at the beginning.
+    pub fn gtid(self, point: Point) -> String {
+        match point.position {
+            Position(0) => String::new(),
+            position => format!("{}-{}-{position}", self.domain(), point.server_id()),
+        }
+    }
+
+    pub fn file(self, File { epoch: Epoch(epoch), index }: File) -> String {
+        let era = if epoch < EPOCHS { String::new() } else { format!("-{:010}", epoch / EPOCHS) };
+        format!("synod-{}{era}.{:06}", self.0, epoch % EPOCHS * INDEXES + index)
+    }
+
+    /// The server ID and the position that a list of GTIDs has for this cluster.
+    pub fn find_gtid(self, state: &str) -> Option<(u32, Position)> {
+        state.split(',').find_map(|gtid| {
+            let (server, position) =
+                gtid.trim().strip_prefix(&format!("{}-", self.domain()))?.split_once('-')?;
+            Some((server.parse().ok()?, Position(position.parse().ok()?)))
+        })
+    }
+
+    /// Where a reader with these GTIDs goes on. Other domains are ignored, but one that has only others has come to
+    /// the wrong cluster.
+    pub fn start_by_gtid(self, state: &str, outline: &Outline) -> Result<Start, Stranded> {
+        if state.trim().is_empty() {
+            return Ok(Point::default().into());
+        }
+        let (server, position) = self.find_gtid(state).ok_or_else(|| Stranded::Foreign(state.into()))?;
+        let after = Point::at(position, outline)?;
+        let is_ours = position == Position(0) || after.server_id() == server;
+        is_ours.then(|| after.into()).ok_or(Stranded::GivenUp(position))
+    }
+
+    /// Where a reader at this file and offset goes on. No name means the very beginning, not the oldest that is kept.
+    pub fn start_by_file(self, name: &str, offset: u64, outline: &Outline) -> Result<Start, Stranded> {
+        if name.is_empty() {
+            return Ok(Point::default().into());
+        }
+        let foreign = || Stranded::Foreign(format!("{name}:{offset}"));
+        let file = self.parse_file(name).ok_or_else(foreign)?;
+        let before = Position(file.index * SLOTS_PER_FILE);
+        let (after, offset) = if offset < SLOT_BYTES {
+            // An epoch's first file begins in the middle of its run of positions.
+            let own = outline.spans().find(|(epoch, _)| *epoch == file.epoch);
+            let after = own.map_or(before, |(_, span)| before.max(span.start().previous()));
+            (after, (after.since(before) + 1) * SLOT_BYTES)
+        } else if is_resumable(offset) {
+            (Position(before.0 + offset / SLOT_BYTES - 1), offset)
+        } else {
+            return Err(Stranded::Inside(offset));
+        };
+        let last_offset = (SLOTS_PER_FILE + 1) * SLOT_BYTES;
+        if offset > last_offset {
+            return Err(foreign());
+        }
+        let after = Point::at(after, outline)?;
+        let is_after_own = after.file() == file && offset == after.offset();
+        let is_before_own = || {
+            let next = Point::at(after.position.next(), outline);
+            next.is_ok_and(|next| next.file() == file)
+        };
+        (is_after_own || is_before_own())
+            .then_some(Start { after, file, offset })
+            .ok_or(Stranded::GivenUp(after.position))
+    }
+
+    fn parse_file(self, name: &str) -> Option<File> {
+        let (stem, number) = name.strip_prefix(&format!("synod-{}", self.0))?.split_once('.')?;
+        let era: u64 = if stem.is_empty() { 0 } else { stem.strip_prefix('-')?.parse().ok()? };
+        let number: u64 = number.parse().ok()?;
+        let epoch = Epoch(era.checked_mul(EPOCHS)?.checked_add(number / INDEXES)?);
+        Some(File { epoch, index: number % INDEXES }).filter(|file| self.file(*file) == name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_types::{EpochStart, Slot};
+
+    use super::*;
+
+    const NAMES: Names = Names(ClusterId(0x00c0_ffee_00c0_ffee));
+    const FORCED: u64 = 31_000_000_000_012;
+
+    fn outline(epochs: &[(u64, u64)], head: u64) -> Outline {
+        let start = |&(epoch, after)| EpochStart {
+            epoch: Epoch(epoch),
+            slot: Slot(0),
+            after: Position(after),
+            primary: None,
+        };
+        Outline { head: Position(head), trimmed: Position(0), epochs: epochs.iter().map(start).collect() }
+    }
+
+    /// Where a reader that stopped at `point` goes on, by GTID and by file.
+    fn resumed(point: Point, names: Names, log: &Outline) -> [Result<Point, Stranded>; 2] {
+        let by_file = names.start_by_file(&NAMES.file(point.file()), point.offset(), log);
+        [names.start_by_gtid(&NAMES.gtid(point), log), by_file].map(|start| Ok(start?.after))
+    }
+
+    #[test]
+    fn both_forms_lead_back_to_every_point_and_rise_with_the_log() {
+        let log = outline(&[(11, 0), (22, 7), (33, 40_000), (FORCED, 80_003)], 80_010);
+        let mut last = (String::new(), 0, 0);
+        for position in 0..=log.head.0 {
+            let point = Point::at(Position(position), &log).unwrap();
+            assert_eq!(resumed(point, NAMES, &log), [Ok(point), Ok(point)]);
+            let name = NAMES.file(point.file());
+            let (stem, number) = name.split_once('.').unwrap();
+            let place = (stem.to_string(), number.parse::<u64>().unwrap(), point.offset());
+            assert!(place > last && place.2 < 4_001_000_000, "{place:?} follows {last:?}");
+            last = place;
+        }
+    }
+
+    #[test]
+    fn each_listed_file_begins_where_the_one_before_ends() {
+        let log = outline(&[(11, 0), (22, 7), (33, 40_000)], 80_010);
+        let ends = file_ends(&log);
+        let begins =
+            |end: &Point| NAMES.start_by_file(&NAMES.file(end.file()), 4, &log).unwrap().after.position.0;
+        assert_eq!(Vec::from_iter(ends.iter().map(begins)), [0, 7, 40_000, 80_000]);
+        assert_eq!(Vec::from_iter(ends.iter().map(|end| end.position.0)), [7, 40_000, 80_000, 80_010]);
+    }
+
+    #[test]
+    fn a_point_of_another_history_is_refused_in_both_forms() {
+        let lost = |epoch, position| Point { epoch: Epoch(epoch), position: Position(position) };
+        let given_up = |position| [(); 2].map(|()| Err(Stranded::GivenUp(Position(position))));
+        // The survivor's own epoch 11 reaches further than that of the members which were given up.
+        let forced = outline(&[(11, 0), (FORCED, 10)], 20);
+        assert_eq!(resumed(lost(22, 9), NAMES, &forced), given_up(9));
+        assert_eq!(resumed(lost(11, 11), NAMES, &forced), given_up(11));
+        let ahead = || Err(Stranded::Ahead { wanted: Position(21), head: Position(20) });
+        assert_eq!(resumed(lost(22, 21), NAMES, &forced), [ahead(), ahead()]);
+        for found in resumed(lost(11, 5), Names(ClusterId(7)), &forced) {
+            assert!(matches!(found, Err(Stranded::Foreign(_))), "{found:?}");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! One reader's stream. It has a subscription of its own and holds three steps of the log at most, so a reader that
+//! stops reading costs little memory, and holds up nobody. The log does not wait for it either.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use synod_mysql_protocol::{Done, Reader};
+use synod_types::{Batch, Position};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use crate::Server;
+use crate::error::{Error, Stranded};
+use crate::events::{Encoder, Options};
+use crate::link::Link;
+
+/// The flags of the request: end at the end of the log; send the statements' text with their rows.
+const NON_BLOCKING: u16 = 1;
+const ANNOTATE: u16 = 2;
+
+const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(1);
+
+pub struct Request {
+    file: String,
+    offset: u64,
+    /// The reader's GTIDs, which win over the file and the offset.
+    gtids: Option<String>,
+    until: Option<String>,
+    is_blocking: bool,
+    heartbeat: Duration,
+    options: Options,
+}
+
+impl Request {
+    /// Selects the variables that [`decode`](Self::decode) takes.
+    pub const VARIABLES: &str = "SELECT @slave_connect_state, @slave_until_gtid, @master_heartbeat_period, @master_binlog_checksum LIMIT 1";
+
+    /// Reads what follows the command byte of `COM_BINLOG_DUMP`.
+    pub fn decode(
+        body: &[u8],
+        variables: [Option<String>; 4],
+        version: &str,
+        is_replica: bool,
+    ) -> Result<Self, Error> {
+        let [gtids, until, heartbeat, checksum] = variables;
+        let mut body = Reader(body);
+        let (offset, flags, server_id) = (body.u32()?, body.u16()?, body.u32()?);
+        let nanoseconds = heartbeat.and_then(|text| text.parse::<f64>().ok()).filter(|it| *it > 0.0);
+        let first_has_checksum = checksum.ok_or(Stranded::NoChecksums)?.eq_ignore_ascii_case("CRC32");
+        let options = Options {
+            // The greeting has a prefix for the sake of old clients.
+            version: version.trim_start_matches("5.5.5-").into(),
+            first_has_checksum,
+            // A reader made for MySQL ignores MariaDB's GTIDs, and without a `BEGIN` it would save positions from which
+            // it loses rows. It does not say what it is, so this goes by what it is not: `mariadb-binlog` is the one
+            // that wants no checksum at first.
+            spells_begin: gtids.is_none() && !is_replica && first_has_checksum,
+            annotates: flags & ANNOTATE != 0,
+            counts_bytes: is_replica,
+        };
+        Ok(Self {
+            file: String::from_utf8_lossy(body.terminated()).into(),
+            offset: offset.into(),
+            gtids,
+            until,
+            // A reader without an ID is `mariadb-binlog`, which does not wait either.
+            is_blocking: flags & NON_BLOCKING == 0 && server_id != 0,
+            heartbeat: nanoseconds
+                .map_or(Duration::MAX, |it| Duration::from_nanos(it as u64).max(SHORTEST_HEARTBEAT)),
+            options,
+        })
+    }
+}
+
+pub async fn serve(
+    server: &Server,
+    reader: &mut Link,
+    request: Request,
+    peer: SocketAddr,
+) -> Result<(), Error> {
+    let ended = stream(server, reader, request, peer).await;
+    if let Err(Error::Stranded(why)) = &ended {
+        server.stranded.inc();
+        tracing::warn!("the reader at {peer} cannot go on: {why}");
+    }
+    ended
+}
+
+async fn stream(server: &Server, reader: &mut Link, request: Request, peer: SocketAddr) -> Result<(), Error> {
+    let (names, outline) = (server.names, server.source.outline().await?);
+    let start = match &request.gtids {
+        Some(gtids) => names.start_by_gtid(gtids, &outline)?,
+        None => names.start_by_file(&request.file, request.offset, &outline)?,
+    };
+    tracing::info!("the reader at {peer} starts after position {}", start.after.position);
+    let never = Position(u64::MAX);
+    let goal = Goal {
+        until: request.until.map_or(never, |until| names.find_gtid(&until).unwrap_or_default().1),
+        head: if request.is_blocking { never } else { outline.head },
+        heartbeat: request.heartbeat,
+    };
+    let encoder = Encoder::new(names, request.options, start, &mut reader.outbox);
+    let (feed, steps) = mpsc::channel(1);
+    // The source closes the channel when it is stranded, and the reader is first sent all that came before.
+    let mut stranded = None;
+    let follow = async {
+        stranded = Some(server.source.follow(start.after, feed).await);
+        std::future::pending().await
+    };
+    tokio::select! {
+        sent = send(server, reader, encoder, steps, goal) => sent?,
+        () = follow => {}
+    }
+    stranded.map_or(Ok(()), |why| Err(why.into()))
+}
+
+/// When a stream ends by itself, and how often it shows that it has not.
+struct Goal {
+    /// The last position that a replica wants.
+    until: Position,
+    /// The end of the log, for a reader that does not wait for more.
+    head: Position,
+    heartbeat: Duration,
+}
+
+/// Returns when the goal is reached, or when `steps` is closed.
+async fn send(
+    server: &Server,
+    reader: &mut Link,
+    mut encoder: Encoder,
+    mut steps: mpsc::Receiver<Vec<Batch>>,
+    goal: Goal,
+) -> Result<(), Error> {
+    while encoder.sent() < goal.until && encoder.taken() < goal.head {
+        reader.flush().await?;
+        tokio::select! {
+            biased;
+            step = steps.recv() => {
+                let (Some(step), before) = (step, encoder.sent()) else { return Ok(()) };
+                step.iter().try_for_each(|batch| encoder.add(batch, goal.until, &mut reader.outbox))?;
+                server.transactions.add(encoder.sent().since(before));
+            }
+            // A reader says nothing more, unless it leaves.
+            left = reader.stream.receive(&mut reader.inbox) => return Ok(left?),
+            () = sleep(goal.heartbeat) => encoder.heartbeat(&mut reader.outbox),
+        }
+    }
+    if encoder.sent() >= goal.until {
+        encoder.until_reached(&mut reader.outbox);
+    }
+    reader.outbox.packet(|out| Done::default().encode_end(0, out));
+    reader.flush().await
+}

@@ -1,0 +1,409 @@
+//! Turns transactions of the log into the events of a binlog stream.
+//!
+//! Each position becomes one event group with a GTID of its own, so sequence numbers have no gaps:
+//!
+//! ```text
+//! a write set                        GTID, [BEGIN,] its table maps and rows, XID
+//! a schema change                    GTID, its statement; sent once its result is known
+//! a result, or a change that failed  GTID, [BEGIN,] XID
+//! ```
+
+use bytes::{BufMut, Bytes};
+use synod_mariadb_record::{Event, Record, events, statements};
+use synod_mysql_protocol::Outbox;
+use synod_types::{Batch, Position, Txn};
+
+use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
+use crate::error::Stranded;
+
+const QUERY: u8 = 2;
+const ROTATE: u8 = 4;
+const FORMAT_DESCRIPTION: u8 = 15;
+const XID: u8 = 16;
+const HEARTBEAT: u8 = 27;
+const ANNOTATE_ROWS: u8 = 160;
+const GTID: u8 = 162;
+const GTID_LIST: u8 = 163;
+
+/// Event flags: it needs no default database; it is in no file.
+const SUPPRESS_USE: u16 = 0x08;
+const ARTIFICIAL: u16 = 0x20;
+
+/// A GTID's flags for a transaction (transactional, may be applied in parallel), and for a statement (stands alone,
+/// may be applied in parallel, DDL).
+const OF_TRANSACTION: u8 = 4 | 8;
+const OF_STATEMENT: u8 = 1 | 8 | 32;
+/// Tells a replica that its `UNTIL` condition is met.
+const UNTIL_REACHED: u32 = 1 << 28;
+
+const HEADER_BYTES: u8 = 19;
+const CHECKSUM_BYTES: u64 = 4;
+/// Where a statement's event has the error that it must end in.
+const ERROR_CODE: std::ops::Range<usize> = 9..11;
+
+/// The body of a `BEGIN` statement's event. Two settings at their defaults make the event 50 bytes long, so that it needs
+/// no hole before it: Debezium resumes at its end minus its size.
+const BEGIN: &[u8] = b"\0\0\0\0\0\0\0\0\0\0\0\x08\0\0\0\0\0\0\x07\0\0\0BEGIN";
+
+/// The sizes of the fixed part of each kind of event in MariaDB 10.11: kinds 1 to 32, and 160 to 171.
+const COMMON_SIZES: [u8; 32] = [
+    56, 13, 0, 8, 0, 18, 0, 4, 4, 4, 4, 18, 0, 0, 228, 0, 4, 26, 8, 0, 0, 0, 8, 8, 8, 2, 0, 0, 0, 10, 10, 10,
+];
+const OWN_SIZES: [u8; 12] = [0, 4, 19, 4, 0, 13, 8, 8, 8, 10, 10, 10];
+
+/// What a reader has asked for, apart from where to start.
+pub struct Options {
+    /// The primary's version, from which a reader infers the layout of events.
+    pub version: String,
+    /// Whether the very first event has a checksum. All others do.
+    pub first_has_checksum: bool,
+    /// Whether to send the text of the statement before its rows.
+    pub annotates: bool,
+    /// Whether to send `BEGIN` after a GTID, as MySQL does and MariaDB does not.
+    pub spells_begin: bool,
+    /// Whether the reader is a replica, which counts the bytes that it gets, and takes offsets only to move forward.
+    pub counts_bytes: bool,
+}
+
+pub struct Encoder {
+    names: Names,
+    options: Options,
+    /// The last transaction that was sent whole.
+    sent: Point,
+    /// Where the reader takes itself to be.
+    file: File,
+    offset: u64,
+    /// A schema change that waits for its result: its point, its commit time in seconds, and its events.
+    change: Option<(Point, u32, Bytes)>,
+}
+
+impl Encoder {
+    /// Begins a stream.
+    pub fn new(names: Names, options: Options, start: Start, out: &mut Outbox) -> Self {
+        let Start { after: sent, file, offset } = start;
+        let encoder = Self { names, options, sent, file, offset, change: None };
+        encoder.announce(encoder.options.first_has_checksum, out);
+        encoder.gtid_list(0, out);
+        encoder
+    }
+
+    /// The last position that was sent whole.
+    pub fn sent(&self) -> Position {
+        self.sent.position
+    }
+
+    /// The last position that was given to [`add`](Self::add).
+    pub fn taken(&self) -> Position {
+        self.change.as_ref().map_or(self.sent, |(point, ..)| *point).position
+    }
+
+    /// Encodes the transactions of `batch`, but none beyond `last`.
+    pub fn add(&mut self, batch: &Batch, last: Position, out: &mut Outbox) -> Result<(), Stranded> {
+        for Txn { id, position, time, payload } in batch.txns() {
+            let (point, time) = (Point { epoch: id.epoch, position }, (time.0 / 1_000_000) as u32);
+            let record = Record::decode(payload).map_err(|_| Stranded::Unreadable(position))?;
+            if let Some((change, time, events)) = self.change.take() {
+                self.schema_change(change, time, &events, record, out)?;
+            }
+            match record {
+                _ if position > last => break,
+                Record::WriteSet { events, .. } => self.transaction(point, time, events, out)?,
+                Record::SchemaResult { .. } => self.transaction(point, time, &[], out)?,
+                Record::SchemaChange { events, .. } => {
+                    self.change = Some((point, time, batch.body().slice_ref(events)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Shows an idle reader that the stream is alive.
+    pub fn heartbeat(&self, out: &mut Outbox) {
+        let name = self.names.file(self.file);
+        write(
+            Event { time: 0, kind: HEARTBEAT, flags: 0, body: name.as_bytes() },
+            SERVER_ID,
+            self.offset,
+            out,
+        );
+    }
+
+    /// Tells a replica that it has all that it asked for.
+    pub fn until_reached(&self, out: &mut Outbox) {
+        self.gtid_list(UNTIL_REACHED, out);
+    }
+
+    fn transaction(
+        &mut self,
+        point: Point,
+        time: u32,
+        rows: &[u8],
+        out: &mut Outbox,
+    ) -> Result<(), Stranded> {
+        let (gtid, xid) = (self.gtid(point, OF_TRANSACTION), point.position.0.to_le_bytes());
+        let mut group = vec![
+            Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },
+            Event { time, kind: QUERY, flags: SUPPRESS_USE, body: BEGIN },
+        ];
+        for event in events(rows) {
+            let event = event.ok_or(Stranded::Unreadable(point.position))?;
+            // A session can have the server put a GTID of its own choosing into the write set.
+            group.extend((event.kind != GTID).then_some(event));
+        }
+        group.push(Event { time, kind: XID, flags: 0, body: &xid });
+        self.group(point, &group, out)
+    }
+
+    /// A statement that has failed is sent only if it may have changed something. A replica then checks that it
+    /// gets the same error.
+    fn schema_change(
+        &mut self,
+        point: Point,
+        time: u32,
+        change: &[u8],
+        next: Record<'_>,
+        out: &mut Outbox,
+    ) -> Result<(), Stranded> {
+        let unreadable = || Stranded::Unreadable(point.position);
+        let (_, text) = statements(change).pop().ok_or_else(unreadable)?;
+        let error = match next {
+            Record::SchemaResult { error, is_void, .. } if is_void || has_failed_cleanly(&text, error) => {
+                return self.transaction(point, time, &[], out);
+            }
+            Record::SchemaResult { error, .. } => error as u16,
+            _ => 0,
+        };
+        let statement =
+            events(change).flatten().filter(|it| it.kind == QUERY).last().ok_or_else(unreadable)?;
+        let (gtid, mut body) = (self.gtid(point, OF_STATEMENT), statement.body.to_vec());
+        body[ERROR_CODE].copy_from_slice(&error.to_le_bytes());
+        let group = [
+            Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },
+            Event { body: &body, ..statement },
+        ];
+        self.group(point, &group, out)
+    }
+
+    /// Sends the events of one position, less those that a reader which resumes inside them has already.
+    fn group(&mut self, point: Point, group: &[Event<'_>], out: &mut Outbox) -> Result<(), Stranded> {
+        let (slot_end, slot_start) = (point.offset(), point.offset() - SLOT_BYTES);
+        if point.file() != self.file {
+            self.rotate(point.file(), slot_start, group[0].time, out);
+        }
+        let (ends, fits) = lay_out(slot_start, group);
+        let skipped = match ends.iter().position(|end| *end == self.offset) {
+            Some(index) => index + 1,
+            None if self.offset == slot_start => 0,
+            None => return Err(Stranded::Inside(self.offset)),
+        };
+        for (event, end) in group.iter().zip(ends).skip(skipped) {
+            let is_wanted = match event.kind {
+                ANNOTATE_ROWS => self.options.annotates,
+                QUERY if event.body == BEGIN => self.options.spells_begin,
+                _ => true,
+            };
+            if is_wanted {
+                write(*event, point.server_id(), end, out);
+            }
+        }
+        (self.sent, self.offset) = (point, slot_end);
+        if !fits && self.options.counts_bytes {
+            self.announce(true, out);
+        }
+        Ok(())
+    }
+
+    fn rotate(&mut self, file: File, offset: u64, time: u32, out: &mut Outbox) {
+        let body = rotation(&self.names.file(file), offset);
+        write(Event { time, kind: ROTATE, flags: 0, body: &body }, SERVER_ID, self.offset, out);
+        (self.file, self.offset) = (file, offset);
+        self.announce(true, out);
+    }
+
+    /// Tells the reader where it is. A replica forgets the format at every rotation, so that must follow.
+    fn announce(&self, has_checksum: bool, out: &mut Outbox) {
+        let body = rotation(&self.names.file(self.file), self.offset);
+        let event = Event { time: 0, kind: ROTATE, flags: ARTIFICIAL, body: &body };
+        write_with(has_checksum, event, SERVER_ID, 0, out);
+
+        let mut body = Vec::from(4u16.to_le_bytes());
+        body.extend(self.options.version.bytes().take(49));
+        // The time of creation stays 0. Any other would make a replica roll back, as after its source's crash.
+        body.resize(2 + 50 + 4, 0);
+        body.push(HEADER_BYTES);
+        body.extend(COMMON_SIZES.into_iter().chain([0; 127]).chain(OWN_SIZES));
+        body.push(1); // Checksums are CRC-32.
+        write(Event { time: 0, kind: FORMAT_DESCRIPTION, flags: 0, body: &body }, SERVER_ID, 0, out);
+    }
+
+    fn gtid(&self, point: Point, flags: u8) -> [u8; 19] {
+        let mut body = [0; 19];
+        let mut rest = &mut body[..];
+        rest.put_u64_le(point.position.0);
+        rest.put_u32_le(self.names.domain());
+        rest.put_u8(flags);
+        body
+    }
+
+    /// States the GTID that the stream has got to.
+    fn gtid_list(&self, flags: u32, out: &mut Outbox) {
+        let has_one = self.sent.position > Position(0);
+        let mut body = Vec::from((u32::from(has_one) | flags).to_le_bytes());
+        if has_one {
+            body.put_u32_le(self.names.domain());
+            body.put_u32_le(self.sent.server_id());
+            body.put_u64_le(self.sent.position.0);
+        }
+        write(
+            Event { time: 0, kind: GTID_LIST, flags: ARTIFICIAL, body: &body },
+            SERVER_ID,
+            self.offset,
+            out,
+        );
+    }
+}
+
+/// The offset at which each event of a group ends, and whether they fit their slot. The last ends with the slot.
+fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
+    let size = |event: &Event<'_>| u64::from(HEADER_BYTES) + event.body.len() as u64 + CHECKSUM_BYTES;
+    // Each event is preceded by a hole of less than ten bytes, which gives its end the right last digit.
+    let fits = group.iter().map(|event| size(event) + 9).sum::<u64>() < SLOT_BYTES;
+    let (mut ends, mut end, slot_end) =
+        (Vec::with_capacity(group.len()), slot_start, slot_start + SLOT_BYTES);
+    for pair in group.windows(2) {
+        end += size(&pair[0]);
+        // A replica adds the size of the last event itself, so beyond the slot that sum must not look resumable either.
+        let has_room = end + 9 + if ends.len() + 2 == group.len() { size(&pair[1]) } else { 0 } < slot_end;
+        let suits = |end: u64| match has_room {
+            true => end % 10 == 2,
+            false => !is_resumable(end) && !is_resumable(end + size(&pair[1])),
+        };
+        while !suits(end) {
+            end += 1;
+        }
+        ends.push(end);
+    }
+    ends.push(slot_end);
+    (ends, fits)
+}
+
+/// Whether a statement that ended in `error` is sure to have changed nothing. `DROP TABLE a, b`, for one, may have
+/// dropped `a`.
+fn has_failed_cleanly(statement: &[u8], error: u32) -> bool {
+    /// The object of the statement does not exist, or the account exists already.
+    const WRONG_NAME: [u32; 10] = [1008, 1051, 1091, 1133, 1141, 1305, 1360, 1396, 1539, 4092];
+    let start = String::from_utf8_lossy(&statement[..statement.len().min(64)]).to_ascii_uppercase();
+    let mut words = start.split_ascii_whitespace();
+    let is_atomic = matches!(words.next(), Some("CREATE" | "ALTER" | "RENAME" | "TRUNCATE"))
+        && words
+            .next()
+            .is_some_and(|word| !["OR", "USER", "ROLE", "/*"].iter().any(|it| word.starts_with(it)));
+    (error != 0 && is_atomic) || (WRONG_NAME.contains(&error) && !statement.contains(&b','))
+}
+
+fn rotation(name: &str, offset: u64) -> Vec<u8> {
+    [&offset.to_le_bytes(), name.as_bytes()].concat()
+}
+
+fn write(event: Event<'_>, server_id: u32, end: u64, out: &mut Outbox) {
+    write_with(true, event, server_id, end, out);
+}
+
+fn write_with(has_checksum: bool, event: Event<'_>, server_id: u32, end: u64, out: &mut Outbox) {
+    let size = u64::from(HEADER_BYTES) + event.body.len() as u64 + u64::from(has_checksum) * CHECKSUM_BYTES;
+    out.packet(|out| {
+        out.put_u8(0);
+        let start = out.len();
+        out.put_u32_le(event.time);
+        out.put_u8(event.kind);
+        out.put_u32_le(server_id);
+        out.put_u32_le(size as u32);
+        out.put_u32_le(end.try_into().expect("a file has room for the largest transaction"));
+        out.put_u16_le(event.flags);
+        out.put_slice(event.body);
+        if has_checksum {
+            out.put_u32_le(crc32fast::hash(&out[start..]));
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use synod_mariadb_record::Draft;
+    use synod_mysql_protocol::Inbox;
+    use synod_types::{BatchBuilder, ClusterId, Epoch, Tip};
+
+    use super::*;
+
+    /// A batch of write sets, each with row events of these sizes.
+    fn batch(write_sets: &[&[usize]]) -> Batch {
+        let mut builder = BatchBuilder::new(Epoch(11), Tip::default());
+        for (number, sizes) in (1..).zip(write_sets) {
+            let mut draft = Draft::default();
+            for &size in *sizes {
+                let mut out = Outbox::default();
+                write_with(
+                    false,
+                    Event { time: 1, kind: 23, flags: 0, body: &vec![7; size] },
+                    1,
+                    0,
+                    &mut out,
+                );
+                draft.append(&out.bytes()[5..]);
+            }
+            builder.push(number, draft.write_set(Position(0), 0));
+        }
+        builder.take().unwrap()
+    }
+
+    /// The end and the size of each event that belongs to a transaction.
+    fn stream(batch: &Batch, offset: u64) -> Result<Vec<(u64, u64)>, Stranded> {
+        let options = Options {
+            version: String::new(),
+            first_has_checksum: true,
+            annotates: true,
+            spells_begin: true,
+            counts_bytes: true,
+        };
+        let file = Point { epoch: Epoch(11), position: Position(1) }.file();
+        let (mut out, mut inbox) = (Outbox::default(), Inbox::new(usize::MAX));
+        let start = Start { after: Point::default(), file, offset };
+        Encoder::new(Names(ClusterId(7)), options, start, &mut out).add(
+            batch,
+            Position(u64::MAX),
+            &mut out,
+        )?;
+        inbox.space().extend_from_slice(out.bytes());
+        let packets = std::iter::from_fn(|| inbox.next_packet().unwrap()).map(|packet| packet.payload);
+        let field = |packet: &[u8], at| u64::from(u32::from_le_bytes(*packet[at..].first_chunk().unwrap()));
+        let own = packets.filter(|packet| field(packet, 6) != u64::from(SERVER_ID));
+        Ok(own.map(|packet| (field(&packet, 14), field(&packet, 10))).collect())
+    }
+
+    #[test]
+    fn a_reader_resumes_after_any_event_of_a_small_transaction_and_nowhere_else() {
+        let batch = batch(&[&[30, 41, 500], &[9]]);
+        let whole = stream(&batch, SLOT_BYTES).unwrap();
+        let [(gtid_end, _), (begin_end, begin_size), ..] = whole[..] else { panic!("{whole:?}") };
+        assert_eq!(begin_end - begin_size, gtid_end);
+        for offset in SLOT_BYTES + 1..SLOT_BYTES + 1000 {
+            match whole.iter().position(|&(end, _)| end == offset) {
+                Some(index) => {
+                    assert!(is_resumable(offset) && stream(&batch, offset).unwrap() == whole[index + 1..])
+                }
+                None => assert_eq!(stream(&batch, offset), Err(Stranded::Inside(offset))),
+            }
+        }
+    }
+
+    #[test]
+    fn no_offset_that_a_replica_reaches_in_a_large_transaction_passes_for_another() {
+        for size in 60_000..60_020 {
+            let mut counted = SLOT_BYTES;
+            for (end, size) in stream(&batch(&[&[size, size, 5]]), SLOT_BYTES).unwrap() {
+                counted = end.max(counted + size);
+                assert_eq!(is_resumable(counted), counted < 2 * SLOT_BYTES, "{counted}");
+            }
+        }
+    }
+}

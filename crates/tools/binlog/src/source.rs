@@ -1,0 +1,137 @@
+//! Reads the chosen log from whichever log node can supply it, through any failover or change of members.
+
+use std::time::{Duration, Instant};
+
+use synod_client::{Client, Credentials, Error as LogError, Outline, Subscription};
+use synod_router::route::Route;
+use synod_types::{Batch, Position};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::coordinates::Point;
+use crate::error::{Error, Stranded};
+
+/// The other log nodes get this head start over the primary's, whose loop is on the commit path.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// How long a query waits for a majority. It is also how often the search for a log node starts over.
+const WAIT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How long a log node that has a majority may owe a batch. It may have to fetch the largest from a peer first.
+const STALL: Duration = Duration::from_secs(30);
+/// Batches that have arrived already are passed on together up to this size, to save a write for each.
+const STEP_BYTES: usize = 256 << 10;
+
+pub struct Source {
+    pub credentials: Credentials,
+    pub route: watch::Receiver<Route>,
+    pub lease: Duration,
+}
+
+impl Source {
+    /// The outline of the log, with every commit that was acknowledged before this call.
+    pub async fn outline(&self) -> Result<Outline, Error> {
+        self.reach().await.map(|(_, outline)| outline).ok_or(Error::Unavailable("majority of log nodes"))
+    }
+
+    /// Sends all that follows `after`, as fast as `steps` takes it, for as long as the log continues it.
+    pub async fn follow(&self, mut after: Point, steps: mpsc::Sender<Vec<Batch>>) -> Stranded {
+        loop {
+            if let Some((log, outline)) = self.reach().await
+                && let Err(stranded) = self.relay(&log, &outline, &mut after, &steps).await
+            {
+                return stranded;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// The first log node to show that it has a majority and is up to date.
+    async fn reach(&self) -> Option<(Client, Outline)> {
+        let (route, mut asked) = (self.route.borrow().clone(), JoinSet::new());
+        for (member, address) in route.logs {
+            let is_primary = route.primary.as_ref().is_some_and(|(primary, _)| *primary == member);
+            let log = Client::of_member(self.credentials.clone(), address, member);
+            asked.spawn(async move {
+                sleep(if is_primary { HEAD_START } else { Duration::ZERO }).await;
+                log.outline().await.map(|outline| (log, outline))
+            });
+        }
+        let first = async {
+            loop {
+                if let Ok(Ok(reached)) = asked.join_next().await? {
+                    return Some(reached);
+                }
+            }
+        };
+        timeout(WAIT, first).await.ok()?
+    }
+
+    /// Returns `Ok` when it is time to try another log node.
+    async fn relay(
+        &self,
+        log: &Client,
+        outline: &Outline,
+        after: &mut Point,
+        steps: &mpsc::Sender<Vec<Batch>>,
+    ) -> Result<(), Stranded> {
+        if Point::at(after.position, outline)? != *after {
+            return Err(Stranded::GivenUp(after.position));
+        }
+        let Ok(Ok(mut subscription)) = timeout(WAIT, log.subscribe(after.position)).await else {
+            return Ok(());
+        };
+        loop {
+            let first = tokio::select! {
+                biased;
+                first = subscription.next() => first,
+                () = self.until_unfit(log, after.position) => return Ok(()),
+            };
+            let first = match first {
+                Ok(batch) => batch,
+                Err(LogError::Trimmed { oldest }) => {
+                    return Err(Stranded::Trimmed { wanted: after.position.next(), first: oldest.next() });
+                }
+                Err(_) => return Ok(()),
+            };
+            // A recovery may have been forced since the outline was taken.
+            if first.after().id.epoch != after.epoch {
+                return Err(Stranded::GivenUp(after.position));
+            }
+            let (step, is_sound) = gather(first, &mut subscription);
+            let tip = step.last().expect("it has the first").through();
+            *after = Point { epoch: tip.id.epoch, position: tip.position };
+            if steps.send(step).await.is_err() || !is_sound {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Tells a quiet log from a log node that is frozen or cut off, and returns in the second case.
+    async fn until_unfit(&self, log: &Client, delivered: Position) {
+        let mut up_to_date = Instant::now();
+        while up_to_date.elapsed() < STALL {
+            sleep(self.lease).await;
+            match timeout(self.lease, log.confirm()).await {
+                Ok(Ok(head)) if head == delivered => up_to_date = Instant::now(),
+                Ok(Ok(head)) if head > delivered => {}
+                _ => return,
+            }
+        }
+    }
+}
+
+/// Adds to `first` what has arrived behind it, and says whether the subscription can still be used.
+fn gather(first: Batch, subscription: &mut Subscription) -> (Vec<Batch>, bool) {
+    let (mut bytes, mut step) = (first.body().len(), vec![first]);
+    while bytes < STEP_BYTES {
+        match subscription.try_next() {
+            Ok(Some(batch)) => {
+                bytes += batch.body().len();
+                step.push(batch);
+            }
+            end => return (step, end.is_ok()),
+        }
+    }
+    (step, true)
+}

@@ -1,0 +1,97 @@
+//! A reader that cannot be served is told why, and gets no transaction.
+
+use synod_config::User;
+use synod_mysql_protocol::client::{Connection, Options, Tls};
+use synod_types::Position;
+
+use super::{authority, connect};
+use crate::mariadb::{ask, mariadb};
+use crate::support::*;
+
+/// One place in the stream, as the arguments of `mariadb-binlog`: by GTID, and by file and offset.
+async fn end_of(cluster: &Cluster) -> [String; 2] {
+    let mut session = connect(cluster).await;
+    let status = session.query("SHOW MASTER STATUS").await.unwrap().text().remove(0);
+    [ask(&mut session, "SELECT @@gtid_binlog_pos").await, status[1].clone()]
+        .map(|start| format!("--start-position={start} {}", status[0]))
+}
+
+async fn read(cluster: &Cluster, start: &str) -> Run {
+    let port = cluster.ports.binlog().port();
+    let line = format!("--no-defaults -R -t -v -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} {start}");
+    run("mariadb-binlog", &Vec::from_iter(line.split(' '))).await
+}
+
+async fn assert_refused(cluster: &Cluster, starts: &[String], complaint: &str) {
+    for start in starts {
+        assert!(!read(cluster, start).await.fails(1, complaint).stdout.contains("gtid_seq_no"));
+    }
+}
+
+#[tokio::test]
+async fn a_login_needs_its_password_the_privilege_and_tls_if_the_store_requires_that() {
+    let cluster = mariadb(1).start().await;
+    cluster.edit(1, |config| {
+        config.users.push(User::new("clerk", PASSWORD));
+        config.store.require_tls = true;
+    });
+    cluster.restart(store(1)).await;
+    let plain = |user, password| Options::new(cluster.ports.binlog(), user, password);
+    let tls = Tls::trusting(&std::fs::read(authority(&cluster)).unwrap()).unwrap();
+    let encrypted = |user, password| plain(user, password).tls(tls.clone());
+    eventually("a login", async || Connection::open(&encrypted(USER, PASSWORD)).await.ok()).await;
+    for (options, error) in [
+        (encrypted(USER, "wrong"), 1045),
+        (encrypted("clerk", PASSWORD), 1227),
+        (plain(USER, PASSWORD), 1045),
+    ] {
+        assert_eq!(Connection::open(&options).await.unwrap_err().code(), Some(error));
+    }
+}
+
+#[tokio::test]
+async fn a_position_that_is_trimmed_or_foreign_or_ahead_is_refused() {
+    let cluster = mariadb(1).trimming().start().await;
+    let early = end_of(&cluster).await;
+    let payments = cluster.pay_with(1, 32 << 10).await;
+    cluster.wait_until_trimmed(Position(10)).await;
+    payments.finish().await;
+    assert_refused(&cluster, &early, "has been trimmed").await;
+
+    let file = ask(&mut connect(&cluster).await, "SHOW MASTER STATUS").await;
+    let foreign = [format!("--start-position=0-1-5 {file}"), "synod-00c0ffee00c0ffee.110000000000".into()];
+    assert_refused(&cluster, &foreign, "not a binlog position of this cluster").await;
+    let ahead = end_of(&cluster).await.map(|start| start.replace(' ', "0 "));
+    assert_refused(&cluster, &ahead, "beyond the end of the log").await;
+}
+
+#[tokio::test]
+async fn a_position_that_a_forced_recovery_gave_up_is_refused_though_the_log_has_passed_it_again() {
+    let cluster = mariadb(3).start().await;
+    let insert = async |ids: std::ops::Range<u32>| {
+        for id in ids {
+            cluster.write(&format!("REPLACE INTO t VALUES ({id})")).await;
+        }
+    };
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    cluster.wait_until_settled().await;
+    let kept = end_of(&cluster).await;
+    let survivor = cluster.others(cluster.primary().await)[0];
+    cluster.kill_member(survivor);
+    insert(700..703).await;
+    let lost = end_of(&cluster).await;
+    cluster.others(survivor).into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart_member(survivor).await;
+    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
+    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    insert(800..805).await;
+
+    assert_refused(&cluster, &lost, "a forced recovery gave it up").await;
+    for start in kept {
+        let printed = read(&cluster, &start).await.ok();
+        assert!(
+            printed.contains("@1=800") && printed.contains("@1=804") && !printed.contains("@1=700"),
+            "{printed}"
+        );
+    }
+}
