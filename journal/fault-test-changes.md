@@ -65,3 +65,4 @@ file lists those changes.
 | simulator: when `force` may be refused | The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now also fails a plan or a refusal that went by another | pending |
 | tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | pending |
 | simulator: the operator of `force` | Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed 2006586 had stalled after a plan that counted on a damaged file. The checks are the same | pending |
+| fault runs on MariaDB: a binlog reader | New: `mariadb-binlog` follows every run, and what it gets is held against the log (`Binlog`). The binlog server is killed and cut off whenever the router is. No draw, limit or existing check changes, but the reader adds load | pending |

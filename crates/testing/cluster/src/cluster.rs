@@ -110,7 +110,9 @@ impl Cluster {
         if rig.images {
             cluster.found_in_images()?;
         }
-        cluster.supervisor.adopt(&[Process::Router]);
+        cluster.supervisor.adopt(&Vec::from_iter(
+            cluster.folder.processes().into_iter().filter(|it| it.member().is_none()),
+        ));
         (1..=setup.members).for_each(|member| cluster.run_member(member));
         Ok(cluster)
     }

@@ -46,6 +46,8 @@ pub struct Status {
     pub health: String,
     /// Who takes writes.
     pub primary: Option<Member>,
+    /// Where binlog readers connect, on an engine that has a binlog.
+    pub binlog: Option<String>,
     /// Everybody.
     pub members: Vec<MemberStatus>,
 }

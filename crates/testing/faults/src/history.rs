@@ -222,6 +222,24 @@ pub struct Tail {
     pub entries: Vec<Entry>,
 }
 
+/// One transaction as a binlog reader got it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// The sequence number of its GTID.
+    pub position: Position,
+    /// Its changes to the workload's tables.
+    pub changes: Vec<Change>,
+}
+
+/// What a binlog reader got, over any number of connections, until it was told that the log had been trimmed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    /// The position that it started after.
+    pub after: Position,
+    /// The transactions, as they came.
+    pub groups: Vec<Group>,
+}
+
 /// All rows of one store at the end of the run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Dump {
@@ -270,6 +288,9 @@ pub struct History {
     pub lookups: Vec<Lookup>,
     /// The members' logs, in pieces.
     pub tails: Vec<Tail>,
+    /// What the binlog reader got.
+    #[serde(default)]
+    pub streams: Vec<Stream>,
     /// The members' final rows.
     pub dumps: Vec<Dump>,
     /// What the harness saw for itself.

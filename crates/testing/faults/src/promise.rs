@@ -23,6 +23,7 @@ pub enum Promise {
     Failover,
     Steady,
     Handover,
+    Binlog,
 }
 
 impl Promise {
@@ -46,6 +47,7 @@ impl Promise {
             Promise::Failover => "a failover stops writes for at most one lease period",
             Promise::Steady => "short stalls, overload and trouble that all members share cause no failover",
             Promise::Handover => "a sick primary is named, and replaced within three lease periods",
+            Promise::Binlog => "a binlog reader gets each chosen transaction once, in order, and no other",
         }
     }
 }

@@ -311,3 +311,18 @@ fn a_snapshot_on_mariadb_may_miss_only_a_commit_that_overlaps_it() {
     assert_eq!(broken(Span { began: 24, ended: 40 }), []);
     assert_eq!(broken(Span { began: 26, ended: 40 }), [Promise::Fresh]);
 }
+
+#[test]
+fn a_binlog_with_a_gap_a_repeat_or_a_transaction_that_was_not_chosen() {
+    let broken = |positions: &[Position], spoil: fn(&mut Vec<Group>)| {
+        let group = |&position| Group { position, changes: entry(position).changes };
+        let mut groups = positions.iter().map(group).collect();
+        spoil(&mut groups);
+        broken_by(|h| h.streams = vec![Stream { after: 0, groups }])
+    };
+    assert_eq!(broken(&[1, 2, 3], |_| {}), []);
+    for positions in [&[1, 3][..], &[1, 2, 2, 3], &[1, 2, 3, 4]] {
+        assert_eq!(broken(positions, |_| {}), [Promise::Binlog]);
+    }
+    assert_eq!(broken(&[1, 2, 3], |groups| groups[1].changes.truncate(1)), [Promise::Binlog]);
+}

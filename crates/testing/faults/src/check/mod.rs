@@ -4,6 +4,7 @@
 //! replays it, and holds every acknowledgement, refusal, read and lookup against the replay and against real time.
 //! A transaction whose answer never came may be in the log or not, but must be so for everybody.
 
+mod binlog;
 mod commits;
 mod inserts;
 mod log;
@@ -48,6 +49,7 @@ pub fn check(history: &History) -> Verdicts {
         commits::check(history, &log, &timeline, &mut verdicts);
         reads::check(history, &log, &timeline, &mut verdicts);
         outcomes::check(history, &log, &mut verdicts);
+        binlog::check(history, &log, &mut verdicts);
     }
     for observation in &history.observations {
         verdicts.require(observation.promise, observation.failure.is_none(), || {

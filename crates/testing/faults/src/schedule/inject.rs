@@ -124,7 +124,7 @@ impl<'a> Injector<'a> {
             Kind::Suspend => self.suspend()?,
             Kind::CrashLoop => self.crash_loop(&processes),
             Kind::CrashInDiskOperation => self.crash_in_disk_operations(&processes)?,
-            Kind::KillRouter => drop(cluster.kill(&[Process::Router])),
+            Kind::KillRouter => drop(cluster.kill(&[Process::Router, Process::Binlog])),
             Kind::Link(links, condition) => self.hold(cluster.impose(self.rules(links, condition))?),
             Kind::SlowDisk(delay) => {
                 self.hold(cluster.turn(&processes, Knob::SyncDelayMs, delay.as_millis() as i32)?)
@@ -228,7 +228,7 @@ impl<'a> Injector<'a> {
         let between = |others: &[Process]| Rule::both_ways(&victims, others, condition);
         match links {
             Links::All => between(&others),
-            Links::AllAndRouter => between(&[others, vec![Process::Router]].concat()),
+            Links::AllAndRouter => between(&[others, vec![Process::Router, Process::Binlog]].concat()),
             Links::Outbound => vec![Rule { from: victims, to: others, condition }],
             Links::Inbound => vec![Rule { from: others, to: victims, condition }],
             Links::ToOne => between(&Process::of(&self.others[..1])),

@@ -1,5 +1,6 @@
 //! The clients whose record the checker judges. They know nothing of the faults, so anybody may inject those.
 
+mod binlog;
 mod bystander;
 pub mod dialect;
 mod reader;
@@ -185,8 +186,11 @@ pub fn record<T>(context: &Context, mix: Mix, seed: u64, disturb: impl FnOnce() 
         .target
         .await_health(context.recorder.highest_acknowledged(), HEALTH_PATIENCE)
         .map_err(anyhow::Error::msg)?;
+    let binlog = context.target.status()?.binlog.filter(|_| mix != Mix::Probes);
+    let binlog = binlog.map(|address| binlog::Reader::new(context, &address)).transpose()?;
     std::thread::scope(|scope| {
         let _stop = StopOnDrop(context);
+        let _reader = binlog.as_ref().map(|reader| scope.spawn(|| reader.run()));
         let clients = spawn_clients(scope, context, mix, seed);
         let copiers = MEMBER_NUMBERS.filter(|_| mix != Mix::Probes).map(|member| {
             let done = move |next| next > context.last_position.load(Relaxed);
@@ -201,6 +205,7 @@ pub fn record<T>(context: &Context, mix: Mix, seed: u64, disturb: impl FnOnce() 
         clients.into_iter().for_each(|client| drop(client.join()));
         if healthy {
             collect_final_evidence(context, mix, first);
+            binlog.iter().for_each(binlog::Reader::demand_end);
         }
         // Lets the copiers pass on what they have been sent.
         std::thread::sleep(Duration::from_millis(500));
