@@ -107,3 +107,42 @@ tests:
         exp_alerts:
           - exp_labels: {instance: db1, severity: ticket}
             exp_annotations: {summary: "The certificate of db1 expires within 30 days. Run `synod cert renew`."}
+
+  - name: an archive's lag and its gaps go by the leader, since a member that is cut off hears no news
+    interval: 1m
+    input_series:
+      - {series: 'synod_log_leader{cluster="a", instance="db1"}', values: "1x12"}
+      - {series: 'synod_log_leader{cluster="a", instance="db2"}', values: "0x12"}
+      - {series: 'synod_archive_lag_seconds{cluster="a", instance="db1"}', values: "1 1 1 1+60x9"}
+      - {series: 'synod_archive_lag_seconds{cluster="a", instance="db2"}', values: "1000+60x12"}
+      - {series: 'synod_archive_gaps{cluster="a", instance="db1"}', values: "0x9 1 1 1"}
+      - {series: 'synod_archive_gaps{cluster="a", instance="db2"}', values: "1x12"}
+    alert_rule_test:
+      - {alertname: SynodArchiveBehind, eval_time: 7m, exp_alerts: []}
+      - {alertname: SynodArchiveGap, eval_time: 7m, exp_alerts: []}
+      - alertname: SynodArchiveBehind
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: db1, severity: page}
+            exp_annotations: {summary: "The log of a has not been archived for five minutes. See \"A lagging archive\" in the runbook."}
+      - alertname: SynodArchiveGap
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: db1, severity: page}
+            exp_annotations: {summary: "The archive of a has a gap, and nothing after it can be restored. Run `synod backup create`."}
+
+  - name: only a cluster that has an archive is asked for a fresh backup
+    interval: 1m
+    input_series:
+      # The test's clock starts at 0, so these backups were taken 36 hours before it.
+      - {series: 'synod_backup_timestamp_seconds{cluster="a", instance="db1"}', values: "-129600x70"}
+      - {series: 'synod_backup_timestamp_seconds{cluster="b", instance="db2"}', values: "-129600x70"}
+      - {series: 'synod_archives{cluster="a", instance="db1"}', values: "1x70"}
+      - {series: 'synod_archives{cluster="b", instance="db2"}', values: "0x70"}
+    alert_rule_test:
+      - {alertname: SynodBackupOld, eval_time: 30m, exp_alerts: []}
+      - alertname: SynodBackupOld
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "An archive of a has no backup from the last 36 hours. Run `synod backup create`."}

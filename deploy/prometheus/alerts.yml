@@ -134,6 +134,25 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A reader of {{ $labels.instance }} cannot go on from its position. Its log says why; see docs/binlog.md."
+      - alert: SynodArchiveBehind
+        expr: synod_archive_lag_seconds > 300 and synod_log_leader == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The log of {{ $labels.cluster }} has not been archived for five minutes. See \"A lagging archive\" in the runbook."
+
+      - alert: SynodArchiveGap
+        expr: synod_archive_gaps > 0 and synod_log_leader == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The archive of {{ $labels.cluster }} has a gap, and nothing after it can be restored. Run `synod backup create`."
+
+      - alert: SynodBackupOld
+        expr: time() - max by (cluster) (synod_backup_timestamp_seconds and synod_archives > 0) > 36 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "An archive of {{ $labels.cluster }} has no backup from the last 36 hours. Run `synod backup create`."
 
       - alert: SynodCertificateExpiring
         expr: synod_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -2,7 +2,7 @@
 
 use synod_paxos::HandoverCause;
 use synod_telemetry::{Counter, Gauge, Health, Histogram, Metrics};
-use synod_types::{MemberId, Symptom, TurnedAway};
+use synod_types::{Base, MemberId, Symptom, Timestamp, TurnedAway};
 
 const REASONS: [&str; 5] = ["not_primary", "lease_lapsed", "out_of_order", "broken_chain", "overloaded"];
 
@@ -25,6 +25,17 @@ pub struct Meters {
     sick: Vec<Gauge>,
     /// Likewise.
     clock_errors: Vec<Gauge>,
+    archives: ArchiveMeters,
+}
+
+/// With several archives, each shows the worst.
+#[derive(Clone)]
+struct ArchiveMeters {
+    count: Gauge,
+    lag: Gauge,
+    lag_seconds: Gauge,
+    gaps: Gauge,
+    backed_up_at: Gauge,
 }
 
 impl Meters {
@@ -62,6 +73,16 @@ impl Meters {
             handovers: ["sick", "preference"].map(handovers),
             sick: (1..=MemberId::MAX).map(sick).collect(),
             clock_errors: (1..=MemberId::MAX).map(clock_error).collect(),
+            archives: ArchiveMeters {
+                count: metrics.gauge("synod_archives", "Places that `synod backup` writes to"),
+                lag: metrics.gauge("synod_archive_lag_transactions", "Chosen, and not yet archived"),
+                lag_seconds: metrics
+                    .gauge("synod_archive_lag_seconds", "How long those may have been waiting"),
+                gaps: metrics
+                    .gauge("synod_archive_gaps", "Archives whose log has a gap after the newest backup"),
+                backed_up_at: metrics
+                    .gauge("synod_backup_timestamp_seconds", "When the newest backup was taken, or 0"),
+            },
         }
     }
 
@@ -80,6 +101,19 @@ impl Meters {
             let ahead = wrong.iter().find(|(member, _)| member.get() == number);
             gauge.set(ahead.map_or(0, |(_, seconds)| seconds.unsigned_abs()));
         }
+    }
+
+    pub fn show_archives(&self, base: &Base) {
+        let (meters, archives) = (&self.archives, base.membership.archives().values());
+        let (chosen, now) = (base.tip.position, Timestamp::now());
+        let archived = archives.clone().filter_map(|it| it.archived).min();
+        let lag = archives.clone().filter_map(|it| it.lag(chosen, now)).max();
+        let backed_up_at = archives.clone().map(|it| it.backed_up_at).min().flatten();
+        meters.count.set(archives.len() as u64);
+        meters.lag.set(archived.map_or(0, |archived| chosen.since(archived)));
+        meters.lag_seconds.set(lag.unwrap_or_default().as_secs());
+        meters.gaps.set(archives.filter(|it| it.has_gap).count() as u64);
+        meters.backed_up_at.set(backed_up_at.unwrap_or_default().since(Timestamp(0)).as_secs());
     }
 
     pub fn count_refusal(&self, reason: TurnedAway, transactions: u64) {

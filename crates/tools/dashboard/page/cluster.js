@@ -1,7 +1,7 @@
 // The page for one cluster.
 
 import {
-  NO_FAILOVERS, badge, bytes, count, dot, figure, h, healthOf, millis, panel, sentence, short, table, when,
+  NO_FAILOVERS, badge, bytes, count, dot, duration, figure, h, healthOf, millis, panel, sentence, short, table, when,
 } from "./parts.js";
 import { plot } from "./plot.js";
 
@@ -32,7 +32,18 @@ function figures({ status, rate, samples }) {
     figure("commits a second", count(rate)),
     figure("mean time to a majority", millis(samples.at(-1)?.mean_ms)),
     margin("more can fail, and writes go on", status.survives?.votes),
-    margin("more can fail, and no data is lost", status.survives?.data));
+    margin("more can fail, and no data is lost", status.survives?.data),
+    backups(status.archives));
+}
+
+// With several archives, the freshest counts here, and the advice names any that is not.
+function backups(archives) {
+  const least = (key) => Math.min(...archives.map((archive) => archive[key] ?? Infinity));
+  const [age, lag] = [least("backup_age_seconds"), least("lag_seconds")];
+  return [
+    figure("since the last backup", age === Infinity ? "none" : duration(age)),
+    lag < Infinity && figure("the archived log is behind by", duration(lag)),
+  ];
 }
 
 const advice = (cluster) => cluster.advice.length > 0 &&

@@ -39,11 +39,12 @@ export const bytes = orDash((value) =>
 const iso = (time) => new Date(Math.min(time / 1e3, 8e15)).toISOString();
 export const clock = (time) => iso(time).slice(11, 19);
 
-export function ago(time, now) {
-  const seconds = Math.max(0, (now - time) / 1e6);
+export function duration(seconds) {
   const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return `${Math.floor(seconds / size)} ${unit} ago`;
+  return `${Math.floor(seconds / size)} ${unit}`;
 }
+
+export const ago = (time, now) => `${duration(Math.max(0, (now - time) / 1e6))} ago`;
 
 export const healthOf = (cluster) => cluster.health ?? "unknown";
 export const badge = (cluster) => h("span", { class: `badge ${healthOf(cluster)}` }, healthOf(cluster));

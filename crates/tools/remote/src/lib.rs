@@ -3,6 +3,7 @@
 //! Nothing here waits without a limit, since the members in question may well be frozen.
 
 mod advice;
+mod archives;
 mod disks;
 mod expiry;
 mod margin;
@@ -24,6 +25,7 @@ use synod_config::{AdminConfig, Config, ConfigFile, Login, Peer, RouterConfig, T
 use synod_types::{Addresses, ClusterId, MemberId};
 use tokio::time::{sleep, timeout};
 
+pub use self::archives::ArchiveReport;
 pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
 pub use self::monitor::Monitor;

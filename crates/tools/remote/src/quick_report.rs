@@ -11,7 +11,7 @@ use synod_types::Member;
 use tokio::time::{Instant, timeout};
 
 use super::report::BEHIND;
-use super::{ClusterReport, Disks, Health, MemberReport, Remote, Role};
+use super::{ArchiveReport, ClusterReport, Disks, Health, MemberReport, Remote, Role};
 
 impl Remote {
     /// Reports from the leader's status alone if that shows a healthy cluster, and otherwise polls every
@@ -70,6 +70,7 @@ impl Remote {
                 obstacle: None,
             })
         };
+        let archives = ArchiveReport::all(leader);
         Some(ClusterReport {
             format_level: Some(leader.view.membership.level()),
             engine: Some(engine),
@@ -79,7 +80,8 @@ impl Remote {
             health: Health::Healthy,
             survives: None,
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
-            advice: Vec::new(),
+            advice: archives.iter().filter_map(ArchiveReport::advice).collect(),
+            archives,
         })
     }
 }

@@ -7,8 +7,8 @@ use synod_runtime::Throttling;
 use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Symptom};
 
 use super::{
-    ANSWER_WITHIN, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks, expiry, margin,
-    versions,
+    ANSWER_WITHIN, ArchiveReport, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks,
+    expiry, margin, versions,
 };
 
 /// The time between two polls, and the second one's limit. Together with the first poll that makes 1.7 s
@@ -37,6 +37,8 @@ pub struct ClusterReport {
     pub survives: Option<Margin>,
     /// The members, in order.
     pub members: Vec<MemberReport>,
+    /// The places that hold its backups and its archived log.
+    pub archives: Vec<ArchiveReport>,
     /// What is wrong and what to do about it, the most urgent first.
     pub advice: Vec<String>,
 }
@@ -171,6 +173,7 @@ impl ClusterReport {
         let votes = poll.membership().map_or(members.len(), |membership| membership.voters().count());
         let format_level = best.map(|status| status.view.membership.level());
         let margin = Margin::of(poll, votes, &members);
+        let archives = best.map(ArchiveReport::all).unwrap_or_default();
         let health = match primary {
             None => Health::Unavailable,
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
@@ -190,12 +193,14 @@ impl ClusterReport {
                 disks::advice(&members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
+                archives.iter().filter_map(ArchiveReport::advice).collect(),
                 Vec::from_iter(expiry::warning(poll)),
                 Vec::from_iter(versions::advice(format_level, &members)),
             ]
             .concat(),
             primary,
             health,
+            archives,
             survives: best.map(|_| margin),
             members,
         }

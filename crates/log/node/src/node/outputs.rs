@@ -150,6 +150,7 @@ impl Node {
         meters.show_sick(self.core.sick_members());
         let clocks = self.read_clocks(now);
         meters.show_wrong_clocks(&clocks.wrong());
+        meters.show_archives(base);
 
         shared.history.exchange_with(&mut self.core, peers);
         self.core.set_headroom(Headroom::of(shared.history.status().disk));

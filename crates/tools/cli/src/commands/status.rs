@@ -75,6 +75,7 @@ pub fn describe(report: &ClusterReport) -> String {
     ];
     lines.extend(report.members.iter().map(member_row));
     lines.extend(report.survives.map(|margin| format!("\n{margin}")));
+    lines.extend(report.archives.iter().map(ToString::to_string));
     if !report.advice.is_empty() {
         lines.push(format!("\n{}", report.advice.join("\n")));
     }
