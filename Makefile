@@ -39,6 +39,7 @@ demo: build ## Pay, kill the primary, freeze the next one, and show that nothing
 .PHONY: test
 test: ## Run every test
 	@scripts/packages build test
+	@scripts/s3-server
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast
 
 .PHONY: sim

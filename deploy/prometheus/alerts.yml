@@ -134,6 +134,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A reader of {{ $labels.instance }} cannot go on from its position. Its log says why; see docs/binlog.md."
+
       - alert: SynodArchiveBehind
         expr: synod_archive_lag_seconds > 300 and synod_log_leader == 1
         for: 1m

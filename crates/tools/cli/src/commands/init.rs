@@ -49,6 +49,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     let plan = args.options.apply_to(plan);
     folder.lay_out(&plan)?;
+    explain(&folder, &plan)
+}
+
+/// Says how to deploy a cluster that has been laid out for separate machines.
+pub fn explain(folder: &Folder, plan: &Plan) -> Result<()> {
     warn_of_shared_hosts(&plan.hosts);
 
     say!("Wrote the configuration and certificates. Copy each member's folder to its machine:");
@@ -70,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
         say!("  synod binlog --config binlog.toml");
     }
     say!("Then check with `synod status --dir {folder}`, log in as {}, and run:", plan.user);
-    say!("  CREATE DATABASE `{}`;", plan.database);
+    say!("  CREATE DATABASE IF NOT EXISTS `{}`;", plan.database);
     if plan.password.is_none() {
         say!("The password is in {}.", folder.password_file().display());
     }

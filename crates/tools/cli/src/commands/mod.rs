@@ -1,5 +1,6 @@
 //! The command line. Exit status 0 is success, 1 a failure, 2 wrong usage.
 
+mod backup;
 mod cert;
 mod check;
 mod dashboard;
@@ -13,6 +14,7 @@ mod load;
 mod load_log;
 mod member;
 mod options;
+mod restore;
 mod serve;
 mod status;
 mod switchover;
@@ -88,6 +90,13 @@ enum Command {
     ///
     /// Exits with 1 and prints the first difference, if there is any.
     Verify(verify::Args),
+    /// Take backups and archive the log, to a folder or to S3
+    #[command(subcommand)]
+    Backup(backup::Command),
+    /// Write a new cluster's folder from a backup and the archived log, as of any point that they hold
+    ///
+    /// The new cluster has its own identity, certificates and users, and can never join the old one.
+    Restore(restore::Args),
     /// Have the primary finish its commits and hand over to another member
     Switchover(switchover::Args),
     /// Let a cluster use the formats of the release that all its members now run
@@ -152,6 +161,8 @@ fn run(command: Command) -> Result<()> {
         Command::Txn(args) => block_on(txn::run(args)),
         Command::Tail(args) => block_on(tail::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
+        Command::Backup(command) => block_on(backup::run(command)),
+        Command::Restore(args) => block_on(restore::run(args)),
         Command::Switchover(args) => block_on(switchover::run(args)),
         Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
         Command::Member(command) => block_on(member::run(command)),

@@ -78,6 +78,11 @@ pub async fn run(args: Args) -> Result<()> {
 pub fn create(folder: &Folder, plan: &Plan) -> Result<()> {
     check_free(plan)?;
     folder.lay_out(plan)?;
+    found(folder)
+}
+
+/// Writes the founding state of a local cluster that has just been laid out.
+pub fn found(folder: &Folder) -> Result<()> {
     let binary = std::env::current_exe()?;
     folder.members().into_iter().try_for_each(|member| folder.found(&binary, member))
 }
@@ -139,7 +144,7 @@ fn login(folder: &Folder) -> Result<Login> {
 }
 
 /// Finding out now spares the user a half-made folder with the wrong ports in every file.
-fn check_free(plan: &Plan) -> Result<()> {
+pub fn check_free(plan: &Plan) -> Result<()> {
     let ports = plan.ports;
     let of_member = |id| {
         [Ports::sql, Ports::log, Ports::store, Ports::log_metrics, Ports::store_metrics]

@@ -9,6 +9,7 @@ mod access;
 mod addresses;
 mod advice;
 mod audit;
+mod backup;
 mod catch_up;
 mod clients;
 mod clocks;

@@ -33,6 +33,7 @@ pub struct Ledger {
     pub longest_gap: Duration,
     last_acknowledged: Option<Instant>,
     issued: i64,
+    expects_errors: bool,
 }
 
 /// Payers at work. They stop when this is dropped.
@@ -80,6 +81,16 @@ impl Payments {
     pub async fn wait_for_more(&self, count: usize) {
         let goal = self.count() + count;
         wait_until(&format!("{count} more payments"), async || self.count() >= goal).await;
+    }
+
+    /// What the payers have been told so far.
+    pub fn so_far(&self) -> Ledger {
+        self.ledger.lock().clone()
+    }
+
+    /// From now on any error counts as a refusal, because the test is about to take a table away.
+    pub fn expect_errors(&self) {
+        self.ledger.lock().expects_errors = true;
     }
 
     /// Lets each payer finish the payment in hand, and stops.
@@ -182,6 +193,7 @@ async fn pay(options: Options, memo_bytes: usize, ledger: Arc<Mutex<Ledger>>, is
             }
             Ok(Err((Some(1020 | 1040 | 1205 | 1213 | 1290), _))) => drop(ledger.lock().refused.insert(id)),
             Ok(Err((None | Some(1180), _))) | Err(_) => drop(ledger.lock().unknown.insert(id)),
+            Ok(Err(_)) if ledger.lock().expects_errors => drop(ledger.lock().refused.insert(id)),
             Ok(Err((_, error))) => panic!("payment {id}: {error}"),
         }
     }

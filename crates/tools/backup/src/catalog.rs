@@ -1,0 +1,149 @@
+//! What an archive holds, and so what it can restore.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use synod_types::{ArchiveState, MemberId, Position, Timestamp, Tip};
+
+/// The fields that a later release has added. They are kept when the catalog is written again.
+type Unknown = serde_json::Map<String, serde_json::Value>;
+
+/// The table of contents of an archive.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The cluster's engine.
+    pub engine: String,
+    /// Its default database, if that was known.
+    pub database: Option<String>,
+    /// In the order in which they were begun.
+    pub backups: Vec<Backup>,
+    /// In the order of the log, with a gap between any two.
+    pub log: Vec<Stretch>,
+    #[serde(flatten)]
+    pub(crate) unknown: Unknown,
+}
+
+/// A copy of the rows at one position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Backup {
+    /// The last transaction in its rows.
+    pub position: Position,
+    /// The member that it is taken from.
+    pub member: MemberId,
+    /// The ID of that member's checkpoint.
+    pub checkpoint: u64,
+    /// What that member had applied soon after the checkpoint. It tells which history the rows belong to.
+    pub witness: Tip,
+    /// When the checkpoint was made.
+    pub taken_at: Timestamp,
+    /// The size of its files, before they are compressed.
+    pub bytes: u64,
+    /// The size of each piece that they are cut into.
+    pub piece_bytes: u64,
+    /// Whether all of it is in the archive. Until then it restores nothing.
+    pub is_whole: bool,
+    #[serde(flatten)]
+    pub(crate) unknown: Unknown,
+}
+
+/// A stretch of the log that is archived without a gap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The position before its first transaction.
+    pub after: Position,
+    /// Its last transaction, once it has one.
+    pub last: Option<Tip>,
+    #[serde(flatten)]
+    unknown: Unknown,
+}
+
+impl Backup {
+    /// What it is called in the archive and on the command line.
+    pub fn name(&self) -> String {
+        format!("{}-{:016x}", self.position, self.checkpoint)
+    }
+}
+
+impl Stretch {
+    /// The position at which it ends.
+    pub fn through(&self) -> Position {
+        self.last.map_or(self.after, |last| last.position)
+    }
+
+    pub(crate) fn continues(&self, position: Position) -> bool {
+        (self.after..=self.through()).contains(&position)
+    }
+}
+
+impl Catalog {
+    /// The backups that can be restored.
+    pub fn whole_backups(&self) -> impl DoubleEndedIterator<Item = &Backup> {
+        self.backups.iter().filter(|backup| backup.is_whole)
+    }
+
+    /// The positions that can be restored from `backup`.
+    pub fn reach_of(&self, backup: &Backup) -> RangeInclusive<Position> {
+        let stretch = self.log.iter().find(|stretch| stretch.continues(backup.position));
+        backup.position..=stretch.map_or(backup.position, Stretch::through)
+    }
+
+    /// All the positions that can be restored, in order.
+    pub fn restorable(&self) -> Vec<RangeInclusive<Position>> {
+        let mut ranges: Vec<_> = self.whole_backups().map(|backup| self.reach_of(backup)).collect();
+        ranges.sort_by_key(|range| *range.start());
+        // Those that lie in one stretch of the log have the same end.
+        ranges.dedup_by_key(|range| *range.end());
+        ranges
+    }
+
+    /// The same in words.
+    pub fn describe_restorable(&self) -> String {
+        let describe = |range: RangeInclusive<Position>| match range.into_inner() {
+            (first, last) if first == last => format!("position {first}"),
+            (first, last) => format!("positions {first} to {last}"),
+        };
+        match Vec::from_iter(self.restorable().into_iter().map(describe)).join(", and ") {
+            ranges if ranges.is_empty() => {
+                "the archive has no whole backup, so it can restore nothing".into()
+            }
+            ranges => format!("the archive can restore {ranges}"),
+        }
+    }
+
+    /// Whether the log that is being archived continues none of the backups.
+    pub fn has_gap(&self) -> bool {
+        let newest = self.whole_backups().map(|backup| backup.position).max();
+        newest.zip(self.log.last()).is_some_and(|(newest, stretch)| newest < stretch.after)
+    }
+
+    /// Transactions that are in a cluster's log only if all that can be restored is.
+    pub fn witnesses(&self) -> impl Iterator<Item = Tip> {
+        self.whole_backups().map(|backup| backup.witness).chain(self.log.iter().filter_map(|it| it.last))
+    }
+
+    /// What the cluster is told.
+    pub(crate) fn state(&self) -> ArchiveState {
+        let last = self.log.iter().filter_map(|stretch| stretch.last).next_back();
+        ArchiveState {
+            archived: self.log.last().map(Stretch::through),
+            current_at: last.map(|last| last.time).unwrap_or_default(),
+            backed_up_at: self.whole_backups().map(|backup| backup.taken_at).max(),
+            has_gap: self.has_gap(),
+        }
+    }
+
+    /// Has the archived log go on after `after`, unless it has got that far.
+    pub(crate) fn begin_stretch(&mut self, after: Position) {
+        if self.log.last().is_none_or(|stretch| stretch.through() < after) {
+            self.log.retain(|stretch| stretch.last.is_some());
+            self.log.push(Stretch { after, last: None, unknown: Unknown::new() });
+        }
+    }
+
+    /// Counts a segment, if the archived log ends where that begins.
+    pub(crate) fn extend(&mut self, after: Position, through: Tip) {
+        if let Some(stretch) = self.log.last_mut().filter(|stretch| stretch.through() == after) {
+            stretch.last = Some(through);
+        }
+    }
+}

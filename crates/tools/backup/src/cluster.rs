@@ -1,0 +1,100 @@
+//! What taking a backup and archiving the log both ask of the cluster.
+
+use std::time::Duration;
+
+use synod_client::{Client, Identity, Status};
+use synod_remote::{ANSWER_WITHIN, ClusterPoll, Remote};
+use synod_types::{Position, Tip};
+use tokio::time::timeout;
+
+use crate::{Archive, Catalog, Error, Place, Result};
+
+/// The pause after a failure that may pass.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// A log node that says nothing for this long may be frozen or cut off, so another is looked for.
+pub(crate) const SILENCE: Duration = Duration::from_secs(3);
+
+/// How long an order is repeated. It covers a failover or two.
+pub(crate) const ORDER_WITHIN: Duration = Duration::from_secs(30);
+
+/// Opens the cluster's archive in `place`, or begins one.
+pub(crate) async fn open_archive(remote: &Remote, place: Place) -> Result<Archive> {
+    if remote.credentials.identity() != Identity::Admin {
+        return Err(synod_client::Error::NotAdministrator(remote.credentials.identity()).into());
+    }
+    let first = async || {
+        let poll = remote.poll(ANSWER_WITHIN).await;
+        best_log_node(&poll)?;
+        let engine = poll.members().find_map(|(_, seen)| Some(seen.store.as_ref().ok()?.engine.clone()));
+        let engine = engine.ok_or_else(|| Error::unreachable("no store answers; `synod status` says why"))?;
+        Ok(Catalog {
+            engine,
+            database: remote.login.as_ref().map(|it| it.database.clone()),
+            ..Catalog::default()
+        })
+    };
+    Archive::open_or_begin(place, remote.credentials.cluster(), first).await
+}
+
+pub(crate) fn best_log_node(poll: &ClusterPoll) -> Result<(&Client, &Status)> {
+    poll.best_log_node().map_err(Error::unreachable)
+}
+
+/// Waits for a log node's answer, but not for ever.
+pub(crate) async fn ask<T>(question: impl Future<Output = Result<T, synod_client::Error>>) -> Result<T> {
+    let silent = |_| Error::unreachable("a log node gives no answer, or has no majority");
+    Ok(timeout(SILENCE, question).await.map_err(silent)??)
+}
+
+/// Fails unless the cluster's log passes through all of `tips`, as far as its epoch table and its length can tell.
+/// Its running checksum is compared later, wherever the archive and the log meet.
+pub(crate) async fn check_history(poll: &ClusterPoll, tips: impl Iterator<Item = Tip>) -> Result<()> {
+    let (log, status) = best_log_node(poll)?;
+    for tip in tips {
+        let is_given_up = ask(async {
+            match log.has_given_up(tip, status.view.epoch).await {
+                Err(synod_client::Error::Forgotten { .. }) => Ok(false),
+                known => known,
+            }
+        });
+        if is_given_up.await? || (status.chosen < tip.position && confirm(poll).await? < tip.position) {
+            return Err(Error::Forked(tip.position));
+        }
+    }
+    Ok(())
+}
+
+/// A position that covers every commit which has been acknowledged so far.
+pub(crate) async fn confirm(poll: &ClusterPoll) -> Result<Position> {
+    ask(best_log_node(poll)?.0.confirm()).await
+}
+
+/// Has the cluster forget the archive in `place`, and keep no more log for it. The place itself is not touched, and
+/// need not exist any more.
+pub async fn release(remote: &Remote, place: &str) -> Result<()> {
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let known = best_log_node(&poll)?.1.view.membership.archives();
+    let Some(name) = [place.into(), Place::name_of(place)].into_iter().find(|name| known.contains_key(name))
+    else {
+        return Err(Error::Refused(format!(
+            "the cluster has no archive in {place}; `synod status` lists its archives"
+        )));
+    };
+    let released = remote.insist(ORDER_WITHIN, async |log| log.set_archive(&name, None).await).await;
+    released.map(drop).map_err(Error::unreachable)
+}
+
+/// Logs a failure that is being retried, unless it is the same as the last.
+#[derive(Default)]
+pub(crate) struct Complaints(String);
+
+impl Complaints {
+    pub fn note(&mut self, error: &Error) {
+        let complaint = error.to_string();
+        if complaint != self.0 {
+            tracing::warn!("{complaint}; trying again");
+            self.0 = complaint;
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Taking a backup: copying a replica's checkpoint to the archive.
+//!
+//! The backup is entered in the catalog before its first piece is written, and marked whole after its last. The replica
+//! keeps the checkpoint meanwhile. So after any interruption, of either end, the pieces that are there need not be
+//! written again. A failover changes nothing, since a checkpoint holds only chosen transactions.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use synod_remote::{ANSWER_WITHIN, ClusterPoll, PolledMember, Remote};
+use synod_runtime::{Download, Role, TransferError, admin};
+use synod_types::{ArchiveState, MemberId, Position, Timestamp};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::{self, Complaints, ORDER_WITHIN, RETRY_AFTER, SILENCE};
+use crate::meter::Meter;
+use crate::pieces::{IN_FLIGHT, Tree};
+use crate::{Archive, Backup, Catalog, Error, Place, Result};
+
+/// A backup of 2 TB has 250,000 pieces, and a kill wastes a few of them.
+const PIECE_BYTES: u64 = 8 << 20;
+
+/// The command fails once nothing has been copied for this long, besides any wait for a member to come back.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+
+/// Starting over with another replica throws away what has been copied. So a member that has gone is waited for about
+/// as long as copying that took: at least long enough for a process to restart, and at most for a machine to reboot.
+const MIN_WAIT_FOR_MEMBER: Duration = Duration::from_secs(5);
+const MAX_WAIT_FOR_MEMBER: Duration = Duration::from_secs(10 * 60);
+
+/// Takes a backup, or finishes the one that was begun in `place`, reading at most `rate` bytes a second. A new
+/// backup holds every commit that was acknowledged before this call.
+pub async fn create(remote: &Remote, place: Place, rate: u64) -> Result<Backup> {
+    let archive = cluster::open_archive(remote, place).await?;
+    let mut job = Job { remote, archive, rate, advanced: Instant::now(), due: None, attempts: 0 };
+    let mut complaints = Complaints::default();
+    loop {
+        match job.attempt().await {
+            Err(error) if error.is_transient() && job.advanced.elapsed() < GIVE_UP_AFTER => {
+                complaints.note(&error)
+            }
+            done => return done,
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+struct Job<'a> {
+    remote: &'a Remote,
+    archive: Archive,
+    rate: u64,
+    /// When it last got any further.
+    advanced: Instant,
+    /// The position that a new backup must reach.
+    due: Option<Position>,
+    /// How often it has asked for a new checkpoint. The replicas take turns, in case one cannot make any.
+    attempts: usize,
+}
+
+impl Job<'_> {
+    async fn attempt(&mut self) -> Result<Backup> {
+        let catalog = self.archive.catalog().await?;
+        let poll = self.remote.poll(ANSWER_WITHIN).await;
+        cluster::check_history(&poll, catalog.witnesses()).await?;
+        let (backup, mut download) = match self.resume(&catalog, &poll).await? {
+            Some(resumed) => resumed,
+            None => self.begin().await?,
+        };
+        self.copy(&backup, &mut download).await?;
+        let mark_whole = |catalog: &mut Catalog| {
+            catalog.backups.iter_mut().for_each(|it| it.is_whole |= it.name() == backup.name());
+        };
+        let catalog = self.archive.update(mark_whole).await?;
+        download.finish().await;
+        let whole = catalog.whole_backups().find(|it| it.name() == backup.name()).cloned();
+        let whole = whole
+            .ok_or_else(|| Error::Refused("a later backup to the same place has replaced this one".into()))?;
+        if let Err(error) = self.report(&catalog).await {
+            tracing::warn!("the backup is whole, but `synod status` will not show it: {error}");
+        }
+        Ok(whole)
+    }
+
+    /// Opens the checkpoint of the backup that is unfinished, if there is one and it can still be had.
+    async fn resume(&mut self, catalog: &Catalog, poll: &ClusterPoll) -> Result<Option<(Backup, Download)>> {
+        let Some(backup) = catalog.backups.iter().rfind(|backup| !backup.is_whole) else { return Ok(None) };
+        let Ok(member) = poll.member(backup.member) else { return Ok(None) };
+        match cluster::check_history(poll, [backup.witness].into_iter()).await {
+            Err(Error::Forked(_)) => return Ok(None),
+            checked => checked?,
+        }
+        let copied = self.archive.place.list(&backup.folder()).await?.len() as u64 * backup.piece_bytes;
+        let patience =
+            Duration::from_secs(copied / self.rate).clamp(MIN_WAIT_FOR_MEMBER, MAX_WAIT_FOR_MEMBER);
+        let (deadline, mut complaints) = (Instant::now() + patience, Complaints::default());
+        let why = loop {
+            match self.open(backup.member, member, Some(backup.checkpoint)).await {
+                Ok(download) => return Ok(Some((backup.clone(), download))),
+                Err(error @ TransferError::Unreachable(_)) if Instant::now() < deadline => {
+                    complaints.note(&failure(backup.member, error));
+                    sleep(RETRY_AFTER).await;
+                }
+                Err(error) => break failure(backup.member, error),
+            }
+        };
+        tracing::warn!("starting over, since backup {} cannot be finished: {why}", backup.name());
+        self.archive
+            .update(|catalog| catalog.backups.retain(|it| it.is_whole || it.name() != backup.name()))
+            .await?;
+        self.advanced = Instant::now();
+        self.archive.place.delete(self.archive.place.list(&backup.folder()).await?).await?;
+        Ok(None)
+    }
+
+    /// Has a replica make a checkpoint, and enters it in the catalog in place of any unfinished backup.
+    async fn begin(&mut self) -> Result<(Backup, Download)> {
+        let mut poll = self.remote.poll(ANSWER_WITHIN).await;
+        if self.due.is_none() {
+            self.due = Some(cluster::confirm(&poll).await?);
+            sleep(RETRY_AFTER).await;
+            poll = self.remote.poll(ANSWER_WITHIN).await;
+        }
+        let (member, seen) = self.choose_member(&poll)?;
+        tracing::info!("member {member} is making a checkpoint");
+        let taken_at = Timestamp::now();
+        let download = self.open(member, seen, None).await.map_err(|error| failure(member, error))?;
+        let status = timeout(SILENCE, admin::status(&self.remote.credentials, &seen.addresses.store, member));
+        let (status, manifest) = (status.await.ok().and_then(Result::ok), download.manifest());
+        let status = status.filter(|status| status.tip.position >= manifest.position);
+        let backup = Backup {
+            position: manifest.position,
+            member,
+            checkpoint: manifest.id,
+            witness: status.ok_or_else(|| Error::unreachable(format!("member {member} has stopped")))?.tip,
+            taken_at,
+            bytes: manifest.bytes(),
+            piece_bytes: PIECE_BYTES,
+            is_whole: false,
+            unknown: Default::default(),
+        };
+        let enter = |catalog: &mut Catalog| {
+            catalog.backups.retain(|it| it.is_whole);
+            catalog.backups.push(backup.clone());
+        };
+        self.archive.update(enter).await?;
+        Ok((backup, download))
+    }
+
+    /// A replica that has caught up. The primary is spared, unless it is the only member.
+    fn choose_member<'p>(&mut self, poll: &'p ClusterPoll) -> Result<(MemberId, &'p PolledMember)> {
+        let wanted = if poll.members().count() == 1 { Role::Primary } else { Role::Replica };
+        let is_fit = |(_, seen): &(MemberId, &PolledMember)| {
+            seen.store.as_ref().is_ok_and(|store| store.role == wanted && Some(store.applied) >= self.due)
+        };
+        let fit: Vec<_> = poll.members().filter(is_fit).collect();
+        self.attempts += 1;
+        let chosen = fit.get((self.attempts - 1) % fit.len().max(1)).copied();
+        chosen.ok_or_else(|| Error::unreachable("no replica is up to date; `synod status` says why"))
+    }
+
+    async fn open(
+        &self,
+        id: MemberId,
+        member: &PolledMember,
+        resume: Option<u64>,
+    ) -> Result<Download, TransferError> {
+        let place = xxh3_64(self.archive.place.name().as_bytes());
+        Download::open(&self.remote.credentials, (id, &member.addresses.store), place, resume).await
+    }
+
+    /// Writes whichever of the backup's files are not in the archive yet.
+    async fn copy(&mut self, backup: &Backup, download: &mut Download) -> Result<()> {
+        let tree = Tree::of(download.manifest());
+        self.archive.write_json(&backup.manifest_file(), &tree).await?;
+        let held = BTreeSet::from_iter(self.archive.place.list(&backup.folder()).await?);
+        let (done, missing): (Vec<_>, Vec<_>) = backup.pieces().partition(|(file, _)| held.contains(file));
+        let done: u64 = done.iter().map(|(_, range)| range.end - range.start).sum();
+        let verb = if done > 0 { "resuming" } else { "copying" };
+        let task = format!("{verb} member {}'s rows at position {}", backup.member, backup.position);
+        let (mut meter, mut writes) = (Meter::of_bytes(task, done, backup.bytes), JoinSet::new());
+        let mut missing = missing.into_iter().peekable();
+        while let Some((file, range)) = missing.next() {
+            let piece =
+                self.read(download, &tree, range).await.map_err(|error| failure(backup.member, error))?;
+            let (archive, bytes) = (self.archive.clone(), piece.len() as u64);
+            writes.spawn(async move { archive.write(&file, piece).await.map(|()| bytes) });
+            while let Some(written) = match writes.len() == IN_FLIGHT || missing.peek().is_none() {
+                true => writes.join_next().await,
+                false => writes.try_join_next(),
+            } {
+                meter.add(written.expect("a panic ends the process")?);
+                self.advanced = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads one piece, spreading the reads evenly. Time that is lost is not made up for with a burst.
+    async fn read(
+        &self,
+        download: &mut Download,
+        tree: &Tree,
+        piece: Range<u64>,
+    ) -> Result<Vec<u8>, TransferError> {
+        let mut bytes = Vec::with_capacity((piece.end - piece.start) as usize);
+        for extent in tree.extents(piece) {
+            for offset in extent.bytes.clone().step_by(Download::MAX_READ_BYTES as usize) {
+                let (began, length) =
+                    (Instant::now(), Download::MAX_READ_BYTES.min(extent.bytes.end - offset));
+                bytes.extend_from_slice(&download.read(extent.file, offset, length).await?);
+                sleep_until(began + Duration::from_secs_f64(length as f64 / self.rate as f64)).await;
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Tells the cluster of the backup. Whether the log is kept for this place is left to the archiver.
+    async fn report(&self, catalog: &Catalog) -> Result<()> {
+        let (place, ArchiveState { backed_up_at, has_gap, .. }) =
+            (self.archive.place.name(), catalog.state());
+        let report = self.remote.insist(ORDER_WITHIN, async |log| {
+            let known = log.status().await?.view.membership.archives().get(place).copied();
+            log.set_archive(place, Some(ArchiveState { backed_up_at, has_gap, ..known.unwrap_or_default() }))
+                .await
+        });
+        report.await.map(drop).map_err(Error::unreachable)
+    }
+}
+
+fn failure(member: MemberId, error: TransferError) -> Error {
+    Error::unreachable(format!("no checkpoint from member {member}: {error}"))
+}

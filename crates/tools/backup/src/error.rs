@@ -1,0 +1,86 @@
+//! Why a backup or a restore failed.
+
+use synod_types::{ClusterId, Position, Timestamp, TxnId};
+
+/// The result of anything in this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Each message tells the operator what is wrong, and what to do about it.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("cannot use {place}: {why}")]
+    Place { place: String, why: String },
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    Refused(String),
+    #[error("cannot write the restored rows: {0}")]
+    Disk(#[from] std::io::Error),
+
+    #[error("{0} holds no archive: check the name, or fill it with `synod backup create`")]
+    NoArchive(String),
+    #[error(
+        "{place} is the archive of cluster {found}, and this is {expected}: give each cluster its own place"
+    )]
+    Foreign { place: String, found: ClusterId, expected: ClusterId },
+    #[error("{file} has format version {version}, which this build cannot read; run a newer release")]
+    Incompatible { file: String, version: u32 },
+    #[error("{0} is missing")]
+    Missing(String),
+    #[error("{file} is damaged: {why}")]
+    Damaged { file: String, why: &'static str },
+    #[error("the archived log is missing from position {first} to {last}")]
+    MissingLog { first: Position, last: Position },
+    #[error(
+        "the archive holds a transaction at position {0} that the cluster has given up, as `synod member force` \
+         may. It is left as it is, and can still restore that history. Back up to a new place, and \
+         `synod backup release` this one"
+    )]
+    Forked(Position),
+
+    #[error("position {position} cannot be restored: {held}")]
+    NotRestorable { position: Position, held: String },
+    #[error(
+        "no backup reaches the end of the archive, at position {end}, so name an earlier point or take a new \
+         backup: {held}"
+    )]
+    EndNotRestorable { end: Position, held: String },
+    #[error(
+        "the archived log does not reach back to {0}, or has a gap there; `synod backup list` shows what it holds"
+    )]
+    TimeNotArchived(Timestamp),
+    #[error(
+        "the archived log ends at {end}, so it cannot tell what was committed up to {time}; name no point to \
+         restore all of it"
+    )]
+    TimeTooLate { time: Timestamp, end: Timestamp },
+    #[error(
+        "transaction {0} is not in the archived log: it was aborted, or lies outside what `synod backup list` \
+         shows. `synod txn` tells which"
+    )]
+    UnknownTransaction(TxnId),
+    #[error("there is no whole backup named {0}; `synod backup list` shows the names")]
+    UnknownBackup(String),
+}
+
+impl Error {
+    /// Whether trying again may help.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Place { .. } | Self::Unreachable(_))
+    }
+
+    pub(crate) fn unreachable(why: impl std::fmt::Display) -> Self {
+        Self::Unreachable(why.to_string())
+    }
+}
+
+impl From<synod_client::Error> for Error {
+    fn from(error: synod_client::Error) -> Self {
+        use synod_client::Error::{NotAdministrator, OrderRefused};
+        match error {
+            NotAdministrator(_) | OrderRefused(_) => Self::Refused(error.to_string()),
+            _ => Self::unreachable(error),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Finding things in an archive: the segments that make up its log, and the position of a point in time.
+
+use std::collections::BTreeMap;
+
+use synod_types::{Batch, Position, Timestamp, Txn, TxnId};
+
+use crate::archive::LOG;
+use crate::segment::{Link, Segment, link};
+use crate::{Archive, Catalog, Error, Result, Stretch};
+
+/// What to restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Point {
+    /// All that the archive holds.
+    Latest,
+    /// Up to and including this position.
+    Position(Position),
+    /// Every transaction that was committed at or before this time.
+    Time(Timestamp),
+    /// Every transaction before this one.
+    Before(TxnId),
+}
+
+/// An archive's catalog, and the segments that were found for it.
+pub struct Inventory {
+    pub(crate) archive: Archive,
+    /// The catalog, as it was when this was read.
+    pub catalog: Catalog,
+    /// The segments that the catalog counts, in order.
+    pub(crate) segments: Vec<Segment>,
+    /// The first and last position of each part of the log that the catalog counts, and that has no segment.
+    pub(crate) holes: Vec<(Position, Position)>,
+}
+
+impl Inventory {
+    /// Reads the catalog, and lists the log.
+    pub async fn read(archive: Archive) -> Result<Self> {
+        // In this order, all that the catalog counts is in the listing, even while an archiver goes on.
+        let catalog = archive.catalog().await?;
+        let listed = archive.place.list(LOG).await?;
+        let by_end =
+            listed.iter().filter_map(|file| Segment::parse(file)).map(|it| (it.through, it)).collect();
+        let mut inventory =
+            Self { archive, catalog: catalog.clone(), segments: Vec::new(), holes: Vec::new() };
+        catalog.log.iter().rev().for_each(|stretch| inventory.trace_back(stretch, &by_end));
+        inventory.segments.reverse();
+        inventory.holes.reverse();
+        Ok(inventory)
+    }
+
+    /// Follows the running checksum from the end of `stretch` to its start. That passes over the segments which an
+    /// archiver wrote and never got counted, even if they are of a history that was given up since.
+    fn trace_back(&mut self, stretch: &Stretch, by_end: &BTreeMap<Link, Segment>) {
+        let mut end = stretch.last.map(link);
+        while let Some(at @ (position, _)) = end.filter(|(position, _)| *position > stretch.after) {
+            end = match by_end.get(&at) {
+                Some(segment) => {
+                    self.segments.push(segment.clone());
+                    Some(segment.after)
+                }
+                None => {
+                    let earlier =
+                        by_end.range(..(position, Default::default())).next_back().map(|(end, _)| *end);
+                    let after = earlier.map_or(stretch.after, |(earlier, _)| earlier.max(stretch.after));
+                    self.holes.push((after.next(), position));
+                    earlier
+                }
+            };
+        }
+    }
+
+    /// The last position that a restore to `point` includes. Whether that can be restored is not looked at.
+    pub async fn locate(&self, point: Point) -> Result<Position> {
+        match point {
+            Point::Position(position) => Ok(position),
+            Point::Latest => {
+                let backups = self.catalog.whole_backups().map(|backup| backup.position);
+                let end =
+                    backups.chain(self.catalog.log.iter().map(Stretch::through)).max().unwrap_or_default();
+                if self.catalog.restorable().iter().any(|range| range.contains(&end)) {
+                    return Ok(end);
+                }
+                Err(Error::EndNotRestorable { end, held: self.catalog.describe_restorable() })
+            }
+            Point::Time(time) => self.last_at(time).await,
+            Point::Before(id) => {
+                for segment in self.segments.iter().rev().filter(|segment| segment.may_hold(id)) {
+                    if let Some(position) =
+                        self.find(segment, |txn| (txn.id == id).then_some(txn.position)).await?
+                    {
+                        return Ok(position.previous());
+                    }
+                }
+                self.require_log(Position(0), Position(u64::MAX))?;
+                Err(Error::UnknownTransaction(id))
+            }
+        }
+    }
+
+    /// What `look` makes of the transaction at `position`, if that is archived.
+    pub async fn look_at<T>(&self, position: Position, look: impl Fn(Txn<'_>) -> T) -> Result<Option<T>> {
+        let holds = |segment: &&Segment| segment.after.0 < position && position <= segment.through.0;
+        let Some(segment) = self.segments.iter().find(holds) else { return Ok(None) };
+        self.find(segment, |txn| (txn.position == position).then(|| look(txn))).await
+    }
+
+    /// Commit times never go backward, so the answer lies just before the first transaction that is later.
+    async fn last_at(&self, time: Timestamp) -> Result<Position> {
+        let last = self.catalog.log.iter().filter_map(|stretch| stretch.last).next_back();
+        let last = last.ok_or(Error::TimeNotArchived(time))?;
+        if last.time < time {
+            return Err(Error::TimeTooLate { time, end: last.time });
+        } else if last.time == time {
+            return Ok(last.position);
+        }
+        let later = self.segments.iter().find(|segment| segment.last_time > time);
+        let batches = match later {
+            Some(segment) => segment.read(&self.archive).await?,
+            None => Vec::new(),
+        };
+        // If the transaction before the segment is later too, the time lies in what is not there.
+        let is_within = batches.first().is_some_and(|first| first.after().time <= time);
+        match batches.iter().flat_map(Batch::txns).find(|txn| txn.time > time) {
+            Some(first_later) if is_within => Ok(first_later.position.previous()),
+            _ => self.require_log(Position(0), Position(u64::MAX)).and(Err(Error::TimeNotArchived(time))),
+        }
+    }
+
+    async fn find<T>(&self, segment: &Segment, pick: impl Fn(Txn<'_>) -> Option<T>) -> Result<Option<T>> {
+        Ok(segment.read(&self.archive).await?.iter().flat_map(Batch::txns).find_map(pick))
+    }
+
+    /// Fails if a segment is missing between the two positions.
+    pub(crate) fn require_log(&self, after: Position, through: Position) -> Result<()> {
+        let hole =
+            self.holes.iter().find(|(first, last)| after < through && *first <= through && after < *last);
+        hole.map_or(Ok(()), |&(first, last)| Err(Error::MissingLog { first, last }))
+    }
+}

@@ -1,0 +1,178 @@
+//! A folder or an S3 prefix, as a set of files that are written whole and durably.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+
+use crate::{Error, Result};
+
+/// How long the S3 client tries one request. Its default of minutes would hide a wrong address for that long.
+const RETRY_FOR: Duration = Duration::from_secs(20);
+
+/// The file whose lock stands in for compare-and-swap in a folder.
+const LOCK_FILE: &str = ".lock";
+
+/// A draft in a folder that has not been written for this long was left by a process that was killed.
+const DRAFT_IS_STALE_AFTER: Duration = Duration::from_secs(3600);
+
+/// Where an archive lies. Cheap to clone.
+#[derive(Clone)]
+pub struct Place {
+    name: String,
+    store: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+}
+
+impl Place {
+    /// The one spelling of `place` by which a cluster knows it.
+    pub fn name_of(place: &str) -> String {
+        if place.contains("://") {
+            return place.trim_end_matches('/').into();
+        }
+        let path = fs::canonicalize(place).or_else(|_| std::path::absolute(place));
+        path.map_or(place.into(), |path| path.components().collect::<PathBuf>().display().to_string())
+    }
+
+    /// An existing folder, or `s3://BUCKET/PREFIX`. S3's address and keys come from the usual `AWS_` variables.
+    pub fn open(place: &str) -> Result<Self> {
+        let name = Self::name_of(place);
+        let failure = |why: &dyn fmt::Display| Error::Place { place: name.clone(), why: why.to_string() };
+        let (store, folder): (Arc<dyn ObjectStore>, _) = match name.split_once("://") {
+            Some(("s3", path)) => (s3(path).map_err(|error| failure(&error))?, None),
+            Some(_) => return Err(failure(&"give a folder or an s3:// URL")),
+            None if !fs::exists(&name).unwrap_or(true) => return Err(Error::NoArchive(name)),
+            None => {
+                let files = LocalFileSystem::new_with_prefix(&name).map_err(|error| failure(&error))?;
+                (Arc::new(files.with_fsync(true).with_automatic_cleanup(true)), Some(name.clone().into()))
+            }
+        };
+        Ok(Self { name, store, folder })
+    }
+
+    /// Like [`open`](Self::open), but makes the folder if there is none.
+    pub fn create(place: &str) -> Result<Self> {
+        if !place.contains("://") {
+            let made = fs::create_dir_all(place).and_then(|()| File::open(format!("{place}/.."))?.sync_all());
+            made.map_err(|error| Error::Place { place: place.into(), why: error.to_string() })?;
+        }
+        Self::open(place)
+    }
+
+    /// Its [name](Self::name_of).
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub(crate) async fn put(&self, file: &str, bytes: Bytes) -> Result<()> {
+        self.store.put(&Path::from(file), bytes.into()).await.map(drop).map_err(|error| self.failure(error))
+    }
+
+    pub(crate) async fn get(&self, file: &str) -> Result<Option<Bytes>> {
+        Ok(self.get_with_version(file).await?.map(|(bytes, _)| bytes))
+    }
+
+    /// Replaces a file with what `change` makes of it, unless that is `None`. If another process changes the file
+    /// meanwhile, `change` is called again, and so it may be after its own change if an answer was lost.
+    pub(crate) async fn update(
+        &self,
+        file: &str,
+        mut change: impl FnMut(Option<Bytes>) -> Result<Option<Bytes>>,
+    ) -> Result<()> {
+        let _lock = self.lock_folder().await?;
+        loop {
+            let (old, version) = self.get_with_version(file).await?.unzip();
+            let Some(new) = change(old)? else { return Ok(()) };
+            let mode = match self.folder {
+                Some(_) => PutMode::Overwrite,
+                None => version.map_or(PutMode::Create, PutMode::Update),
+            };
+            match self.store.put_opts(&Path::from(file), new.into(), mode.into()).await {
+                Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => {
+                }
+                done => return done.map(drop).map_err(|error| self.failure(error)),
+            }
+        }
+    }
+
+    /// The files below `folder`, in no order.
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let files = self.store.list(Some(&Path::from(folder))).map_ok(|file| file.location.to_string());
+        files.try_collect().await.map_err(|error| self.failure(error))
+    }
+
+    pub(crate) async fn delete(&self, files: Vec<String>) -> Result<()> {
+        let mut deleted = self.store.delete_stream(stream::iter(files).map(|file| Ok(file.into())).boxed());
+        while let Some(result) = deleted.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure(error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// In a folder a file is first written as `NAME#N`, which no listing shows. This removes those that were left
+    /// behind below `folder`. They only take space, so a failure is passed over.
+    pub(crate) fn remove_stale_drafts(&self, folder: &str) {
+        let mut folders = Vec::from_iter(self.folder.as_ref().map(|root| root.join(folder)));
+        while let Some(folder) = folders.pop() {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+                if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+                    folders.push(entry.path());
+                } else if entry.file_name().as_encoded_bytes().contains(&b'#')
+                    && age() > Some(DRAFT_IS_STALE_AFTER)
+                {
+                    let _ = fs::remove_file(entry.path());
+                }
+            }
+        }
+    }
+
+    /// How a message names one of its files.
+    pub(crate) fn describe(&self, file: &str) -> String {
+        format!("{}/{file}", self.name)
+    }
+
+    async fn get_with_version(&self, file: &str) -> Result<Option<(Bytes, UpdateVersion)>> {
+        let found = match self.store.get(&Path::from(file)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(|error| self.failure(error))?,
+        };
+        let version = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: found.meta.version.clone() };
+        Ok(Some((found.bytes().await.map_err(|error| self.failure(error))?, version)))
+    }
+
+    async fn lock_folder(&self) -> Result<Option<File>> {
+        let Some(path) = self.folder.as_ref().map(|folder| folder.join(LOCK_FILE)) else { return Ok(None) };
+        let locked =
+            crate::archive::blocking(move || File::create(path).and_then(|file| file.lock().map(|()| file)));
+        locked.await.map(Some).map_err(|error| self.failure(error))
+    }
+
+    fn failure(&self, why: impl fmt::Display) -> Error {
+        Error::Place { place: self.name.clone(), why: why.to_string() }
+    }
+}
+
+fn s3(path: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly everywhere")]
+    let provider = rustls::crypto::ring::default_provider();
+    // This fails only if it has been done before.
+    let _ = provider.install_default();
+    let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+    let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+    // Plain HTTP is used only if the operator has named an endpoint that way.
+    let client = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+    Ok(Arc::new(PrefixStore::new(client.build()?, prefix)))
+}

@@ -1,0 +1,294 @@
+//! Archives that are written by hand, with no cluster. Transaction N is committed at time 10 N.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use synod_types::{Batch, BatchBuilder, ClusterId, Epoch, MemberId, Position, Timestamp, Tip, TxnId};
+use tempfile::TempDir;
+use tokio::sync::mpsc;
+
+use crate::pieces::Tree;
+use crate::segment::Segment;
+use crate::*;
+
+const ROWS: &[u8] = b"0123456789";
+
+struct Fixture {
+    dir: TempDir,
+    archive: Archive,
+}
+
+/// Transactions of the one history that most tests share. Their IDs have even numbers.
+fn history(positions: RangeInclusive<u64>) -> Batch {
+    fork(Tip::default(), Epoch(11), *positions.end()).split(Position(positions.start() - 1)).1.unwrap()
+}
+
+fn fork(after: Tip, epoch: Epoch, through: u64) -> Batch {
+    let mut builder = BatchBuilder::new(epoch, after);
+    for position in after.position.0 + 1..=through {
+        builder.set_time(Timestamp(10 * position));
+        builder.push(2 * position, b"payment");
+    }
+    builder.take().unwrap()
+}
+
+impl Fixture {
+    /// Backups at 10 and 25, and the log from 1 to 40 in four segments.
+    async fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let place = Place::open(dir.path().to_str().unwrap()).unwrap();
+        let archive =
+            Archive::open_or_begin(place, ClusterId(7), async || Ok(Catalog::default())).await.unwrap();
+        let this = Self { dir, archive };
+        for first in [1, 11, 21, 31] {
+            this.add(history(first..=first + 9)).await;
+        }
+        this.back_up(10).await;
+        this.back_up(25).await;
+        this
+    }
+
+    async fn add(&self, batch: Batch) {
+        let (after, through) = (batch.after().position, batch.through());
+        Segment::write(&self.archive, vec![batch]).await.unwrap();
+        let count = |catalog: &mut Catalog| {
+            catalog.begin_stretch(after);
+            catalog.extend(after, through);
+        };
+        self.archive.update(count).await.unwrap();
+    }
+
+    async fn back_up(&self, position: u64) {
+        let backup = Backup {
+            position: Position(position),
+            member: MemberId::new(1),
+            checkpoint: 0,
+            witness: Tip::default(),
+            taken_at: Timestamp(10 * position),
+            bytes: ROWS.len() as u64,
+            piece_bytes: 4,
+            is_whole: true,
+            unknown: Default::default(),
+        };
+        let files = [("a", 3), ("empty", 0), ("d/b", 7)].map(|(name, size)| (name.into(), size)).into();
+        self.archive
+            .write_json(&backup.manifest_file(), &Tree { folders: vec!["d".into()], files })
+            .await
+            .unwrap();
+        for (file, range) in backup.pieces() {
+            self.archive.write(&file, ROWS[range.start as usize..range.end as usize].into()).await.unwrap();
+        }
+        self.archive.update(|catalog| catalog.backups.push(backup.clone())).await.unwrap();
+    }
+
+    async fn inventory(&self) -> Result<Inventory> {
+        Inventory::read(Archive::open(self.archive.place.clone()).await?).await
+    }
+
+    /// The position of the backup that was used, and the tip of the log that was sent after it.
+    async fn restore(&self, point: Point) -> Result<(u64, Option<Tip>)> {
+        let (inventory, target) = (self.inventory().await?, TempDir::new().unwrap());
+        let plan = inventory.plan(inventory.locate(point).await?, None)?;
+        plan.fetch_rows(target.path()).await?;
+        assert_eq!(
+            ["a", "empty", "d/b"].map(|name| fs::read(target.path().join(name)).unwrap()).concat(),
+            ROWS
+        );
+        let (sender, mut batches) = mpsc::channel(100);
+        let (tip, mut position) = (plan.send_log(sender).await?, plan.backup.position);
+        while let Some(batch) = batches.recv().await {
+            assert_eq!(std::mem::replace(&mut position, batch.through().position), batch.after().position);
+        }
+        assert_eq!(position, plan.position);
+        Ok((plan.backup.position.0, tip))
+    }
+
+    async fn reached(&self, point: Point) -> u64 {
+        let (backup, tip) = self.restore(point).await.unwrap();
+        tip.map_or(backup, |tip| tip.position.0)
+    }
+
+    async fn is_whole(&self) -> bool {
+        let Ok(inventory) = self.inventory().await else { return false };
+        inventory.verify().await.is_empty()
+    }
+
+    async fn files(&self) -> Vec<PathBuf> {
+        let files = self.archive.place.list("").await.unwrap().into_iter().filter(|file| file != ".lock");
+        files.map(|file| self.dir.path().join(file)).collect()
+    }
+}
+
+fn at(position: u64) -> Point {
+    Point::Position(Position(position))
+}
+
+fn before(number: u64) -> Point {
+    Point::Before(TxnId { epoch: Epoch(11), number })
+}
+
+#[tokio::test]
+async fn every_point_is_restored_from_the_closest_backup() {
+    let fixture = Fixture::new().await;
+    for position in 10..=40 {
+        let backup = if position < 25 { 10 } else { 25 };
+        let tip = (position > backup).then(|| history(1..=position).through());
+        assert_eq!(fixture.restore(at(position)).await.unwrap(), (backup, tip));
+        assert_eq!(fixture.reached(Point::Time(Timestamp(10 * position))).await, position);
+    }
+    for position in 11..=40 {
+        assert_eq!(fixture.reached(Point::Time(Timestamp(10 * position - 1))).await, position - 1);
+        assert_eq!(fixture.reached(before(2 * position)).await, position - 1);
+    }
+    assert_eq!(fixture.reached(Point::Latest).await, 40);
+}
+
+#[tokio::test]
+async fn a_point_that_is_not_held_is_refused_and_never_rounded() {
+    let fixture = Fixture::new().await;
+    let refusal = async |point| fixture.restore(point).await.unwrap_err();
+    for point in [at(9), at(41), before(20), Point::Time(Timestamp(99))] {
+        assert!(matches!(refusal(point).await, Error::NotRestorable { .. }), "{point:?}");
+    }
+    assert!(matches!(refusal(Point::Time(Timestamp(401))).await, Error::TimeTooLate { .. }));
+    assert!(matches!(refusal(before(33)).await, Error::UnknownTransaction(_)));
+}
+
+#[tokio::test]
+async fn each_missing_cut_altered_or_swapped_file_is_found_and_never_restored() {
+    let fixture = Fixture::new().await;
+    let files = fixture.files().await;
+    assert_eq!(files.len(), 13);
+    for (index, file) in files.iter().enumerate() {
+        let whole = fs::read(file).unwrap();
+        let mut altered = whole.clone();
+        altered[whole.len() / 2] ^= 1;
+        let other = fs::read(&files[(index + 1) % files.len()]).unwrap();
+        for damage in [None, Some(whole[..whole.len() - 1].to_vec()), Some(altered), Some(other)] {
+            damage.map_or_else(|| fs::remove_file(file), |bytes| fs::write(file, bytes)).unwrap();
+            assert!(!fixture.is_whole().await, "{file:?}");
+            // Between them, these two need every file but the first segment.
+            let is_refused =
+                fixture.restore(at(24)).await.is_err() || fixture.restore(Point::Latest).await.is_err();
+            assert_eq!(is_refused, !file.ends_with(first_segment(&fixture).await), "{file:?}");
+            fs::write(file, &whole).unwrap();
+        }
+    }
+    assert!(fixture.is_whole().await);
+}
+
+async fn first_segment(fixture: &Fixture) -> String {
+    let listed = fixture.archive.place.list("log").await.unwrap();
+    let first = format!(
+        "log/{:020}_{}_10_{}_100_11_2_20",
+        0,
+        Tip::default().checksum,
+        history(1..=10).through().checksum
+    );
+    assert!(
+        listed.len() < 4 || listed.contains(&first),
+        "a segment's name is part of the format: {listed:?}"
+    );
+    first
+}
+
+#[tokio::test]
+async fn a_missing_segment_costs_only_the_points_that_need_it() {
+    let fixture = Fixture::new().await;
+    fs::remove_file(fixture.dir.path().join(fixture.inventory().await.unwrap().segments[1].file())).unwrap();
+    let refusal = fixture.restore(at(11)).await.unwrap_err();
+    assert_eq!(refusal.to_string(), "the archived log is missing from position 11 to 20");
+    assert_eq!([fixture.reached(at(10)).await, fixture.reached(Point::Latest).await], [10, 40]);
+}
+
+#[tokio::test]
+async fn a_gap_is_never_crossed_and_a_new_backup_heals_it() {
+    let fixture = Fixture::new().await;
+    fixture.add(history(51..=60)).await;
+    assert!(fixture.archive.catalog().await.unwrap().has_gap() && fixture.is_whole().await);
+    assert!(matches!(fixture.restore(Point::Latest).await, Err(Error::EndNotRestorable { .. })));
+    assert!(matches!(fixture.restore(at(55)).await, Err(Error::NotRestorable { .. })));
+    assert!(matches!(fixture.restore(Point::Time(Timestamp(450))).await, Err(Error::TimeNotArchived(_))));
+
+    fixture.back_up(52).await;
+    let catalog = fixture.archive.catalog().await.unwrap();
+    assert_eq!(
+        catalog.describe_restorable(),
+        "the archive can restore positions 10 to 40, and positions 52 to 60"
+    );
+    assert!(!catalog.has_gap());
+    assert_eq!(fixture.reached(Point::Latest).await, 60);
+}
+
+/// An archiver was killed between writing a segment and counting it, and a forced recovery then gave its end up.
+#[tokio::test]
+async fn a_segment_that_was_never_counted_is_passed_over() {
+    let fixture = Fixture::new().await;
+    Segment::write(&fixture.archive, vec![history(41..=50)]).await.unwrap();
+    assert_eq!(fixture.reached(Point::Latest).await, 40);
+    fixture.add(history(41..=44)).await;
+    let forced = fork(history(1..=44).through(), Epoch(2_000_011), 60);
+    fixture.add(forced.clone()).await;
+    let expected = forced.split(Position(50)).0.map(|batch| batch.through());
+    assert_eq!(fixture.restore(at(50)).await.unwrap().1, expected);
+}
+
+#[tokio::test]
+async fn pruning_keeps_every_point_that_it_lists_and_the_files_of_others() {
+    let fixture = Fixture::new().await;
+    fixture.add(history(51..=60)).await;
+    fixture.back_up(55).await;
+    fixture.back_up(70).await;
+    fs::write(fixture.dir.path().join("backups/notes.txt"), "not Synod's").unwrap();
+    let day = Duration::from_secs(86_400);
+    for (keep, oldest, files) in [
+        (Keep::Window(day * 36_500), 10, 22),
+        (Keep::Backups(3), 25, 17),
+        (Keep::Backups(2), 55, 11),
+        (Keep::Window(day), 70, 6),
+    ] {
+        let restorable = prune(&fixture.archive, keep).await.unwrap().catalog.restorable();
+        assert_eq!((restorable[0].start().0, fixture.files().await.len()), (oldest, files));
+        for position in restorable.iter().flat_map(|range| range.start().0..=range.end().0) {
+            assert_eq!(fixture.reached(at(position)).await, position);
+        }
+        assert!(fixture.is_whole().await);
+    }
+    fixture.add(history(61..=80)).await;
+    assert_eq!(fixture.reached(Point::Latest).await, 80, "the archiver goes on where it was");
+}
+
+#[tokio::test]
+async fn a_good_backup_is_not_pruned_for_one_that_lacks_a_file() {
+    let fixture = Fixture::new().await;
+    fs::remove_file(fixture.dir.path().join("backups/25-0000000000000000/00000001")).unwrap();
+    assert!(matches!(prune(&fixture.archive, Keep::Backups(1)).await, Err(Error::Missing(_))));
+    let older = fixture.inventory().await.unwrap().plan(Position(40), Some("10-0000000000000000")).unwrap();
+    older.fetch_rows(TempDir::new().unwrap().path()).await.unwrap();
+}
+
+#[tokio::test]
+async fn another_cluster_may_not_write_there_even_once_the_catalog_is_lost() {
+    let fixture = Fixture::new().await;
+    let place = &fixture.archive.place;
+    let begin =
+        async || Archive::open_or_begin(place.clone(), ClusterId(8), async || Ok(Catalog::default())).await;
+    assert!(matches!(begin().await, Err(Error::Foreign { .. })));
+    fs::remove_file(fixture.dir.path().join("catalog")).unwrap();
+    assert!(matches!(begin().await, Err(Error::Missing(_))));
+}
+
+#[tokio::test]
+async fn changes_to_the_catalog_lose_neither_each_other_nor_a_later_releases_fields() {
+    let fixture = Fixture::new().await;
+    let mut grown: serde_json::Value = fixture.archive.read_json("catalog").await.unwrap();
+    grown["key"] = "7".into();
+    grown["backups"][0]["label"] = "audit".into();
+    fixture.archive.write_json("catalog", &grown).await.unwrap();
+    futures_util::future::join_all((30..40).map(|position| fixture.back_up(position))).await;
+    let after: serde_json::Value = fixture.archive.read_json("catalog").await.unwrap();
+    assert_eq!((&after["key"], &after["backups"][0]), (&grown["key"], &grown["backups"][0]));
+    assert_eq!(after["backups"].as_array().unwrap().len(), 12);
+}

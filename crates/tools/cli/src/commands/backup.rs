@@ -1,0 +1,194 @@
+//! `synod backup`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use synod_backup::{Archive, Backup, Catalog, Inventory, Keep, Place};
+use synod_config::units;
+use synod_telemetry::logging;
+
+use super::Target;
+use crate::system;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Take a full backup from a replica, or finish the one that was interrupted
+    Create {
+        #[command(flatten)]
+        to: Destination,
+        /// The most bytes to read from the replica in a second
+        #[arg(long, value_name = "SIZE", default_value = "100MiB", value_parser = parse_rate)]
+        rate: u64,
+    },
+    /// Archive the chosen log until stopped, going on from what the place holds
+    ///
+    /// From then on the cluster keeps its log for this archive, up to `log.retention_budget`, even while this
+    /// is not running. `synod backup release` ends that.
+    Follow {
+        #[command(flatten)]
+        to: Destination,
+        /// The longest that a transaction waits before it is written to the place
+        #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = parse_interval)]
+        interval: Duration,
+    },
+    /// Show the backups, the archived log, and what can be restored from them
+    List {
+        #[command(flatten)]
+        from: Source,
+        /// Print one line of JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Read every file that a restore could need
+    ///
+    /// Exits with 1, and names them, if any are missing, truncated or altered. It does so too if there is no backup,
+    /// or if the log has a gap after the newest.
+    Verify(Source),
+    /// Drop old backups, and the log that only they need. The newest backup always stays
+    Prune {
+        #[command(flatten)]
+        from: Source,
+        /// Keep every point in this much of the past restorable
+        #[arg(long, value_name = "PERIOD", default_value = "7d", value_parser = humantime::parse_duration)]
+        keep_for: Duration,
+        /// Keep the newest N backups instead, and all that follows them
+        #[arg(long, value_name = "N", conflicts_with = "keep_for", value_parser = clap::value_parser!(u32).range(1..))]
+        keep: Option<u32>,
+    },
+    /// Have the cluster forget an archive, and keep no more log for it. Its files stay
+    ///
+    /// Stop its `synod backup follow` first.
+    Release(Destination),
+}
+
+#[derive(clap::Args)]
+pub struct Destination {
+    #[command(flatten)]
+    target: Target,
+    /// A folder, or s3://BUCKET/PREFIX with the usual AWS_ variables; one for each cluster
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+}
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// A folder, or s3://BUCKET/PREFIX with the usual AWS_ variables
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+}
+
+impl Source {
+    pub async fn archive(&self) -> Result<Archive> {
+        Ok(Archive::open(Place::open(&self.from)?).await?)
+    }
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    logging::init();
+    match command {
+        Command::Create { to: Destination { target, to }, rate } => {
+            let backup = synod_backup::create(&target.remote()?, Place::create(&to)?, rate).await?;
+            let (name, position, member) = (backup.name(), backup.position, backup.member);
+            say!("Backup {name} is whole: {}, from member {member}, at position {position}.", size(&backup));
+        }
+        Command::Follow { to: Destination { target, to }, interval } => {
+            synod_backup::follow(&target.remote()?, Place::create(&to)?, interval, system::termination()?)
+                .await?;
+        }
+        Command::List { from, json } => {
+            let archive = from.archive().await?;
+            let catalog = archive.catalog().await?;
+            say!("{}", if json { to_json(&archive, &catalog) } else { describe(&archive, &catalog) });
+        }
+        Command::Verify(from) => verify(from.archive().await?).await?,
+        Command::Prune { from, keep_for, keep } => {
+            let keep = keep.map_or(Keep::Window(keep_for), |count| Keep::Backups(count as usize));
+            let pruned = synod_backup::prune(&from.archive().await?, keep).await?;
+            let held = pruned.catalog.describe_restorable();
+            say!("Backups dropped: {}. Files deleted: {}. Now {held}.", pruned.backups, pruned.files);
+        }
+        Command::Release(Destination { target, to }) => {
+            synod_backup::release(&target.remote()?, &to).await?;
+            say!("The cluster keeps no more log for {to}. Its files are left as they are.");
+        }
+    }
+    Ok(())
+}
+
+async fn verify(archive: Archive) -> Result<()> {
+    let inventory = Inventory::read(archive).await?;
+    let (problems, catalog) = (inventory.verify().await, &inventory.catalog);
+    for problem in &problems {
+        say!("{problem}");
+    }
+    let held = catalog.describe_restorable();
+    match problems.first() {
+        Some(first) => bail!("the archive is not whole (problems: {}): {first}", problems.len()),
+        None if catalog.has_gap() => bail!("{GAP} Its files are whole, and {held}"),
+        None if catalog.restorable().is_empty() => bail!("{held}; run `synod backup create`"),
+        None => say!("Every file is whole, and {held}."),
+    }
+    Ok(())
+}
+
+const GAP: &str = "The log has a gap after the newest backup: run `synod backup create`.";
+
+fn describe(archive: &Archive, catalog: &Catalog) -> String {
+    let mut lines = vec![format!("Cluster {}, on {}.\n", archive.cluster(), catalog.engine)];
+    for backup in &catalog.backups {
+        let (name, position, taken_at) = (backup.name(), backup.position, backup.taken_at);
+        let note = if backup.is_whole { "" } else { "; unfinished" };
+        lines.push(format!(
+            "backup  {name}: position {position}, taken at {taken_at}, {}{note}",
+            size(backup)
+        ));
+    }
+    for (after, last) in catalog.log.iter().filter_map(|stretch| Some((stretch.after, stretch.last?))) {
+        lines.push(format!(
+            "log     positions {} to {}, the last committed at {}",
+            after.next(),
+            last.position,
+            last.time
+        ));
+    }
+    lines.push(format!("\nSo {}.", catalog.describe_restorable()));
+    lines.extend(catalog.has_gap().then(|| GAP.into()));
+    lines.join("\n")
+}
+
+fn to_json(archive: &Archive, catalog: &Catalog) -> String {
+    let backups = catalog.backups.iter().map(|it| {
+        let taken_at = it.taken_at.to_string();
+        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole})
+    });
+    let log = catalog.log.iter().filter_map(|it| {
+        Some(json!({"first": it.after.next(), "last": it.last?.position, "last_time": it.last?.time.to_string()}))
+    });
+    let restorable =
+        catalog.restorable().into_iter().map(|it| json!({"first": it.start(), "last": it.end()}));
+    let listing = json!({
+        "cluster": archive.cluster().to_string(),
+        "engine": catalog.engine,
+        "backups": Vec::from_iter(backups),
+        "log": Vec::from_iter(log),
+        "restorable": Vec::from_iter(restorable),
+        "has_gap": catalog.has_gap(),
+    });
+    listing.to_string()
+}
+
+fn size(backup: &Backup) -> String {
+    format!("{} MiB", backup.bytes.div_ceil(1 << 20))
+}
+
+fn parse_rate(text: &str) -> Result<u64, String> {
+    Some(units::parse_size(text)?).filter(|&rate| rate >= 1 << 20).ok_or("give at least 1MiB".into())
+}
+
+fn parse_interval(text: &str) -> Result<Duration, String> {
+    let allowed = Duration::from_millis(10)..=Duration::from_secs(60);
+    Some(units::parse_duration(text)?)
+        .filter(|it| allowed.contains(it))
+        .ok_or("choose from 10ms to 60s".into())
+}

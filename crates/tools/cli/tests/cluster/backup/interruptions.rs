@@ -1,0 +1,219 @@
+//! Backups and archivers that are killed, run twice, left behind by the log, or outlived by their history.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use tokio::process::Command;
+
+use super::{Place, add_ballast, end_of_log, scalar};
+use crate::support::*;
+
+#[tokio::test]
+async fn a_backup_resumes_after_a_kill_of_either_end_and_starts_over_if_its_member_is_lost() {
+    let (cluster, place) = (Cluster::start().await, Place::folder());
+    add_ballast(&cluster, 0..12).await;
+    let create = format!("backup create --dir {} --to PLACE", cluster.folder);
+    // Kills a backup that has only just begun, and returns its name and its member.
+    let interrupt = async || {
+        let slow = place.spawn(&format!("{create} --rate 1MiB"));
+        slow.wait_for_output("copying member").await;
+        let said = slow.output();
+        slow.kill().await;
+        let listed = place.list().await;
+        let backup = listed["backups"].as_array().unwrap().last().unwrap();
+        assert_eq!(backup["whole"], false);
+        let member = said.split_once("copying member ").unwrap().1[..1].parse::<u8>().unwrap();
+        (backup["name"].as_str().unwrap().to_owned(), member)
+    };
+
+    let (name, member) = interrupt().await;
+    // While the catalog is locked, the backup can be copied and cannot be finished.
+    let lock = File::open(Path::new(&place.name).join(".lock")).unwrap();
+    lock.lock().unwrap();
+    let pieces =
+        ["00000000", "00000001"].map(|piece| Path::new(&place.name).join("backups").join(&name).join(piece));
+    let second = place.spawn(&create);
+    wait_until("both pieces", async || pieces.iter().all(|piece| piece.exists())).await;
+    second.kill().await;
+    drop(lock);
+    fs::remove_file(&pieces[1]).unwrap();
+    let kept = pieces[0].metadata().unwrap().ino();
+    place.try_restore(1, "").await.1.fails(1, "no whole backup");
+
+    cluster.kill_member(member);
+    cluster.restart_member(member).await;
+    cluster.wait_until_settled().await;
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    let resumed = place.synod(&create).await;
+    assert!(resumed.stderr.contains("resuming") && resumed.ok().contains(&name));
+    assert_eq!(pieces[0].metadata().unwrap().ino(), kept, "a piece was written again");
+    assert_eq!(files_in(&cluster.data(store(member)).join("outgoing")), [] as [&Path; 0]);
+
+    add_ballast(&cluster, 12..13).await;
+    let (lost, member) = interrupt().await;
+    cluster.kill_member(member);
+    cluster.primary().await;
+    assert!(!place.back_up(&cluster).await.contains(&lost));
+    place.synod("backup prune --from PLACE --keep 1").await.ok();
+    assert!(!pieces[0].exists());
+    assert_eq!(scalar(&place.restore(1, "").await, "SELECT COUNT(*) FROM ballast").await, "13");
+}
+
+#[tokio::test]
+async fn the_log_waits_for_an_archive_up_to_its_budget_and_a_gap_is_never_silent() {
+    let (cluster, place) =
+        (Cluster::of(3).trimming().set("log.retention_budget=12MiB").start().await, Place::folder());
+    // A restart also empties what log nodes keep in memory, so that only their files count.
+    let restart_all = async || {
+        for member in cluster.members() {
+            cluster.kill(log(member));
+        }
+        for member in cluster.members() {
+            cluster.restart(log(member)).await;
+        }
+        cluster.wait_until_settled().await;
+    };
+    let wait_until_files_pass = async |position| {
+        for member in cluster.members() {
+            let trimmed = async || {
+                cluster.client(member).status().await.map(|it| it.history.trimmed).unwrap_or_default()
+            };
+            wait_until("the log to be trimmed", async || trimmed().await > position).await;
+        }
+    };
+    add_ballast(&cluster, 0..1).await;
+    let archiver = place.follow(&cluster).await;
+    place.back_up(&cluster).await;
+    archiver.kill().await;
+    let archived = end_of_log(&cluster).await;
+    add_ballast(&cluster, 1..6).await;
+    restart_all().await;
+    let end = end_of_log(&cluster).await;
+    for member in cluster.members() {
+        let has_flushed =
+            async || cluster.client(member).status().await.is_ok_and(|it| it.holdings.flushed >= end);
+        wait_until("the stores to need the log no more", has_flushed).await;
+    }
+    wait_until_files_pass(synod_types::Position(0)).await;
+    let lag = cluster.metric(log(cluster.primary().await), "synod_archive_lag_transactions").await;
+    assert_eq!(
+        (lag as u64, cluster.status().await.archives[0].lag),
+        (end.since(archived), Some(end.since(archived)))
+    );
+    place.follow(&cluster).await.stop().await;
+    assert_eq!(place.list().await["restorable"][0]["last"], end.0);
+
+    add_ballast(&cluster, 6..22).await;
+    wait_until_files_pass(end).await;
+    restart_all().await;
+    let archiver = place.follow(&cluster).await;
+    archiver.wait_for_output("trimmed before they were archived").await;
+    cluster.wait_for("a word on the gap", |report| report.advice.concat().contains("has a gap")).await;
+    wait_until("the metric", async || cluster.metric(log(1), "synod_archive_gaps").await == 1.0).await;
+    place.synod("backup verify --from PLACE").await.fails(1, "has a gap");
+    place.try_restore(1, "").await.1.fails(1, "no backup reaches the end");
+    place.back_up(&cluster).await;
+    cluster.wait_for("the gap to be healed", |report| !report.archives[0].has_gap).await;
+    archiver.stop().await;
+    place.synod("backup verify --from PLACE").await.ok();
+
+    let archived = end_of_log(&cluster).await;
+    add_ballast(&cluster, 22..26).await;
+    place.synod(&format!("backup release --dir {} --to PLACE", cluster.folder)).await.ok();
+    wait_until_files_pass(archived).await;
+    assert!(cluster.status().await.archives.is_empty());
+}
+
+#[tokio::test]
+async fn an_archive_keeps_the_commits_that_a_forced_recovery_gave_up_and_takes_no_others() {
+    let (cluster, place) = (Cluster::start().await, Place::folder());
+    add_ballast(&cluster, 0..1).await;
+    let archiver = place.follow(&cluster).await;
+    place.back_up(&cluster).await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    add_ballast(&cluster, 1..2).await;
+    place.catch_up(&cluster).await;
+    cluster.kill_member(1);
+    cluster.kill_member(2);
+    cluster.restart_member(3).await;
+    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
+    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    add_ballast(&cluster, 2..5).await;
+
+    archiver.finish().await.fails(1, "the cluster has given up");
+    place
+        .synod(&format!("backup create --dir {} --to PLACE", cluster.folder))
+        .await
+        .fails(1, "the cluster has given up");
+    assert_eq!(place.restore(1, "").await.write("SELECT id FROM ballast").await.text().concat(), ["0", "1"]);
+
+    // The epochs of a cluster that is restored from the forced one lie as high, and a new disk can still join it.
+    let fresh = Place::folder();
+    let archiver = fresh.follow(&cluster).await;
+    for lost in [1, 2] {
+        cluster.synod(&format!("member remove {lost}")).await.ok();
+    }
+    fresh.back_up(&cluster).await;
+    archiver.stop().await;
+    let restored = fresh.restore(3, "").await;
+    restored.kill_member(2);
+    [log(2), store(2)].into_iter().for_each(|process| fs::remove_dir_all(restored.data(process)).unwrap());
+    restored.restart_member(2).await;
+    restored.wait_until_settled().await;
+    restored.synod("verify").await.ok();
+    assert_eq!(scalar(&restored, "SELECT COUNT(*) FROM ballast").await, "4");
+}
+
+#[tokio::test]
+async fn two_archivers_share_a_bucket_and_one_takes_over_from_the_other() {
+    let (cluster, ports) = (Cluster::start().await, PortBlock::claim(1));
+    let (port, script) = (ports.ports.0, concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/s3-server"));
+    run(script, &[]).await.ok();
+    let _server =
+        Command::new(script).arg(port.to_string()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let bucket = format!("http://127.0.0.1:{port}/backups");
+    wait_until("a bucket", async || {
+        run("curl", &["--fail", "--noproxy", "*", "-X", "PUT", &bucket]).await.code == Some(0)
+    })
+    .await;
+    let environment = [
+        &format!("AWS_ENDPOINT_URL=http://127.0.0.1:{port}"),
+        "AWS_ACCESS_KEY_ID=id",
+        "AWS_SECRET_ACCESS_KEY=key",
+        "NO_PROXY=127.0.0.1",
+    ];
+    let place = Place {
+        name: "s3://backups/ledger".into(),
+        environment: environment.map(String::from).into(),
+        ..Place::folder()
+    };
+
+    let payments = cluster.pay().await;
+    let first = place.follow(&cluster).await;
+    place.back_up(&cluster).await;
+    // The first wakes with a subscription that is behind the catalog, so one of them is sure to lose a race.
+    first.signal(Signal::STOP);
+    payments.wait_for_more(50).await;
+    let second = place.follow(&cluster).await;
+    first.signal(Signal::CONT);
+    let stands_by = |archiver: &super::Background| archiver.output().contains("standing by");
+    wait_until("one to stand by", async || stands_by(&first) || stands_by(&second)).await;
+    let (active, standby) = if stands_by(&first) { (second, first) } else { (first, second) };
+    active.kill().await;
+    payments.wait_for_more(50).await;
+    place.back_up(&cluster).await;
+    payments.wait_for_more(50).await;
+    let ledger = payments.finish().await;
+    place.catch_up(&cluster).await;
+    standby.stop().await;
+
+    place.synod("backup verify --from PLACE").await.ok();
+    let oldest = format!("--backup {}", place.list().await["backups"][0]["name"].as_str().unwrap());
+    ledger.check_member(&place.restore(1, &oldest).await, 1).await;
+    assert!(place.synod("backup prune --from PLACE --keep 1").await.ok().contains("Backups dropped: 1."));
+    ledger.check_member(&place.restore(1, "").await, 1).await;
+}

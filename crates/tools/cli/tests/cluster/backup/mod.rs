@@ -1,0 +1,157 @@
+//! `synod backup` and `synod restore`, on real clusters. The archive's own logic is tested in its crate.
+
+mod interruptions;
+mod restoring;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use rand::distr::{Alphanumeric, SampleString};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use synod_types::Position;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::support::*;
+
+/// Somewhere to back up to, and the commands that use it.
+pub struct Place {
+    name: String,
+    environment: Vec<String>,
+    dir: TempDir,
+}
+
+/// A command that runs in the background, and is killed when this is dropped.
+pub struct Background {
+    child: Child,
+    output: PathBuf,
+}
+
+impl Place {
+    fn folder() -> Self {
+        let dir = TempDir::with_prefix("synod-test-archive-").unwrap();
+        Self { name: dir.path().join("archive").display().to_string(), environment: Vec::new(), dir }
+    }
+
+    /// Runs `synod` with the words of `line`, in which PLACE stands for this place.
+    async fn synod(&self, line: &str) -> Run {
+        run("env", &Vec::from_iter(self.words(line).iter().map(String::as_str))).await
+    }
+
+    fn spawn(&self, line: &str) -> Background {
+        let output = self.dir.path().join(format!("{}.out", rand::random::<u64>()));
+        let mut command = Command::new("env");
+        command.args(self.words(line)).stdout(Stdio::null()).stderr(File::create(&output).unwrap());
+        Background { child: command.kill_on_drop(true).spawn().unwrap(), output }
+    }
+
+    fn words(&self, line: &str) -> Vec<String> {
+        let words = line.split_whitespace().map(|word| word.replace("PLACE", &self.name));
+        self.environment.iter().cloned().chain([BINARY.into()]).chain(words).collect()
+    }
+
+    async fn back_up(&self, cluster: &Cluster) -> String {
+        self.synod(&format!("backup create --dir {} --to PLACE", cluster.folder)).await.ok()
+    }
+
+    /// Starts an archiver, and returns once it has archived all that is committed by now.
+    async fn follow(&self, cluster: &Cluster) -> Background {
+        let archiver =
+            self.spawn(&format!("backup follow --dir {} --to PLACE --interval 50ms", cluster.folder));
+        self.catch_up(cluster).await;
+        archiver
+    }
+
+    /// Waits until the cluster knows that all that is committed by now is archived.
+    async fn catch_up(&self, cluster: &Cluster) {
+        let end = Some(end_of_log(cluster).await);
+        let has_it = |report: &ClusterReport| {
+            report.archives.iter().any(|it| it.place == self.name && it.archived >= end)
+        };
+        cluster.wait_for("the archive to catch up", has_it).await;
+    }
+
+    async fn list(&self) -> Value {
+        serde_json::from_str(&self.synod("backup list --json --from PLACE").await.stdout).unwrap_or_default()
+    }
+
+    /// A cluster of that many members that is restored with `options`, and not started.
+    async fn try_restore(&self, members: u8, options: &str) -> (Cluster, Run) {
+        let new = Cluster::laid_out_in(Home::new(1), "restored");
+        let modest = "--set store.memory=64MiB --set store.threads=2 --set log.segment_size=4MiB";
+        let layout =
+            format!("--dir {} --port {} --members {members} --password {PASSWORD}", new.folder, new.ports.0);
+        let run = self.synod(&format!("restore --from PLACE {layout} {modest} {options}")).await;
+        (new, run)
+    }
+
+    async fn restore(&self, members: u8, options: &str) -> Cluster {
+        let (new, run) = self.try_restore(members, options).await;
+        run.ok();
+        new.synod("up").await.ok();
+        new
+    }
+}
+
+impl Background {
+    fn output(&self) -> String {
+        std::fs::read_to_string(&self.output).unwrap()
+    }
+
+    async fn wait_for_output(&self, words: &str) {
+        wait_until(&format!("a command to say `{words}`"), async || self.output().contains(words)).await;
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_raw(self.child.id().unwrap() as i32).unwrap(), signal).unwrap();
+    }
+
+    async fn kill(mut self) {
+        self.child.kill().await.unwrap();
+    }
+
+    /// Waits for its end, and returns its exit status and its messages.
+    async fn finish(mut self) -> Run {
+        let code = tokio::time::timeout(PATIENCE, self.child.wait()).await.expect("it ends").unwrap().code();
+        Run { code, stdout: String::new(), stderr: self.output() }
+    }
+
+    async fn stop(self) {
+        self.signal(Signal::TERM);
+        self.finish().await.ok();
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("---- a command in the background ----\n{}", self.output());
+        }
+    }
+}
+
+async fn end_of_log(cluster: &Cluster) -> Position {
+    cluster.remote().insist(PATIENCE, async |log| log.confirm().await).await.unwrap()
+}
+
+/// The lines of `synod tail`.
+async fn tail(cluster: &Cluster, from: Position) -> Vec<Value> {
+    let lines = cluster.synod(&format!("tail --from {from}")).await.ok();
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Adds rows of about a MiB each, which do not compress, to the table `ballast`.
+async fn add_ballast(cluster: &Cluster, rows: std::ops::Range<u32>) {
+    cluster.write("CREATE TABLE IF NOT EXISTS ballast (id INT PRIMARY KEY, text LONGTEXT)").await;
+    for id in rows {
+        let text = Alphanumeric.sample_string(&mut rand::rng(), 1 << 20);
+        let row = format!("DELETE FROM ballast WHERE id = {id}; INSERT INTO ballast VALUES ({id}, '{text}')");
+        cluster.write(&format!("BEGIN; {row}; COMMIT")).await;
+    }
+}
+
+async fn scalar(cluster: &Cluster, sql: &str) -> String {
+    cluster.write(sql).await.text().remove(0).remove(0)
+}
