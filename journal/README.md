@@ -57,6 +57,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [decoding-write-sets](decoding-write-sets.md): MariaDB's row events as JSON, and what column names cost
 - [keeping-the-lease](keeping-the-lease.md): when a store renews, and when it lets go
 - [checkpoints](checkpoints.md): rebuilding a store, and comparing stores
+- [backups](backups.md): how the log waits for an archive, what the archive looks like, and how it is replayed
 
 ## SQL and clients
 

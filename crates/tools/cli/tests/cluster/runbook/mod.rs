@@ -7,6 +7,7 @@ pub mod document;
 mod incidents;
 mod mariadb;
 mod outages;
+mod restore;
 mod site;
 
 use std::fs;

@@ -1,0 +1,59 @@
+# Backups, and restoring to a point in time
+
+Replication copies a mistaken `DROP` within milliseconds, and the log that could undo it is trimmed within a minute at peak. Most of
+what a restore needs was there already: a replica can make a checkpoint, the log is chained by a running checksum and has commit times, and a
+cluster can be founded with rows. The choices below were made by argument, and only the chosen side was built.
+
+## How the log waits for an archive
+
+| option | why not |
+|---|---|
+| An open subscription holds the log | The hold ends with the archiver, which is just when it is needed |
+| Each log node keeps a file with the archived position | The archiver must reach every node, and a new or rebuilt member starts without it |
+| The archiver is a learner | It would need a member's number, a certificate and a disk, and would show as a broken member while it is down |
+| **The position is part of the membership** | chosen |
+
+The membership already outlasts everything, reaches every member, and is what the leader reads when it works out what is still needed. So
+the core gained one line: the archived positions join that minimum. The budget, the filling of holes and the metrics on every node followed
+by themselves. The price is a membership record for each segment, about one a second, and one every 30 s on an idle cluster. The second
+kind is there because the lag in seconds is measured from the last time at which the archive was known to be current.
+
+## What is in the place
+
+**A catalog, and not just a listing.** A listing cannot show that the last segment is gone, or tell a backup that lost its last file from
+one that was never finished. One catalog, changed by compare-and-swap, settles both, and also orders two archivers and a prune among
+themselves with no lease. S3 has conditional writes. `object_store` has none for a folder, so there a file lock stands in.
+
+**Pieces, and not multipart uploads.** A checkpoint's files are put end to end and cut into 8 MiB. An upload in parts cannot be resumed
+through `object_store`, and leaves invisible garbage when it is killed. With pieces, a listing says where to go on. The transfer between peers could not be
+used as it was, because on resuming it hashes the whole of a file's beginning again, which for one table of a terabyte is an unthrottled read of that size.
+So a backup asks for ranges, which also gives it the pace.
+
+**Segments are found backward.** An archiver that is killed between writing a segment and counting it leaves a file that overlaps the next.
+That is harmless until `synod member force` gives up the end of it: then two files start at the same tip, and only one is history. Walking
+forward would have to guess. Walking back from the catalog's last running checksum cannot go wrong.
+
+**One place, one history.** After a forced recovery the archive could have branched, as PostgreSQL's timelines do. But then a position would mean
+two things, and the archive may be the only copy of commits that were acknowledged. So the place is refused, and stays as it is.
+
+## Replaying
+
+A restore could have started a one-member cluster and fed its log. That pays for Paxos and a second write of every byte, and the log refuses
+transactions of other epochs. Instead the runtime's `replay` gives batches straight to `Engine::apply`. On MariaDB the server is started with no
+network, and its provider reads them from the standard input, so that the appliers of a replica, which merge 64 transactions and run side by side,
+do the work unchanged.
+
+Three things would have given wrong answers, and were found by reading before they ran:
+
+- **A restored cluster began again at epoch 11.** A client that asked it about `21-4711` would have heard of the new cluster's own epoch 21:
+  `aborted`, for a payment that was restored. It is now founded 10,000 elections above the archive's last epoch, and says `forgotten`.
+- **MariaDB logs a schema change before it knows that it may run it.** A replay that stops between the statement and its result runs, with every
+  privilege, what the primary denied. A restore now never ends there. Two guesses at such a statement for the test were wrong: `DROP DATABASE mysql`
+  and a `DROP` under `LOCK TABLES` are refused before they are logged. A trigger with another's `DEFINER` is not.
+- **The stand-in's checkpoint was "at this position or later".** That suits a peer, but a restore to that position would have held more. The
+  position is now read from the copy.
+
+## Left out
+
+Backups are always full, and are not encrypted. A restore that is killed starts over. It also writes each member's copy on one machine, so a
+large one is best restored with one member and then grown.
