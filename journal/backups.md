@@ -53,6 +53,9 @@ Three things would have given wrong answers, and were found by reading before th
 - **The stand-in's checkpoint was "at this position or later".** That suits a peer, but a restore to that position would have held more. The
   position is now read from the copy.
 
+A fourth was found by its test. `humantime` reads `03:00:01.5+02:00` as three o'clock in UTC, so `--time` would have restored two hours too
+much, the mistake included. It now uses `chrono`, which `object_store` had brought in anyway.
+
 ## Left out
 
 Backups are always full, and are not encrypted. A restore that is killed starts over. It also writes each member's copy on one machine, so a

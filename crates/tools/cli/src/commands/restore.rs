@@ -5,9 +5,10 @@
 //! files are written last, so a restore that fails leaves nothing that could be started.
 
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use chrono::DateTime;
 use synod_backup::{Inventory, Point, RestorePlan};
 use synod_config::{Config, ConfigFile, EngineKind, Ports};
 use synod_mariadb_record::Record;
@@ -41,7 +42,7 @@ pub struct Args {
     /// Restore up to and including this position [default: all that the place holds]
     #[arg(long, value_name = "N", group = "point")]
     position: Option<u64>,
-    /// Restore what was committed at or before this time, in UTC, such as 2027-01-04T19:30:00Z
+    /// Restore what was committed at or before this time, such as 2027-01-04T19:30:00Z; in UTC if it names no zone
     #[arg(long, value_name = "T", group = "point", value_parser = parse_time)]
     time: Option<Timestamp>,
     /// Restore all that comes before this transaction
@@ -198,13 +199,12 @@ async fn replay_on_mariadb(
     spawn_blocking(replay).await?
 }
 
+/// `humantime` would read this too, but it passes over a zone that follows a fraction of a second.
 fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
-    let since_1970 = humantime::parse_rfc3339_weak(text)
-        .ok()
-        .and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-    since_1970
-        .map(|it| Timestamp(it.as_micros() as u64))
-        .ok_or("give a time in UTC, such as 2027-01-04T19:30:00Z")
+    let time =
+        DateTime::parse_from_rfc3339(text).or_else(|_| DateTime::parse_from_rfc3339(&format!("{text}Z")));
+    let micros = time.ok().and_then(|time| time.timestamp_micros().try_into().ok());
+    micros.map(Timestamp).ok_or("give a time such as 2027-01-04T19:30:00Z")
 }
 
 #[cfg(test)]
@@ -212,16 +212,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_time_is_in_utc_and_another_zone_is_never_ignored() {
-        for text in ["1970-01-01T00:00:01.5Z", "1970-01-01 00:00:01.500000", "1970-01-01T00:00:01.5+00:00"] {
+    fn a_time_is_in_utc_unless_it_names_its_zone() {
+        for text in ["1970-01-01T00:00:01.5Z", "1970-01-01 00:00:01.500000", "1970-01-01T02:00:01.5+02:00"] {
             assert_eq!(parse_time(text), Ok(Timestamp(1_500_000)), "{text}");
         }
-        for text in [
-            "1970-01-01T03:00:01+02:00",
-            "1970-01-01T03:00:01.5+02:00",
-            "1970-01-01T03:00:01.5-02:00",
-            "yesterday",
-        ] {
+        for text in ["1970-01-01T03:00:01 CET", "1969-01-01T00:00:00Z", "yesterday"] {
             assert!(parse_time(text).is_err(), "{text}");
         }
     }
