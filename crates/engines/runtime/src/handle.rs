@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_client::{Client, Credentials};
+use synod_client::{Client, Credentials, PeerStore};
 use synod_types::{Epoch, MemberId, Outcome, Position, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -95,6 +95,18 @@ impl<E: Engine> Runtime<E> {
     /// catching up. This too is only a hint.
     pub fn lease_holder(&self) -> Option<(MemberId, Epoch)> {
         self.state.view.borrow().as_ref().and_then(|view| Some((view.primary?, view.epoch)))
+    }
+
+    /// The other members' stores, if the local log node leads and answers within `wait`. This too is only a hint.
+    pub async fn peer_stores(&self, wait: Duration) -> Vec<PeerStore> {
+        match &self.log {
+            Log::Node(client) => {
+                let status = timeout(wait, client.status()).await.ok().and_then(Result::ok);
+                status.map(|status| status.peer_stores).unwrap_or_default()
+            }
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => Vec::new(),
+        }
     }
 
     /// Lets a session in.

@@ -52,6 +52,7 @@ pub use pressure::Throttling;
 pub use progress::Progress;
 pub use replay::replay;
 pub use state::{Admission, Role};
+pub use synod_client::PeerStore;
 pub use verify::{
     Comparison, Difference, RangeDigest, RowRange, Sample, Snapshot, TableList, VerifyError, verify,
 };

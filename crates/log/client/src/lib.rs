@@ -37,6 +37,6 @@ pub use error::{Detached, Error};
 pub use failover::{Cause, Failover};
 pub use lease::Lease;
 pub use outline::Outline;
-pub use status::{Report, Status, View};
+pub use status::{PeerStore, Report, Status, View};
 pub use subscription::Subscription;
 pub use synod_net::{CertificateStatus, Credentials, Identity};

@@ -25,6 +25,24 @@ pub struct Report {
     pub is_full: bool,
 }
 
+/// What the leader has last heard of another member's store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStore {
+    /// Its last report.
+    pub report: Report,
+    /// Whether that report is recent.
+    pub is_live: bool,
+    /// Whether it had caught up, and would take the lease.
+    pub stands: bool,
+}
+
+impl PeerStore {
+    /// Whether it was fetching a checkpoint. It may be silent because it is starting over on that.
+    pub fn is_rebuilding(&self) -> bool {
+        self.report.needed > self.report.flushed
+    }
+}
+
 /// Who is primary and where, as one log node knows. It may be out of date: among several, the one
 /// with the highest epoch is the best guess. Use it to find the primary, never to prove anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +88,8 @@ pub struct Status {
     pub followers: Vec<MemberId>,
     /// If it leads: the other members that could take over now, and how far their stores have applied.
     pub standbys: Vec<(MemberId, Position)>,
+    /// If it leads: the stores beside its followers.
+    pub peer_stores: Vec<PeerStore>,
     /// The members that are alive but much slower than a majority, as its leader last said.
     pub sick: Vec<(MemberId, Symptom)>,
     /// The members whose time of day is far from the median, and by how many seconds it is ahead.

@@ -5,14 +5,13 @@
 //! table is gone by then, on this member alone. So that form is looked for in each request's text. If it gets past
 //! that, as dynamic SQL in a stored program can, the member's rows count as diverged.
 
-use synod_mariadb_server::Marker;
+use synod_mariadb_server::{Marker, tokens};
 use synod_runtime::Fault;
 use wsrep::Thread;
 
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::session;
-use crate::tokens::tokens;
 
 pub fn refusal() -> Failure {
     let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";

@@ -4,11 +4,11 @@
 //! sent it. Whatever the statement takes from its session, its machine or chance would make members differ, or have
 //! the replicas throw their rows away.
 
+use synod_mariadb_server::tokens;
 use wsrep::{Thread, Variable};
 
 use crate::failure::{self, Failure};
 use crate::session;
-use crate::tokens::tokens;
 
 /// The functions that may be a column's default, and that give another value on each member. `NOW()` is not one,
 /// since the statement's time is logged with it.

@@ -9,10 +9,10 @@
 //!
 //! The server does refuse other storage engines, except in a copy made with `LIKE`, so that is checked here too.
 
+use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
 use crate::failure::{self, Failure};
-use crate::tokens::tokens;
 
 /// Only these have permanent tables that are not InnoDB's.
 const SYSTEM_DATABASES: [&[u8]; 4] = [b"information_schema", b"mysql", b"performance_schema", b"sys"];

@@ -3,11 +3,11 @@
 //! It asks before most statements, but not before `SET`, `DO`, `IF`, `HANDLER` or `LOCK TABLES`. And it never asks
 //! again on a connection that has been reset or has changed its user, which is what many pools do after each use.
 
+use synod_mariadb_server::tokens;
 use wsrep::Thread;
 
 use crate::failure::Failure;
 use crate::member::Member;
-use crate::tokens::tokens;
 use crate::{reads, session};
 
 /// What a session has already waited for.

@@ -40,7 +40,7 @@ mod schema;
 mod sequencer;
 mod session;
 mod slots;
-mod tokens;
+mod spacing;
 mod unchecked;
 mod victims;
 

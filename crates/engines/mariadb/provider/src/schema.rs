@@ -23,6 +23,7 @@ use crate::failure::Failure;
 use crate::member::Member;
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
+use crate::spacing::Spacing;
 use crate::{apply, determinism, session};
 
 /// The errors that come from the session and not from the statement, so that an applier would not get them. The server
@@ -59,6 +60,9 @@ pub struct Schema {
     unacknowledged: AtomicU64,
     /// The position of the last change that has begun in this process, or 0.
     last_begun: AtomicU64,
+    /// The position of the last change that a crash could have split, or of a later one, or 0.
+    last_non_atomic: AtomicU64,
+    spacing: Spacing,
 }
 
 impl Schema {
@@ -68,6 +72,8 @@ impl Schema {
             Some(Marker::Started(_)) | None => None,
         };
         Self {
+            last_non_atomic: last.as_ref().map_or(0, |(position, _)| position.0).into(),
+            spacing: Spacing::default(),
             last: Mutex::new(last),
             running: Mutex::default(),
             footprint: Mutex::default(),
@@ -80,6 +86,10 @@ impl Schema {
 
     pub fn last_begun(&self) -> Position {
         Position(self.last_begun.load(SeqCst))
+    }
+
+    pub fn last_non_atomic(&self) -> Position {
+        Position(self.last_non_atomic.load(SeqCst))
     }
 
     /// The connection that runs a change now.
@@ -123,6 +133,8 @@ pub fn begin(
     events: &[u8],
 ) -> Result<Tip, Failure> {
     determinism::check(thread)?;
+    let _turn =
+        member.schema.spacing.wait_for_turn(member, thread, Footprint::covers(&statement_of(events)))?;
     let exact = synod_mariadb_record::with_microseconds(events, thread.microseconds());
     let mut draft = Draft::default();
     draft.append(&exact.expect("the server's own events are well formed"));
@@ -205,13 +217,20 @@ fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
 /// Records what a recovery will need, should the server crash during the change.
 fn start(member: &Member, tip: Tip, events: &[u8]) {
     member.schema.last_begun.store(tip.position.0, SeqCst);
-    // Any statements before the last only prepare for it.
-    let (_, statement) = statements(events).pop().unwrap_or_default();
+    let statement = statement_of(events);
+    if !Footprint::covers(&statement) {
+        member.schema.last_non_atomic.store(tip.position.0, SeqCst);
+    }
     match Footprint::take(".".as_ref(), Stamp::of(tip), &statement) {
         Ok(footprint) => *member.schema.footprint.lock() = footprint,
         Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
     }
     mark(member, &Marker::Started(tip.position));
+}
+
+/// Any statements before the last only prepare for it.
+fn statement_of(events: &[u8]) -> Vec<u8> {
+    statements(events).pop().unwrap_or_default().1
 }
 
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would

@@ -10,7 +10,7 @@ use std::{fmt, fs, io};
 
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::{Stamp, definitions};
+use crate::{Stamp, definitions, tokens};
 
 /// How the statements begin that the server makes atomic. Each changes a definition, or else can safely run twice.
 const ATOMIC: [&str; 9] = [
@@ -38,18 +38,19 @@ pub struct Footprint {
 }
 
 impl Footprint {
+    /// Whether a crash leaves `statement` either whole or undone, in a way that a footprint shows.
+    pub fn covers(statement: &[u8]) -> bool {
+        let start: Vec<u8> = tokens(statement).take(3).flat_map(|it| [it, b" "].concat()).collect();
+        let start = start.to_ascii_lowercase();
+        let drops_several = start.starts_with(b"drop table ") && statement.contains(&b',');
+        let is_unseen = words(statement).iter().any(|word| UNSEEN.contains(&word.as_str()));
+        ATOMIC.iter().any(|it| start.starts_with(it.as_bytes())) && !drops_several && !is_unseen
+    }
+
     /// Looks at the data directory `dir` before `statement` runs. Gives `None` if a crash could leave half of it.
     pub fn take(dir: &Path, stamp: Stamp, statement: &[u8]) -> io::Result<Option<Self>> {
-        let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
-        let text = Vec::from_iter(text.split_whitespace()).join(" ");
-        let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|it| !it.is_empty());
-        let words: BTreeSet<String> = words.map(String::from).collect();
-        let drops_several = text.starts_with("drop table ") && text.contains(',');
-        let is_unseen = UNSEEN.iter().any(|&word| words.contains(word));
-        if !ATOMIC.iter().any(|start| text.starts_with(start)) || drops_several || is_unseen {
-            return Ok(None);
-        }
-        Ok(Some(Self { stamp, sum: sum(dir, &words)?, words }))
+        let words = words(statement);
+        Self::covers(statement).then(|| Ok(Self { stamp, sum: sum(dir, &words)?, words })).transpose()
     }
 
     /// Whether any of the definitions has changed, come or gone.
@@ -72,6 +73,13 @@ impl fmt::Display for Footprint {
         let body = self.words.iter().fold(format!("{} {}", self.stamp, self.sum), |text, it| text + " " + it);
         write!(f, "{} {body}", xxh3_64(body.as_bytes()))
     }
+}
+
+/// Includes those in quotes and comments, since one too many does no harm.
+fn words(statement: &[u8]) -> BTreeSet<String> {
+    let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    words.filter(|it| !it.is_empty()).map(String::from).collect()
 }
 
 /// Leaves out the other tables, so that damage to one of those cannot pass for the statement's work.
@@ -102,7 +110,7 @@ mod tests {
         [("A", "first"), ("b", "second"), ("other", "third")]
             .into_iter()
             .for_each(|(it, text)| define(it, text));
-        let swap = b"RENAME\n TABLE bank.`A` TO c, b TO A, c TO b";
+        let swap = b"/* swap */ RENAME\n TABLE bank.`A` TO c, b TO A, c TO b";
         let before = Footprint::take(dir.path(), Stamp::default(), swap).unwrap().unwrap();
         assert_eq!(Footprint::parse(&before.to_string()).as_ref(), Some(&before));
         assert_eq!(Footprint::parse(&before.to_string().replace("bank", "bunk")), None);

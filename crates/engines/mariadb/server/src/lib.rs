@@ -25,6 +25,7 @@ mod programs;
 mod replay;
 pub mod settings;
 mod stamp;
+mod tokens;
 mod users;
 
 pub use adopt::Adopted;
@@ -37,3 +38,4 @@ pub use marker::Marker;
 pub use programs::Programs;
 pub use replay::Feed;
 pub use stamp::Stamp;
+pub use tokens::tokens;

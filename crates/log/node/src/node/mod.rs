@@ -7,10 +7,10 @@ mod shared;
 
 use std::time::Duration;
 
-use synod_client::{Status, View};
+use synod_client::{PeerStore, Report, Status, View};
 use synod_config::Config;
 use synod_net::{BusyPoll, Credentials};
-use synod_paxos::{Core, Halt, Output, Ticket, Time};
+use synod_paxos::{Core, Halt, Output, StoreProgress, StoreReport, Ticket, Time};
 use synod_types::{Build, Epoch, Holdings, MemberId, Position, Recovered, Slot, Timestamp};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
@@ -83,6 +83,8 @@ impl Node {
     }
 
     pub fn status(&self, now: Time, context: &Context) -> Status {
+        let mut followers = self.core.status(now).peers;
+        followers.retain(|it| it.live);
         Status {
             node: self.core.node(),
             view: view_of(&self.core, now),
@@ -92,7 +94,8 @@ impl Node {
             promised: self.core.promised(),
             chosen: self.core.base().tip.position,
             store: self.store.as_ref().and_then(AttachedStore::report),
-            followers: self.core.status(now).peers.iter().filter(|it| it.live).map(|it| it.member).collect(),
+            followers: followers.iter().map(|it| it.member).collect(),
+            peer_stores: followers.iter().map(|it| peer_store(it.store)).collect(),
             standbys: self.core.standbys(now).collect(),
             sick: self.core.sick_members().to_vec(),
             wrong_clocks: self.read_clocks(now).wrong(),
@@ -145,4 +148,9 @@ fn view_of(core: &Core, now: Time) -> View {
         membership: core.base().membership.clone(),
         lease: core.config().lease,
     }
+}
+
+fn peer_store(StoreProgress { report, live }: StoreProgress) -> PeerStore {
+    let StoreReport { stands, applied, flushed, needed, is_full } = report;
+    PeerStore { report: Report { applied, flushed, needed, is_full }, is_live: live, stands }
 }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use synod_cluster::files::{delete, truncate};
 use synod_types::Position;
 
+use super::schema::DISGUISE;
 use super::{as_owner, ask, mariadb};
 use crate::support::*;
 
@@ -401,7 +402,7 @@ async fn a_rebuild_outlives_its_donor_and_the_primary_can_be_one() {
     payments.finish().await.check(&cluster).await;
 }
 
-/// A named pipe stalls the statement, and its comment hides what kind it is, so nobody can tell how far it got.
+/// A named pipe stalls the statement, and nobody can tell how far it got.
 #[tokio::test]
 async fn the_documented_command_brings_back_the_last_copy_after_a_crash_in_a_schema_change() {
     let cluster = mariadb(1).trimming().start().await;
@@ -411,7 +412,7 @@ async fn the_documented_command_brings_back_the_last_copy_after_a_crash_in_a_sch
     let pipe = datadir(&cluster, 1).join(DATABASE).join("u.TRG");
     run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
     let mut session = cluster.connect(1).await;
-    session.send("INSERT INTO t VALUES (2); /* swap */ RENAME TABLE t TO swap, u TO t, swap TO u");
+    session.send(format!("INSERT INTO t VALUES (2); {DISGUISE} RENAME TABLE t TO swap, u TO t, swap TO u"));
     session.flush().await.unwrap();
     let is_halfway = async || pipe.with_file_name("swap.frm").exists();
     wait_until("the first step", is_halfway).await;

@@ -5,6 +5,9 @@ use std::time::Duration;
 use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, run, store, wait_until};
 
+/// Hides what kind of statement follows, so that nobody can tell after a crash how far it got.
+pub const DISGUISE: &str = "SET STATEMENT lock_wait_timeout = 86400 FOR";
+
 pub async fn assert_no_rows_were_replaced(cluster: &Cluster, members: &[u8]) {
     cluster.wait_until_settled().await;
     for &member in members {
@@ -87,8 +90,7 @@ async fn a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys
     let pipe = cluster.data(store(primary)).join("engine/synod/u.TRG");
     run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
     let mut session = cluster.connect(primary).await;
-    // The comment hides what kind of statement this is, so nobody can tell later how far it got.
-    session.send("/* swap */ RENAME TABLE t TO swap, u TO t, swap TO u");
+    session.send(format!("{DISGUISE} RENAME TABLE t TO swap, u TO t, swap TO u"));
     session.flush().await.unwrap();
     let is_running =
         async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await == 1.0;
@@ -134,4 +136,30 @@ async fn a_crash_of_every_server_during_a_migration_costs_no_rows() {
         assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
         cluster.synod("verify").await.ok();
     }
+}
+
+/// Named pipes keep both replicas inside the first change.
+#[tokio::test]
+async fn one_blow_never_finds_every_member_inside_a_change_that_it_would_split() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut pipes = Vec::new();
+    for replica in cluster.others(primary) {
+        cluster.connect(replica).await.query("SELECT id FROM t").await.unwrap();
+        let pipe = cluster.data(store(replica)).join("engine/synod/t.TRG");
+        run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+        pipes.push(pipe);
+    }
+    let mut session = cluster.connect(primary).await;
+    session.query(format!("{DISGUISE} RENAME TABLE t TO u")).await.unwrap();
+    let second = "SET max_statement_time = 0.3; CREATE VIEW v AS SELECT 1";
+    assert!(matches!(error_of(&mut session, second).await, Some(1317 | 1969)));
+    session.query("SET max_statement_time = 0; INSERT INTO u VALUES (2)").await.unwrap();
+
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+    pipes.into_iter().for_each(|pipe| std::fs::remove_file(pipe).unwrap());
+    cluster.synod("up").await.ok();
+    assert_no_rows_were_replaced(&cluster, &[primary]).await;
+    assert_eq!(cluster.write("SELECT id FROM u FOR UPDATE").await.text(), [["1"], ["2"]]);
 }
