@@ -126,6 +126,8 @@ pub struct Local {
 
 #[derive(Default)]
 struct Request {
+    /// It came as text, and its end has not been reported.
+    is_open_text: bool,
     is_one_shot: bool,
     /// The last transaction that it has committed.
     committed: Option<TxnId>,
@@ -203,13 +205,20 @@ impl Local {
         }
         self.freshness.end_statement(thread, failed || ends_request);
         if ends_request {
-            self.slot = None;
+            (self.slot, self.request.is_open_text) = (None, false);
             match failed {
                 true => self.request.failed_at = Some(thread.statement()),
                 false => self.request = Request::default(),
             }
             self.session.is_owed_answer.store(false, SeqCst);
             self.session.is_busy.store(false, SeqCst);
+        }
+    }
+
+    /// The server does not report the end of a request whose last statement is an `EXECUTE` that fails.
+    fn end_unreported_request(&mut self, thread: &Thread, is_new: bool) {
+        if self.request.is_open_text && (is_new || !thread.is_in_text_request()) {
+            self.end_statement(thread, false, true);
         }
     }
 
@@ -268,6 +277,7 @@ pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), Failure> {
 /// Fails the current statement, and with it the rest of the request.
 pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
     let failure = with(thread, |local| {
+        local.end_unreported_request(thread, false);
         let failure = local.make_truthful(failure);
         local.request.refusal.insert(failure).clone()
     });
@@ -298,6 +308,8 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::Began => {
             let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
             with(thread, |local| {
+                local.end_unreported_request(thread, thread.is_before_first_statement());
+                local.request.is_open_text = thread.is_in_text_request();
                 local.session.is_busy.store(true, SeqCst);
                 local.request.is_one_shot = is_one_shot;
             });
@@ -323,6 +335,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         }
         Event::Failing(code) => {
             member.audits.note_error(code);
+            with(thread, |local| local.end_unreported_request(thread, false));
             with(thread, |local| local.unchecked.note_error(thread));
             let correction = with(thread, |local| local.correct(member, thread, code));
             // An error such as a duplicate key tells of the rows, so it is a read.

@@ -36,6 +36,7 @@ symbols! {
     thd_query_id: unsafe extern "C" fn(Opaque) -> u64,
     thd_query_string: unsafe extern "C" fn(Opaque) -> *const Buffer,
     thd_sql_command: unsafe extern "C" fn(Opaque) -> c_int,
+    thd_current_command: unsafe extern "C" fn(Opaque) -> c_int,
     thd_tx_isolation: unsafe extern "C" fn(Opaque) -> c_int,
     thd_test_options: unsafe extern "C" fn(Opaque, i64) -> i64,
     thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,

@@ -18,6 +18,8 @@ const DROP_DATABASE: i32 = 37;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
 const BACKUP_LOCK: i32 = 160;
+const UNPARSED: i32 = 161;
+const TEXT_REQUEST: i32 = 3;
 const REPEATABLE_READ: i32 = 2;
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
@@ -65,6 +67,16 @@ impl Thread {
         let query = ask!(self, thd_query_string);
         // SAFETY: only this thread changes its query, and it is here.
         read(unsafe { (*query).bytes() })
+    }
+
+    /// Whether the current request came as text, and not through the protocol for prepared statements.
+    pub fn is_in_text_request(&self) -> bool {
+        ask!(self, thd_current_command) == TEXT_REQUEST
+    }
+
+    /// Whether a request has arrived, and none of its statements has been parsed yet.
+    pub fn is_before_first_statement(&self) -> bool {
+        ask!(self, thd_sql_command) == UNPARSED
     }
 
     /// Whether the current statement is a `SELECT`.

@@ -69,6 +69,15 @@ async fn a_request_that_has_committed_never_ends_in_an_error_that_denies_it() {
     let insert = whole.prepare("INSERT INTO t VALUES (2)").await.unwrap();
     whole.execute(insert, &[]).await.unwrap();
     assert_eq!(error_of(whole, late).await, Some(1205));
+    let wait = whole.prepare(late).await.unwrap();
+    whole.query("PREPARE again FROM 'INSERT INTO t VALUES (2)'").await.unwrap();
+    for (statement, error) in [("again", 1062), ("missing", 1243)] {
+        let request = format!("INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9; EXECUTE {statement}");
+        assert_eq!(error_of(whole, &request).await, Some(error));
+        assert_eq!(error_of(whole, late).await, Some(1205));
+        assert_eq!(error_of(whole, &request).await, Some(error));
+        assert_eq!(whole.execute(wait, &[]).await.err().unwrap().code(), Some(1205));
+    }
 
     // Both requests wait at a lock, which is freed when its idle holder is closed at the switchover.
     let id = ask(split, "SELECT synod_txn_id()").await;
