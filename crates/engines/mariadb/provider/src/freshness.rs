@@ -1,7 +1,7 @@
 //! Makes reads strong where the server does not ask for that.
 //!
-//! It asks before most statements, but not before `SET`, `DO`, `IF`, `HANDLER` or `LOCK TABLES`. And it never asks
-//! again on a connection that has been reset or has changed its user, which is what many pools do after each use.
+//! It asks before most statements, but not before `SET`, `DO`, `CALL`, `IF`, `HANDLER` or `LOCK TABLES`. And it never
+//! asks again on a connection that has been reset or has changed its user, which is what many pools do after each use.
 
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
@@ -52,10 +52,38 @@ pub fn before_request(member: &Member, thread: &Thread) -> Result<(), Failure> {
         shows || (is(first, "set") && !query.contains(&b';'))
     };
     let is_exempt = |query: &[u8]| is_about_variables(query) || reads::reads_no_rows(query);
-    if session::with(thread, |local| local.freshness.was_reset) && !thread.with_query(is_exempt) {
-        return catch_up(member, thread);
+    let is_unasked = (session::with(thread, |local| local.freshness.was_reset)
+        && !thread.with_query(is_exempt))
+        || (!thread.has_begun()
+            && thread.with_query(|it| names_objects_unasked(it) && !reads::reads_no_rows(it)));
+    if is_unasked { catch_up(member, thread) } else { Ok(()) }
+}
+
+/// Whether the server may look up a table or a routine for `request` before it asks for a strong read. A replica could
+/// then miss one that has just been made, or run a routine's former body.
+fn names_objects_unasked(request: &[u8]) -> bool {
+    const UNASKED: [&str; 13] = [
+        "call", "case", "declare", "do", "execute", "for", "handler", "if", "lock", "loop", "repeat", "use",
+        "while",
+    ];
+    let is = |word: &[u8], wanted: &str| word.eq_ignore_ascii_case(wanted.as_bytes());
+    let mut words = tokens(request);
+    while let Some(verb) = words.next() {
+        if !["set", "commit", "rollback"].iter().any(|it| is(verb, it)) {
+            let is_block = is(verb, "begin") && words.next().is_some_and(|word| is(word, "not"));
+            return is_block || UNASKED.iter().any(|it| is(verb, it));
+        }
+        // Drivers call built-in functions as they set system variables, and that must work without a majority.
+        let rest: Vec<_> = words.by_ref().take_while(|word| word != b";").collect();
+        let has = |wanted| rest.iter().any(|word| is(word, wanted));
+        let sets_own_variable = matches!(rest[..], [b"@", name, ..] if name != b"@");
+        if has("wsrep_sync_wait") {
+            return false;
+        } else if has("select") || has("call") || (sets_own_variable && has("(")) {
+            return true;
+        }
     }
-    Ok(())
+    false
 }
 
 /// A statement is about to use a table.

@@ -62,10 +62,11 @@ pub fn wait_for_latest(member: &Member, thread: &Thread) -> Result<Position, Fai
     Ok(position)
 }
 
-/// Whether `query` is a `SELECT` of nothing but variables, plain literals, and those of Synod's functions that read
+/// Whether `query` is a `SELECT` or a `DO` of nothing but variables, plain literals, and those of Synod's functions that read
 /// no rows. It then needs no majority, so that a client can still ask a member that is cut off for its role.
 pub fn reads_no_rows(query: &[u8]) -> bool {
-    const HARMLESS: [&str; 7] = [
+    const HARMLESS: [&str; 8] = [
+        "do",
         "select",
         "limit",
         "synod_last_commit",

@@ -151,6 +151,12 @@ async fn no_kind_of_statement_reads_stale_rows_unless_the_session_asks_for_that(
             ("DO 0", "IF f() = 3 THEN SET @v = 3; END IF"),
             ("DO 0", "HANDLER t OPEN; HANDLER t READ FIRST"),
             ("DO 0", "SHOW TABLES"),
+            ("DO 0", "SET @v = (SELECT SUM(v) FROM newer)"),
+            ("DO 0", "SET @v = 0; SET @v = newer()"),
+            ("DO 0", "DO newer()"),
+            ("DO 0", "CALL newer()"),
+            ("DO 0", "BEGIN NOT ATOMIC CALL newer(); END"),
+            ("DO 0", "LOCK TABLES newer READ"),
             ("DO 0", "START TRANSACTION WITH CONSISTENT SNAPSHOT"),
             ("SET autocommit = 0", "LOCK TABLES t READ"),
             ("SET autocommit = 0; SELECT v FROM t; COMMIT", "SELECT v FROM t"),
@@ -167,12 +173,13 @@ async fn no_kind_of_statement_reads_stale_rows_unless_the_session_asks_for_that(
     let mut weak = cluster.connect(replica).await;
     weak.reset().await.unwrap();
     cluster.freeze(log(replica));
-    cluster.write("UPDATE t SET v = 7").await;
+    cluster.write("UPDATE t SET v = 7; CREATE TABLE newer LIKE t").await;
     for (read, session) in &mut sessions {
         session.send(*read);
         session.flush().await.unwrap();
     }
     weak.query("SHOW VARIABLES LIKE 'port'").await.unwrap();
+    weak.query("SET sql_mode = CONCAT(@@sql_mode, ',ANSI_QUOTES')").await.unwrap();
     weak.query("SET wsrep_sync_wait = 0").await.unwrap();
     assert_eq!(ask(&mut weak, "SET @v = f(); SELECT @v").await, "3");
     for (read, session) in &mut sessions {
