@@ -12,35 +12,21 @@ use crate::session;
 
 /// The functions that may be a column's default, and that give another value on each member. `NOW()` is not one,
 /// since the statement's time is logged with it.
-const UNREPEATABLE: [&str; 20] = [
-    "@",
-    "connection_id",
-    "current_role",
-    "current_user",
-    "database",
-    "des_encrypt",
-    "encrypt",
-    "lastval",
-    "next",
-    "nextval",
-    "previous",
-    "rand",
-    "random_bytes",
-    "session_user",
-    "sys_guid",
-    "sysdate",
-    "system_user",
-    "user",
-    "uuid",
-    "uuid_short",
-];
+const UNREPEATABLE: &str = "connection_id database des_encrypt encrypt lastval nextval rand random_bytes schema \
+    session_user setval sys_guid sysdate system_user user uuid uuid_short version";
+/// The same, for those that are written without parentheses.
+const UNREPEATABLE_WORDS: [&str; 7] =
+    ["?", "@", ".currval", ".nextval", "current_role", "current_user", "sysdate"];
 
 /// Checks the schema change that the thread is about to log.
 pub fn check(thread: &Thread) -> Result<(), Failure> {
     let words = words_of(thread);
     let words: Vec<&str> = words.iter().map(String::as_str).collect();
     let is_about_table = thread.is_creating_table() || thread.is_altering_table();
-    let objection = (objection_to_text(&words, is_about_table).map(String::from))
+    let objection = objection_to_quotes(thread)
+        .or_else(|| is_about_table.then(|| objection_to_table(&words))?)
+        .or_else(|| thread.is_defining_event().then(|| objection_to_event(&words))?)
+        .map(String::from)
         .or_else(|| objection_to_session(thread, &words, is_about_table));
     objection.map_or(Ok(()), |why| Err(refusal(&why)))
 }
@@ -67,7 +53,8 @@ fn words_of(thread: &Thread) -> Vec<String> {
 }
 
 fn objection_to_session(thread: &Thread, words: &[&str], is_about_table: bool) -> Option<String> {
-    let names_sequence = is_about_table && (words.contains(&"nextval") || has(words, &["value", "for"]));
+    let names_sequence = is_about_table
+        && (words.contains(&"nextval") || words.contains(&".nextval") || has(words, &["value", "for"]));
     if (thread.is_renaming_tables() || names_sequence) && thread.has_temporary_tables() {
         return Some("replicas lack this session's temporary tables; drop them first".into());
     }
@@ -82,14 +69,22 @@ fn objection_to_session(thread: &Thread, words: &[&str], is_about_table: bool) -
     Some(format!("replicas lack this session's {name}; use SET STATEMENT {name} = ... FOR"))
 }
 
-fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static str> {
-    if !is_about_table {
-        let schedule = words.split(|word| *word == "do").next().filter(|head| head.contains(&"event"))?;
-        let mut schedule = schedule.iter().skip_while(|word| **word != "schedule");
-        return schedule
-            .any(|word| *word == "?" || is_unrepeatable(word))
-            .then_some("give the event's schedule as constants");
-    }
+/// These modes change where a quoted text ends, so that the other checks would misread all that follows it.
+fn objection_to_quotes(thread: &Thread) -> Option<&'static str> {
+    let has = |pair: &[u8]| thread.with_query(|query| query.windows(2).any(|it| it == pair));
+    let is_misread = (has(br#"\""#) && thread.has_sql_mode("ANSI_QUOTES"))
+        || ((has(br#"\""#) || has(br"\'")) && thread.has_sql_mode("NO_BACKSLASH_ESCAPES"));
+    let is_checked = thread.is_creating_table() || thread.is_altering_table() || thread.is_defining_event();
+    (is_checked && is_misread).then_some("a backslash before a quote is not understood in this sql_mode")
+}
+
+fn objection_to_event(words: &[&str]) -> Option<&'static str> {
+    let start = words.windows(2).position(|pair| pair == ["on", "schedule"])?;
+    let mut schedule = (start..words.len()).take_while(|&at| words[at] != "do");
+    schedule.any(|at| starts_unrepeatable(&words[at..])).then_some("give the event's schedule as constants")
+}
+
+fn objection_to_table(words: &[&str]) -> Option<&'static str> {
     if words.contains(&"?") {
         return Some("replicas would not get the parameters; put their values in the statement");
     }
@@ -98,9 +93,13 @@ fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static st
     }
     clauses(words)
         .find_map(|clause| {
-            let default = clause.iter().skip_while(|word| **word != "default");
-            let mut default = default.take_while(|word| !["references", "after", "check"].contains(word));
-            let is_added = clause.contains(&"add") && default.any(|word| is_unrepeatable(word));
+            let mut is_default = false;
+            let is_added = clause.contains(&"add")
+                && (0..clause.len()).any(|at| {
+                    is_default = clause[at] == "default"
+                        || (is_default && !["references", "check"].contains(&clause[at]));
+                    is_default && starts_unrepeatable(&clause[at..])
+                });
             is_added.then_some(
                 "each member would fill the column otherwise; add it, UPDATE it, and then SET DEFAULT",
             )
@@ -113,9 +112,14 @@ fn objection_to_text(words: &[&str], is_about_table: bool) -> Option<&'static st
         })
 }
 
-/// A function's name may be quoted too.
-fn is_unrepeatable(word: &str) -> bool {
-    UNREPEATABLE.contains(&word.trim_matches('`'))
+/// Whether `words` start with something that differs between members. A function's name may be quoted too.
+fn starts_unrepeatable(words: &[&str]) -> bool {
+    match words {
+        [word, ..] if UNREPEATABLE_WORDS.contains(word) => true,
+        [name, "(", ..] => UNREPEATABLE.split_whitespace().any(|it| it == name.trim_matches(['`', '"'])),
+        ["next" | "previous", "value", "for", ..] => true,
+        _ => false,
+    }
 }
 
 /// Splits at the commas that are outside parentheses.
@@ -141,11 +145,12 @@ mod tests {
             "create table t (id uuid default uuid() primary key)",
             "alter table t add u uuid, alter u set default uuid()",
             "alter table t add user int default 0 references user (id), add v text default 'rand()' after user",
+            "alter table t add v int default (user + next)",
             "alter table t modify u uuid default uuid(), add at datetime(6) default now(6)",
         ] {
             let words: Vec<_> =
                 tokens(statement.as_bytes()).map(|word| str::from_utf8(word).unwrap()).collect();
-            assert_eq!(objection_to_text(&words, true), None, "{statement}");
+            assert_eq!(objection_to_table(&words), None, "{statement}");
         }
     }
 }

@@ -40,7 +40,7 @@ fn check_creation(default_database: &[u8], words: &[Vec<u8>]) -> Result<(), Fail
     let before_columns = words.iter().position(|word| word == b"(").map_or(words.len(), |at| at + 2);
     if let Some(like) = words.iter().take(before_columns).position(|word| word == b"like") {
         let database = match &words[like + 1..] {
-            [database, dot, ..] if dot == b"." => unquoted(database),
+            [database, dot, ..] if dot.starts_with(b".") => unquoted(database),
             _ => default_database,
         };
         let is_system = SYSTEM_DATABASES.iter().any(|name| name.eq_ignore_ascii_case(database));
@@ -93,6 +93,8 @@ mod tests {
         for statement in [
             "CREATE TABLE t (a INT UNIQUE KEY, KEY (a), FOREIGN KEY (a) REFERENCES u (a)) PARTITION BY KEY (a)",
             "CREATE TABLE t (`primary key` INT COMMENT 'primary key') /* PRIMARY KEY */ # PRIMARY KEY",
+            "CREATE TABLE d.key (a INT)",
+            "CREATE TABLE d.like (a INT)",
             "CREATE TABLE t (primary_key TEXT CHECK (primary_key LIKE 'a%'))",
         ] {
             assert!(check_creation(b"d", &words(statement.as_bytes())).is_err(), "{statement}");

@@ -1,7 +1,8 @@
 //! Splits SQL just far enough to find keywords in it.
 
 /// The words, quoted texts and punctuation marks of `text`, without blanks and comments. What is in an executable
-/// comment, such as `/*!50100 ... */`, counts whatever its version.
+/// comment, such as `/*!50100 ... */`, counts whatever its version. A word after a dot is a name even if it is
+/// reserved, so it keeps its dot.
 pub fn tokens(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         while let skipped @ 1.. = filler_length(text) {
@@ -10,6 +11,7 @@ pub fn tokens(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
         let is_in_word = |byte: &&u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..);
         let length = match text.first()? {
             b'\'' | b'"' | b'`' => quoted_length(text),
+            b'.' => 1 + text[1..].iter().take_while(is_in_word).count(),
             _ => text.iter().take_while(is_in_word).count().max(1),
         };
         text.split_off(..length)

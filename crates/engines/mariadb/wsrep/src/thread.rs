@@ -17,6 +17,8 @@ const SHOW_STATUS: i32 = 16;
 const DROP_DATABASE: i32 = 37;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
+const CREATE_EVENT: i32 = 120;
+const ALTER_EVENT: i32 = 121;
 const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const TEXT_REQUEST: i32 = 3;
@@ -108,6 +110,11 @@ impl Thread {
     /// Whether the current statement is a `DROP TABLE` or a `DROP DATABASE`.
     pub fn is_dropping_tables(&self) -> bool {
         [DROP_TABLE, DROP_DATABASE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `CREATE EVENT` or an `ALTER EVENT`.
+    pub fn is_defining_event(&self) -> bool {
+        [CREATE_EVENT, ALTER_EVENT].contains(&ask!(self, thd_sql_command))
     }
 
     /// Whether the current statement is a `RENAME TABLE`.

@@ -35,6 +35,7 @@ impl Variable {
     ];
 
     const SYNC_WAIT: Self = Self { name: "wsrep_sync_wait", storage: Storage::Bytes(4) };
+    const SQL_MODE: Self = Self { name: "sql_mode", storage: Storage::Text };
     const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
 
     /// Its name in SQL.
@@ -73,6 +74,11 @@ impl Thread {
     pub fn wants_strong_reads(&self) -> bool {
         let mask = Variable::SYNC_WAIT.read(self, SESSION);
         mask.try_into().is_ok_and(|mask| u32::from_ne_bytes(mask) & 1 != 0)
+    }
+
+    /// Whether the session's `sql_mode` includes `mode`.
+    pub fn has_sql_mode(&self, mode: &str) -> bool {
+        Variable::SQL_MODE.read(self, SESSION).split(|&byte| byte == b',').any(|it| it == mode.as_bytes())
     }
 
     /// Whether the current statement has a `max_statement_time`.
