@@ -2,8 +2,9 @@
 //!
 //! The server offers that statement as rows, after it has made the table, so none of a schema change's safeguards
 //! cover it. It is stopped then, and the server removes the new table. But with `OR REPLACE` the old
-//! table is gone by then, on this member alone. So that form is looked for in each request's text. If it gets past
-//! that, as dynamic SQL in a stored program can, the member's rows count as diverged.
+//! table is gone by then, on this member alone. So that form is looked for in each request's text. Dynamic SQL in a stored
+//! program gets past that, and is stopped when it locks a table to select from. If it has none, only ending the process
+//! keeps the old table. Should a drop happen even so, the member's rows count as diverged.
 
 use synod_mariadb_server::{Marker, tokens};
 use synod_runtime::Fault;
@@ -36,9 +37,32 @@ pub fn would_replace_table(request: &[u8]) -> bool {
     })
 }
 
+/// The thread has locked a table. If the statement selects from that, an error still stops it before the drop.
+pub fn check_source(thread: &Thread) {
+    if is_unlogged_creation(thread) && thread.with_query(would_replace_table) {
+        session::refuse(thread, refusal());
+        thread.interrupt();
+    }
+}
+
+/// The thread is deleting a table's statistics. If it is replacing that table, nothing can stop the drop that comes next.
+pub fn check_last_step(member: &Member, thread: &Thread) {
+    // The server passes the statement off as a `SELECT` while it opens those tables.
+    if !thread.is_changing_schema() && thread.with_query(would_replace_table) {
+        let (connection, user) = (thread.connection(), thread.user());
+        member.restart(&format!(
+            "session {connection} of {user} would drop a table by CREATE OR REPLACE ... SELECT"
+        ));
+    }
+}
+
+fn is_unlogged_creation(thread: &Thread) -> bool {
+    thread.is_creating_table() && !thread.is_changing_schema()
+}
+
 /// The thread has created a table. If that is not InnoDB's, the server would never ask before it commits.
 pub fn check_creation(thread: &Thread) {
-    if thread.is_creating_table() && !thread.is_changing_schema() && thread.is_remote() {
+    if is_unlogged_creation(thread) && thread.is_remote() {
         session::refuse(thread, refusal());
         thread.interrupt();
     }
@@ -46,7 +70,7 @@ pub fn check_creation(thread: &Thread) {
 
 /// The thread has dropped a table.
 pub fn check_drop(member: &Member, thread: &Thread) {
-    if thread.is_creating_table() && !thread.is_changing_schema() {
+    if is_unlogged_creation(thread) {
         // The marker keeps these rows from being used if the process dies before they are set aside.
         let _ = Marker::Started(member.order.position()).write(".".as_ref(), None);
         member.fail(Fault::Diverged(

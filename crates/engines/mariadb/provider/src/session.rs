@@ -326,7 +326,11 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 thread.interrupt();
             }
         }
-        Event::UsingTable => freshness::before_table(member, thread),
+        Event::UsingTable => {
+            create_select::check_source(thread);
+            freshness::before_table(member, thread);
+        }
+        Event::ChangingStatistics => create_select::check_last_step(member, thread),
         Event::AlteringTable => determinism::check_unlogged(thread),
         Event::CreatedTable => create_select::check_creation(thread),
         Event::DroppedTable => {

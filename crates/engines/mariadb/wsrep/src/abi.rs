@@ -152,6 +152,16 @@ pub struct AuditEvent {
     pub command: *const c_char,
 }
 
+/// How table events start.
+#[repr(C)]
+pub struct TableEvent {
+    _kind_and_session: [usize; 9],
+    pub database: Buffer,
+    pub table: Buffer,
+    _new_name: [Buffer; 2],
+    pub is_read_only: c_int,
+}
+
 /// One entry in a library's list of plugins. The list ends with an entry of zeros.
 #[repr(C)]
 pub struct Plugin {

@@ -5,7 +5,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr::null;
 use std::sync::OnceLock;
 
-use crate::abi::{Audit, AuditEvent, Opaque, Plugin};
+use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
 use crate::{Event, Thread, guarded};
 
 const GENERAL: u32 = 0;
@@ -35,6 +35,13 @@ pub(crate) fn listen(listener: fn(&Thread, Event)) {
 unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent) {
     let Some(listener) = LISTENER.get().filter(|_| !thread.is_null()) else { return };
     guarded(|| {
+        let changes_statistics = || {
+            // SAFETY: this is called only for a table event, whose names live until this returns.
+            unsafe {
+                let TableEvent { database, table, is_read_only, .. } = &*event.cast();
+                *is_read_only == 0 && database.bytes() == b"mysql" && table.bytes() == b"table_stats"
+            }
+        };
         // SAFETY: the server passes an event, and a thread that lives until this returns.
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         let event = match (class, event.kind) {
@@ -55,6 +62,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,
             (CONNECTION, DISCONNECT) => Event::Disconnected,
             (CONNECTION, CHANGE_USER) => Event::Reset,
+            (TABLE, LOCK) if changes_statistics() => Event::ChangingStatistics,
             (TABLE, LOCK) => Event::UsingTable,
             (TABLE, CREATE) => Event::CreatedTable,
             (TABLE, ALTER) => Event::AlteringTable,

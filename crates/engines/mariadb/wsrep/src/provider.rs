@@ -63,6 +63,8 @@ pub enum Event {
     },
     /// The statement is about to read or write a table that is not temporary.
     UsingTable,
+    /// The statement is about to write the server's statistics of tables, as it does just before it drops one.
+    ChangingStatistics,
     /// The statement has created a table that is not temporary.
     CreatedTable,
     /// The statement is about to alter a table.

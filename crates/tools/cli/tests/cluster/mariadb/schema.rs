@@ -58,12 +58,20 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
         assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM information_schema.TRIGGERS").await, "0");
     }
 
-    // This one cannot be seen coming, so the primary pays for it with its rows.
-    let primary = cluster.primary().await;
-    let hidden = "CONCAT('CREATE OR REPLACE', ' TABLE t (PRIMARY KEY (id)) SELECT 1 AS id')";
-    assert!(session.query(format!("BEGIN NOT ATOMIC EXECUTE IMMEDIATE {hidden}; END")).await.is_err());
-    cluster.wait_until_settled().await;
-    assert_eq!(ask(&mut cluster.connect(primary).await, "SELECT COUNT(*) FROM t").await, "100000");
+    // No request shows the text of these. Nothing short of a restart stops the last, which reads no table.
+    session.query("CREATE TABLE source LIKE t").await.unwrap();
+    for (from, error) in
+        [("FROM source", Some(1235)), ("FROM (SELECT * FROM source) AS s", Some(1235)), ("", None)]
+    {
+        let hidden =
+            format!("CONCAT('CREATE OR REPLACE', ' TABLE t (PRIMARY KEY (id)) SELECT 1 AS id {from}')");
+        let request = format!("BEGIN NOT ATOMIC EXECUTE IMMEDIATE {hidden}; END");
+        assert_eq!(error_of(&mut cluster.connect_primary().await, &request).await, error, "{request}");
+    }
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT COUNT(*) FROM t").await, "100000");
+    }
 }
 
 #[tokio::test]
