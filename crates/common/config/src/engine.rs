@@ -43,6 +43,9 @@ pub struct MariaDbConfig {
     pub server: Option<PathBuf>,
     /// An option file of the operator's own, which is read after Synod's.
     pub options_file: Option<PathBuf>,
+    /// Whether one thread runs the commits of all sessions, where the machine allows that. By default it does on the
+    /// server releases for which that has been checked.
+    pub commit_thread: Option<bool>,
 }
 
 impl MariaDbConfig {
@@ -52,6 +55,6 @@ impl MariaDbConfig {
 
     pub(crate) fn rooted_at(self, folder: &Path) -> Self {
         let [server, options_file] = [self.server, self.options_file].map(|path| Some(folder.join(path?)));
-        Self { server, options_file }
+        Self { server, options_file, ..self }
     }
 }

@@ -1,11 +1,27 @@
 //! Commits the sessions' chosen transactions one after another on one thread, so that the commit order never waits
 //! for a thread to wake. A session is woken once, when its transaction is committed.
+//!
+//! That rests on [loans](Loan). Where those cannot be trusted the committer gets none, and each session commits for itself.
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::Builder;
 
-use wsrep::{Finished, Loan};
+use wsrep::{Finished, Lending, Loan};
+
+/// The server's releases in whose source we have checked that a commit does not depend on its kernel thread.
+const CHECKED_RELEASES: [&str; 1] = ["10.11.19"];
+
+/// Whether sessions are to lend their threads, by `mariadb.commit_thread` and the server's release, or else why not.
+pub fn lending(setting: Option<bool>, release: &str) -> Result<Lending, &'static str> {
+    match setting {
+        Some(false) => Err("`mariadb.commit_thread` is false"),
+        None if !CHECKED_RELEASES.contains(&release) => {
+            Err("this release of the server has not been checked, and `mariadb.commit_thread` is not set")
+        }
+        _ => Lending::probe(),
+    }
+}
 
 pub struct Committer(Sender<Vec<Loan>>);
 
@@ -35,5 +51,17 @@ fn commit(chosen: Receiver<Vec<Loan>>, committed: Sender<Finished>) {
                 false => committed.send(finished).expect("the waker never ends"),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unchecked_release_lends_no_threads_unless_the_operator_says_so() {
+        let lends = |setting, release| lending(setting, release).is_ok();
+        assert_eq!([lends(None, "10.11.1"), lends(Some(false), "10.11.19")], [false; 2]);
+        assert_eq!([lends(Some(true), "10.11.1"), lends(None, "10.11.19")], [Lending::probe().is_ok(); 2]);
     }
 }

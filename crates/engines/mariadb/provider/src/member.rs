@@ -14,10 +14,10 @@ use synod_runtime::{Admission, Fault, Role, Runtime};
 use synod_telemetry::{Counter, Histogram, Metrics, logging};
 use synod_types::Tip;
 use tokio::sync::SetOnce;
-use wsrep::{Server, Thread};
+use wsrep::{Lending, Server, Thread};
 
 use crate::audit::{self, Audits};
-use crate::committer::Committer;
+use crate::committer::{self, Committer};
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::keeper::Keeper;
@@ -44,6 +44,8 @@ pub struct Member {
     pub server: Server,
     pub order: Order,
     pub committer: Committer,
+    /// `None` if each session commits on its own thread.
+    pub lending: Option<Lending>,
     pub queue: Queue,
     pub schema: Schema,
     pub reads: Reads,
@@ -94,7 +96,12 @@ impl Member {
         let tasks = tasks.worker_threads(2).thread_name("synod-worker").enable_all().build();
         let metrics = Metrics::new();
         let counter = |name, help| metrics.counter(&format!("synod_mariadb_{name}_total"), help);
+        let lending =
+            committer::lending(config.mariadb.commit_thread, &server.release()).inspect_err(|why| {
+                tracing::info!("each session commits on its own thread, which is slower: {why}")
+            });
         let member = Self {
+            lending: lending.ok(),
             slots: Slots::new(SLOTS),
             config,
             server,

@@ -13,7 +13,7 @@ use synod_mariadb_record::Draft;
 use synod_runtime::{Fault, Term};
 use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Position, Throttle, Tip, TxnId};
 use tokio::sync::Notify;
-use wsrep::{Flags, Loan, Thread};
+use wsrep::{Flags, Lending, Loan, Thread};
 
 use crate::conflicts::{Conflicts, Keys};
 use crate::failure::{self, Failure};
@@ -150,7 +150,8 @@ impl Sequencer {
             }
         };
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id.number));
-        let (lender, loan) = matches!(offer, Offer::Rows { .. }).then(wsrep::lend).unzip();
+        let lending = self.member.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
+        let (lender, loan) = lending.map(Lending::lend).unzip();
         let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, None);
         drop(slot);
         if let Some(lender) = lender {
@@ -260,22 +261,23 @@ impl Sequencer {
     }
 
     fn chosen(&self, through: Position) {
-        // The lock is kept until the queue knows of these, so that it hears of them in order.
+        // The lock is kept until the queue and the committer know of these, so that they hear of them in order.
         let mut state = self.state.lock();
         let count = state.pending.partition_point(|pending| pending.tip.position <= through);
         let chosen: Vec<Pending> = state.pending.drain(..count).collect();
         self.member.queue.add_own(chosen.iter().map(|pending| (pending.tip, pending.to_apply.clone())));
-        drop(state);
-        let mut loans = Vec::new();
+        let (mut loans, mut wakers) = (Vec::new(), Vec::new());
         for pending in chosen {
             let Some(ticket) = pending.ticket else { continue };
             let waker = ticket.answer(Verdict::Chosen);
             match pending.loan {
                 Some(loan) => loans.push(loan),
-                None => waker.wake(),
+                None => wakers.push((pending.tip.position.previous(), waker)),
             }
         }
         self.member.committer.add(loans);
+        drop(state);
+        self.member.order.wake_at(wakers);
     }
 
     /// Answers all that still wait, and counts them. Any of them that was chosen after all comes back through the

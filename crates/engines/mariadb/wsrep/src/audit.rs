@@ -49,6 +49,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (GENERAL, ERROR) => Event::Failing(event.error as u32),
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {
+                crate::loan::assert_not_lent();
                 // SAFETY: these events name their command with a C string.
                 let command = unsafe { CStr::from_ptr(event.command) }.to_bytes();
                 let failed = event.error != 0;

@@ -26,7 +26,6 @@ mod abi;
 mod audit;
 mod entry;
 mod function;
-#[cfg_attr(not(target_arch = "x86_64"), path = "loan_portable.rs")]
 mod loan;
 mod provider;
 mod server;
@@ -42,7 +41,7 @@ pub use entry::load;
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
-pub use loan::{Finished, Loan, end_loan, lend};
+pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, replace_process};
 pub use sql::{Sql, SqlError};

@@ -35,6 +35,13 @@ impl Server {
         Gtid { uuid: Self::ID, seqno }.into()
     }
 
+    /// Its release, such as `10.11.19`.
+    pub fn release(&self) -> String {
+        // SAFETY: the variable is a C string that lives as long as the process.
+        let version = unsafe { std::ffi::CStr::from_ptr(symbols().server_version.as_ptr().cast()) };
+        version.to_string_lossy().split('-').next().unwrap_or_default().into()
+    }
+
     /// Whether it has opened its tables and run its `init_file`.
     pub fn has_started(&self) -> bool {
         symbols().mysqld_server_started.load(SeqCst) != 0

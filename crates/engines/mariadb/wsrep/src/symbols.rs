@@ -63,6 +63,8 @@ symbols! {
     // The server reads these without a lock, one whole variable at a time.
     opt_readonly: &'static AtomicU8,
     read_only: &'static AtomicU8,
+    // The first byte of a C string, which never changes once plugins are loaded.
+    server_version: &'static AtomicU8,
     abort_loop: &'static AtomicU8,
     mysqld_server_started: &'static AtomicI32,
 }

@@ -8,19 +8,24 @@
 //! that mutexes record. The borrower takes over both, so the code that it runs cannot tell the difference. Only the
 //! kernel can, and meanwhile the lender's kernel thread sleeps with all signals blocked, and touches neither.
 
-use std::arch::naked_asm;
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "only the machine's code reads contexts"))]
+
+#[cfg_attr(target_arch = "x86_64", path = "x86_64.rs")]
+#[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
+mod machine;
+
 use std::cell::{Cell, UnsafeCell};
 use std::marker::PhantomData;
-use std::mem::{offset_of, zeroed};
+use std::mem::zeroed;
 use std::ptr::null_mut;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use self::machine::{sleep, switch};
+
 const ASLEEP: u32 = 1;
 const RETURNED: u32 = 2;
-const ARCH_SET_FS: u32 = 0x1002;
-const FUTEX_WAIT: i32 = libc::FUTEX_WAIT | libc::FUTEX_PRIVATE_FLAG;
 const FUTEX_WAKE: i32 = libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG;
 
 /// Where a thread has stopped. The registers that a call must preserve are on top of the stack.
@@ -52,10 +57,27 @@ pub struct Lender(Arc<Shared>, PhantomData<*const ()>);
 /// The right to run a sleeping thread. Dropping it wakes that thread.
 pub struct Loan(Arc<Shared>);
 
-/// Prepares to lend the current thread.
-pub fn lend() -> (Lender, Loan) {
-    let shared = Arc::<Shared>::default();
-    (Lender(shared.clone(), PhantomData), Loan(shared))
+/// Proof that this process can lend threads.
+#[derive(Clone, Copy)]
+pub struct Lending(());
+
+impl Lending {
+    /// Tries what a loan needs of the processor, the kernel and the C library, and says what is missing.
+    pub fn probe() -> Result<Self, &'static str> {
+        if cfg!(target_env = "gnu") { machine::probe().map(Self) } else { Err("the C library is not GNU's") }
+    }
+
+    /// Prepares to lend the current thread.
+    pub fn lend(self) -> (Lender, Loan) {
+        let shared = Arc::<Shared>::default();
+        (Lender(shared.clone(), PhantomData), Loan(shared))
+    }
+}
+
+/// Call it where a statement or a transaction is over. A thread that were still lent there would take the borrower
+/// through the rest of its session.
+pub(crate) fn assert_not_lent() {
+    assert!(LENT.take().is_none(), "a commit has not ended its loan");
 }
 
 impl Lender {
@@ -114,55 +136,6 @@ impl Drop for Loan {
     }
 }
 
-/// Saves the caller's context at `rdi`.
-macro_rules! save {
-    () => {
-        "push rbp; push rbx; push r12; push r13; push r14; push r15
-         mov [rdi], rsp; mov rax, fs:0; mov [rdi + 8], rax"
-    };
-}
-
-/// Returns to the caller whose stack is in the context at `r12`.
-macro_rules! resume {
-    () => {
-        "mov rsp, [r12]; pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp; ret"
-    };
-}
-
-/// Stops the caller, and goes on where `to` has stopped.
-#[unsafe(naked)]
-unsafe extern "C" fn switch(from: *mut Context, to: *const Context) {
-    naked_asm!(
-        save!(),
-        "mov r12, rsi",
-        "mov eax, {prctl}; mov edi, {set}; mov rsi, [r12 + 8]; syscall",
-        resume!(),
-        prctl = const libc::SYS_arch_prctl,
-        set = const ARCH_SET_FS,
-    )
-}
-
-/// Stops the caller, waits in registers alone until the loan is returned, and goes on where the lender has stopped
-/// by then: here if it was not run, and otherwise in `end_loan`.
-#[unsafe(naked)]
-unsafe extern "C" fn sleep(shared: *const Shared) {
-    naked_asm!(
-        "lea r8, [rdi + {state}]; lea rdi, [rdi + {lender}]",
-        save!(),
-        "mov r12, rdi; mov rdi, r8",
-        "lock or dword ptr [rdi], {asleep}",
-        "2: mov eax, {futex}; mov esi, {wait}; mov edx, {asleep}; xor r10d, r10d; syscall",
-        "test dword ptr [rdi], {returned}; jz 2b",
-        resume!(),
-        state = const offset_of!(Shared, state),
-        lender = const offset_of!(Shared, lender),
-        asleep = const ASLEEP,
-        returned = const RETURNED,
-        futex = const libc::SYS_futex,
-        wait = const FUTEX_WAIT,
-    )
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc::channel;
@@ -177,11 +150,12 @@ mod tests {
 
     #[test]
     fn a_thread_stays_itself_whether_its_loan_is_run_or_dropped() {
+        let Ok(lending) = Lending::probe() else { return };
         let (borrower, (offer, offers)) = (kernel_thread(), channel());
         let lend_often = move || {
             let (own, id) = (kernel_thread(), thread::current().id());
             for is_run in [true, true, false].repeat(200) {
-                let (lender, loan) = lend();
+                let (lender, loan) = lending.lend();
                 offer.send((loan, is_run)).unwrap();
                 lender.sleep();
                 let while_lent = (kernel_thread(), thread::current().id());
@@ -196,5 +170,35 @@ mod tests {
         offers.into_iter().filter(|(_, is_run)| *is_run).for_each(|(loan, _)| drop(loan.run()));
         assert_eq!(thread::current().id(), id);
         lenders.into_iter().for_each(|lender| lender.join().unwrap());
+    }
+
+    /// A filter holds for the thread that sets it.
+    #[test]
+    #[cfg(target_arch = "x86_64")]
+    fn nothing_is_lent_where_a_filter_denies_the_switch() {
+        use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, SECCOMP_RET_ALLOW, SECCOMP_RET_ERRNO};
+        let probe_under_filter = || {
+            let step = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+            let mut steps = [
+                step(BPF_LD | BPF_ABS, 0, 0),
+                step(BPF_JMP | BPF_JEQ, libc::SYS_arch_prctl as u32, 1),
+                step(BPF_RET, SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),
+                step(BPF_RET, SECCOMP_RET_ALLOW, 0),
+            ];
+            let filter = libc::sock_fprog { len: 4, filter: steps.as_mut_ptr() };
+            // SAFETY: the kernel copies the filter.
+            unsafe {
+                assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1u64, 0u64, 0u64, 0u64), 0);
+                assert_eq!(
+                    libc::prctl(libc::PR_SET_SECCOMP, u64::from(libc::SECCOMP_MODE_FILTER), &filter),
+                    0
+                );
+            }
+            Lending::probe().err()
+        };
+        assert_eq!(
+            thread::spawn(probe_under_filter).join().unwrap(),
+            Some("the system call arch_prctl is denied")
+        );
     }
 }
