@@ -119,7 +119,8 @@ pub struct Local {
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
-    is_unconfirmed: bool,
+    /// This is the role in which it began, which a session on the socket file may outlive.
+    unconfirmed: Option<Admission<MariaDb>>,
     slot: Option<Slot<'static>>,
     request: Request,
 }
@@ -178,7 +179,7 @@ impl Local {
             unchecked: Unchecked::default(),
             had_begun: false,
             has_pinned_table: false,
-            is_unconfirmed: false,
+            unconfirmed: None,
             slot: None,
             request,
         }
@@ -186,7 +187,7 @@ impl Local {
 
     pub fn note_commit(&mut self, tip: Tip) {
         (self.last_commit, self.request.committed, self.request.refusal) = (tip.position, Some(tip.id), None);
-        self.is_unconfirmed = false;
+        self.unconfirmed = None;
     }
 
     pub fn take_slot(&mut self) -> Option<Slot<'static>> {
@@ -255,23 +256,23 @@ impl Local {
 /// If the thread is starting a [one-shot](crate::one_shot) request on the primary, waits for a slot and returns true.
 pub fn start_one_shot(member: &'static Member, thread: &Thread) -> bool {
     let is_one_shot = with(thread, |local| std::mem::take(&mut local.request.is_one_shot))
-        && thread.locks_what_writes_read()
-        && member.sequencer_for(thread).is_ok();
-    if is_one_shot {
-        let slot = member.slots.take();
-        with(thread, |local| (local.is_unconfirmed, local.slot) = (true, Some(slot)));
-    }
-    is_one_shot
+        && thread.locks_what_writes_read();
+    let admission = is_one_shot.then(|| with(thread, |local| local.session.admission(member)).ok()).flatten();
+    let Some(admission) = admission.filter(|it| !it.is_over() && it.primary().is_some()) else {
+        return false;
+    };
+    let slot = member.slots.take();
+    with(thread, |local| (local.unconfirmed, local.slot) = (Some(admission), Some(slot)));
+    true
 }
 
 /// Makes the round that a one-shot request has left out, now that no commit will stand in for it.
 pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), Failure> {
-    if with(thread, |local| local.is_unconfirmed) {
-        with(thread, |local| local.slot = None);
-        reads::wait_for_latest(member, thread)?;
-        with(thread, |local| local.is_unconfirmed = false);
-    }
-    Ok(())
+    let Some(admission) = with(thread, |local| local.unconfirmed.clone()) else { return Ok(()) };
+    with(thread, |local| local.slot = None);
+    reads::wait_for_latest(member, thread)?;
+    with(thread, |local| local.unconfirmed = None);
+    if admission.is_over() { Err(member.role_changed(&admission)) } else { Ok(()) }
 }
 
 /// Fails the current statement, and with it the rest of the request.
