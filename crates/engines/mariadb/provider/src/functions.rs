@@ -13,6 +13,7 @@ use crate::park::block_on_unless;
 use crate::session::{self, refuse};
 
 export_function!("synod_last_commit", [], Integer, last_commit);
+export_function!("synod_panic", [], Integer, panic);
 export_function!("synod_position", [], Integer, position);
 export_function!("synod_role", [], Text, role);
 export_function!("synod_snapshot", [], Integer, snapshot);
@@ -25,6 +26,12 @@ fn answer<T>(
     work: impl FnOnce(&'static Member) -> Result<T, Failure>,
 ) -> Result<T, Refusal> {
     work(Member::get()).map_err(|failure| refuse(thread, failure))
+}
+
+/// Rehearses a bug. It exists only once the machine's owner has run `CREATE FUNCTION`, and only on the socket file.
+fn panic(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {
+    assert!(thread.is_remote(), "synod_panic() was called");
+    Err(refuse(thread, Failure::new(failure::NOT_SUPPORTED, "this works only on the socket file")))
 }
 
 fn last_commit(thread: &Thread, _: &[Value]) -> Result<u64, Refusal> {

@@ -1,6 +1,6 @@
 //! The server's own ways to say OK too early, or to write what it cannot replicate.
 
-use super::{ask, error_of, mariadb};
+use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{log, store, wait_until};
 
 /// With the other log nodes frozen nothing can be chosen, and the lease is long enough to outlast the test's steps.
@@ -93,4 +93,24 @@ async fn a_wait_for_a_position_never_ends_before_its_rows_show() {
         writer.query(format!("UPDATE t SET v = {value}")).await.unwrap();
         assert_eq!(reader.receive().await.unwrap().replies.last().unwrap().text(), [[value.to_string()]]);
     }
+}
+
+#[tokio::test]
+async fn a_panic_in_the_library_ends_the_server_like_a_crash_and_commits_nothing() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id BIGINT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let create = "CREATE FUNCTION synod_panic RETURNS INTEGER SONAME 'libsynod_wsrep.so'";
+    let mut session = cluster.connect(1).await;
+    assert_eq!(error_of(&mut session, create).await, Some(1044));
+    as_owner(&cluster, 1, create).await.ok();
+    assert_eq!(error_of(&mut session, "SELECT synod_panic()").await, Some(1235));
+
+    as_owner(&cluster, 1, "INSERT INTO t VALUES (2), (synod_panic())").await.fails(1, "ERROR 20");
+    assert_eq!(cluster.exit_status(store(1)).await.code(), Some(70));
+    let output = cluster.output(store(1));
+    assert!(output.contains("this is a bug in Synod") && !output.contains("got signal"), "{output}");
+    // A test fails if it ends with a panic in any output.
+    std::fs::write(cluster.data(store(1)).with_extension("out"), "").unwrap();
+    cluster.restart(store(1)).await;
+    assert_eq!(cluster.write("SELECT id FROM t FOR UPDATE").await.text(), [["1"]]);
 }
