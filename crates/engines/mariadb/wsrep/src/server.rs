@@ -4,6 +4,7 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::ptr::{null, null_mut};
+use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::abi::{self, Buffer, Handle, Opaque, Placement, View, ViewMember};
@@ -27,7 +28,10 @@ impl Server {
     /// The origin of all that is applied.
     const PEER: [u8; 16] = *b"Synod's primary ";
 
+    /// Call it on the server's first thread.
     pub(crate) fn new(setup: abi::Setup) -> Self {
+        // SAFETY: the kernel writes one integer there.
+        unsafe { libc::prctl(libc::PR_GET_PDEATHSIG, PARENT_DEATH_SIGNAL.as_ptr()) };
         Self(setup)
     }
 
@@ -138,11 +142,15 @@ pub fn exit(status: i32) -> ! {
     unsafe { libc::_exit(status) }
 }
 
+/// The signal that the process is to get when its parent ends, or 0. Only the first thread has it.
+static PARENT_DEATH_SIGNAL: AtomicI32 = AtomicI32::new(0);
+
 /// Runs `command` in place of the server, under the same process ID. To the server's files and clients that is
 /// a crash. It returns only if it fails.
 pub fn replace_process(command: &mut Command) -> io::Error {
     // SAFETY: these calls only change flags of the process, and the set is initialised before it is read.
     unsafe {
+        libc::prctl(libc::PR_SET_PDEATHSIG, PARENT_DEATH_SIGNAL.load(SeqCst) as libc::c_ulong);
         // The new program would otherwise inherit the server's sockets and file locks, and the signals that it
         // blocks, SIGTERM among them.
         libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);

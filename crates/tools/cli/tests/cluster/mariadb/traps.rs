@@ -114,3 +114,21 @@ async fn a_panic_in_the_library_ends_the_server_like_a_crash_and_commits_nothing
     cluster.restart(store(1)).await;
     assert_eq!(cluster.write("SELECT id FROM t FOR UPDATE").await.text(), [["1"]]);
 }
+
+#[tokio::test]
+async fn a_server_that_is_tied_to_its_parent_stays_so_when_it_starts_over() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster.stop(store(1)).await;
+    // The scrub finds that this is missing, and the server starts over on new rows.
+    std::fs::remove_file(cluster.data(store(1)).join("engine/synod/t.frm")).unwrap();
+    let mut parent = std::process::Command::new("sh");
+    let script = r#"setpriv --pdeathsig KILL "$0" store --config "$1"/../synod.toml >> "$1".out 2>&1 & wait"#;
+    parent.args(["-c", script, env!("CARGO_BIN_EXE_synod")]).arg(cluster.data(store(1)));
+    cluster.spawn_command(store(1), parent);
+    let starts = || cluster.output(store(1)).matches("ready for connections.").count();
+    wait_until("the third start", async || starts() == 3).await;
+    let mut session = cluster.connect_primary().await;
+    cluster.kill(store(1));
+    session.closed().await;
+}
