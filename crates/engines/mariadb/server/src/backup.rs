@@ -1,8 +1,10 @@
 //! Copying a running server with `mariadb-backup`.
 
-use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use synod_config::Config;
 use synod_runtime::sync_tree;
@@ -15,6 +17,11 @@ use crate::{Error, Founding, Marker, Stamp, programs};
 /// Where `--prepare` leaves the position of the rows, if they have one.
 const POSITION_FILE: &str = "xtrabackup_galera_info";
 
+/// How long the program may go without writing a file. A copy that hangs in its last step holds up this member's commits.
+const COPY_PATIENCE: Duration = Duration::from_secs(60);
+/// This step holds up nothing, and reads all of the redo log before it writes.
+const PREPARE_PATIENCE: Duration = Duration::from_secs(3600);
+
 /// Makes `dir` a durable copy of this member's data directory, on which a server can start, and returns its
 /// position. Commits wait only during the last step, while the system tables are copied.
 pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
@@ -25,7 +32,7 @@ pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
     let mut copy = command(config, "--backup", &draft)?;
     // A socket's path may have only 107 bytes, so it is given relative to the data directory.
     copy.current_dir(&datadir).args(["--socket=../mariadb.sock", &format!("--user={}", owner())]);
-    let copied = run("copy the rows", copy).and_then(|()| prepare(config, &draft));
+    let copied = run("copy the rows", copy, &draft, COPY_PATIENCE).and_then(|()| prepare(config, &draft));
     let mut position = copied.inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
 
     if let Some(founding) = Founding::read(&datadir).map_err(at(&datadir))? {
@@ -64,7 +71,7 @@ fn size_of_tree(path: &Path) -> u64 {
 /// Turns the backup in `dir` into a data directory, by replaying the redo log that was copied with it. Returns
 /// the position that InnoDB has stored with the rows.
 pub(crate) fn prepare(config: &Config, dir: &Path) -> Result<Position, Error> {
-    run("prepare the copy", command(config, "--prepare", dir)?)?;
+    run("prepare the copy", command(config, "--prepare", dir)?, dir, PREPARE_PATIENCE)?;
     let path = dir.join(POSITION_FILE);
     let stamp = match path.exists().then(|| fs::read_to_string(&path)).transpose().map_err(at(&path))? {
         None => Stamp::default(),
@@ -96,10 +103,29 @@ fn command(config: &Config, action: &str, dir: &Path) -> Result<Command, Error> 
     Ok(command)
 }
 
-fn run(task: &'static str, mut command: Command) -> Result<(), Error> {
-    let output = command.output().map_err(at(Path::new(&command.get_program().to_owned())))?;
-    let messages = String::from_utf8_lossy(&output.stderr);
-    if output.status.success() && messages.trim_end().ends_with("completed OK!") {
+/// Runs the program, and kills it once a whole `patience` has passed in which it wrote nothing in `dir`.
+fn run(task: &'static str, mut command: Command, dir: &Path, patience: Duration) -> Result<(), Error> {
+    let program = Path::new(command.get_program()).to_owned();
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().map_err(at(&program))?;
+    let (mut stderr, (send, ended)) = (child.stderr.take().expect("it is piped"), channel());
+    std::thread::spawn(move || {
+        let mut messages = Vec::new();
+        send.send(io::copy(&mut stderr, &mut messages).map(|_| messages))
+    });
+    let mut written = None;
+    let messages = loop {
+        match ended.recv_timeout(patience) {
+            Err(RecvTimeoutError::Timeout) if written.replace(last_write(dir)) != written => {}
+            Ok(messages) => break messages,
+            Err(_) => {
+                break child.kill().and(Err(io::Error::other(format!("it stood still for {patience:?}"))));
+            }
+        }
+    };
+    let status = child.wait().map_err(at(&program))?;
+    let messages = messages.map_err(|error| Error::Backup { task, output: error.to_string() })?;
+    let messages = String::from_utf8_lossy(&messages);
+    if status.success() && messages.trim_end().ends_with("completed OK!") {
         return Ok(());
     }
     let is_complaint =
@@ -109,9 +135,29 @@ fn run(task: &'static str, mut command: Command) -> Result<(), Error> {
     Err(Error::Backup { task, output: complaints.join("\n") })
 }
 
+/// Leaves out the redo log, which a thread of the program goes on copying while the rest is stuck.
+fn last_write(path: &Path) -> Option<SystemTime> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().filter_map(|entry| last_write(&entry.path())).max(),
+        Err(_) if path.ends_with("ib_logfile0") => None,
+        Err(_) => path.metadata().and_then(|file| file.modified()).ok(),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_program_that_copies_nothing_but_the_redo_log_is_killed() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut stuck = Command::new("sh");
+        stuck
+            .current_dir(&dir)
+            .args(["-c", "for i in $(seq 3000); do echo >> ib_logfile0; sleep 0.01; done"]);
+        let error = run("copy the rows", stuck, dir.path(), Duration::from_millis(50)).unwrap_err();
+        assert!(error.to_string().contains("stood still"), "{error}");
+    }
 
     #[test]
     fn a_copy_that_would_not_fit_is_not_begun() {
