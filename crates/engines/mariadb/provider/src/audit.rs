@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use synod_mariadb_audit::{self as audit, QueryError, Row, Rows, Session};
+use synod_mariadb_server::find_damaged_definition;
 use synod_runtime::Fault;
 use synod_types::Position;
 use tokio::sync::{Notify, oneshot};
@@ -104,6 +105,7 @@ pub fn snapshot_at(
 pub fn scrub(member: &'static Member, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
     // The server's working directory is its data directory, even after the runtime has set that aside.
     let datadir = Path::new(".");
+    check_definitions(member);
     let look = move |sql: &mut dyn Session| {
         let position = member.order.position();
         let missing = audit::find_missing_file(sql, datadir);
@@ -118,6 +120,25 @@ pub fn scrub(member: &'static Member, pace: &mut dyn FnMut(u64) -> bool) -> io::
         let _ = member.fault.set(Fault::Corrupt(why));
     }
     Ok(())
+}
+
+/// Also notes the checksums of new definitions. It fails if a file goes meanwhile, and is then repeated anyway.
+fn check_definitions(member: &Member) {
+    if let Ok(Some(why)) = find_damaged_definition(".".as_ref(), true) {
+        let _ = member.fault.set(Fault::Corrupt(why));
+    }
+}
+
+/// Checks the definitions soon after each schema change, so that later damage to a new one shows.
+pub async fn follow_definitions(member: &'static Member) {
+    let mut checked = None;
+    while !member.closed.initialized() {
+        let change = member.schema.last_begun();
+        if change <= member.order.position() && checked.replace(change) != Some(change) {
+            let _ = tokio::task::spawn_blocking(|| check_definitions(member)).await;
+        }
+        tokio::time::sleep(CATALOG_REST).await;
+    }
 }
 
 /// Scrubs whenever there is reason to. An error alone proves nothing, so it never sets the rows aside.

@@ -187,6 +187,7 @@ impl Member {
         tokio::spawn(self.slots.expire());
         tokio::spawn(audit::scrub_on_suspicion(self));
         tokio::spawn(audit::follow_catalog(self));
+        tokio::spawn(audit::follow_definitions(self));
         tokio::spawn(self.follow_roles(runtime));
         exit(&runtime.failed().await)
     }

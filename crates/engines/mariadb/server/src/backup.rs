@@ -12,7 +12,7 @@ use synod_types::Position;
 
 use crate::error::at;
 use crate::launch::owner;
-use crate::{Error, Founding, Marker, Stamp, programs};
+use crate::{Error, Founding, Marker, Stamp, definitions, programs};
 
 /// Where `--prepare` leaves the position of the rows, if they have one.
 const POSITION_FILE: &str = "xtrabackup_galera_info";
@@ -44,6 +44,8 @@ pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
     {
         marker.write(&draft, None).map_err(at(&draft))?;
     }
+    // With these, whoever starts on the copy notices a definition that was damaged here. There may be none yet.
+    let _ = fs::copy(datadir.join(definitions::CHECKSUMS), draft.join(definitions::CHECKSUMS));
     sync_tree(&draft).and_then(|()| fs::rename(&draft, dir)).map_err(at(dir))?;
     Ok(position)
 }

@@ -1,14 +1,21 @@
-//! Finds a table's definition that has lost its end. The server cannot open such a table, and does not start at all if
-//! it is one of its own. These files have no checksum, but they do say how long they are.
+//! Finds a damaged definition of a table. The server may fail to open such a table, fail to start, or misread the rows.
+//!
+//! These files have no checksum. But they say how long they are, and each version of one holds a new UUID and is never
+//! written again. So we keep a checksum for each version that we have seen.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub(crate) const CHECKSUMS: &str = "synod-definitions";
+const UUID: std::ops::Range<usize> = 66..82;
 const TABLE: [u8; 2] = [0xfe, 1];
 const HEADER_BYTES: usize = 64;
 const LENGTH_AT: usize = 10;
 const SERVER_VERSION_AT: usize = 51;
-/// Servers before MariaDB 10.0 rounded the length up, and an adopted database may still have their files.
+/// Servers before MariaDB 10.0 wrote no UUID and rounded the length up, and an adopted database may still have their files.
 const FIRST_EXACT_VERSION: u32 = 100_000;
 
 /// Every definition of a table or a view in the data directory `dir`, but those of the server's own scratch tables.
@@ -28,19 +35,57 @@ pub(crate) fn all(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(found)
 }
 
-pub(crate) fn find_truncated(dir: &Path) -> io::Result<Option<PathBuf>> {
+/// Describes the first damaged definition in the data directory `dir`. Otherwise it notes the checksums of new ones.
+///
+/// If `is_in_use`, a short file is passed over, since the server may be writing it.
+pub fn find_damaged_definition(dir: &Path, is_in_use: bool) -> io::Result<Option<String>> {
+    let (known, mut found) = (load(dir), HashMap::new());
     for path in all(dir)? {
-        if is_truncated(&fs::read(&path)?) {
-            return Ok(Some(path));
+        let bytes = fs::read(&path)?;
+        if is_truncated(&bytes) && !is_in_use {
+            return Ok(Some(format!("{} has lost its end", path.display())));
+        } else if is_truncated(&bytes)
+            || bytes.len() < UUID.end
+            || bytes.starts_with(b"TYPE=VIEW")
+            || is_old(&bytes)
+        {
+            continue;
         }
+        let name = path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes();
+        let version = xxh3_64_with_seed(&bytes[UUID], xxh3_64(name));
+        // An upgrade of the server rewrites its version number in place.
+        let sum = xxh3_64_with_seed(&bytes[SERVER_VERSION_AT + 4..], xxh3_64(&bytes[..SERVER_VERSION_AT]));
+        if known.get(&version).is_some_and(|known| *known != sum) {
+            return Ok(Some(format!("{} has a wrong checksum", path.display())));
+        }
+        found.insert(version, sum);
+    }
+    if found != known {
+        let body: Vec<u8> = found.iter().flat_map(|(a, b)| [*a, *b]).flat_map(u64::to_le_bytes).collect();
+        // A list that is torn, or that a full disk cannot take, is only made anew.
+        let draft = dir.join(CHECKSUMS).with_extension("draft");
+        let _ = fs::write(&draft, [&body[..], &xxh3_64(&body).to_le_bytes()].concat())
+            .and_then(|()| fs::rename(&draft, dir.join(CHECKSUMS)));
     }
     Ok(None)
 }
 
+fn load(dir: &Path) -> HashMap<u64, u64> {
+    let bytes = fs::read(dir.join(CHECKSUMS)).unwrap_or_default();
+    let whole = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
+    let (words, _) = whole.map_or(&[][..], |(body, _)| body).as_chunks();
+    words.chunks_exact(2).map(|pair| (u64::from_le_bytes(pair[0]), u64::from_le_bytes(pair[1]))).collect()
+}
+
+fn word(bytes: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes(bytes[at..at + 4].try_into().expect("these are four bytes"))
+}
+
+fn is_old(bytes: &[u8]) -> bool {
+    word(bytes, SERVER_VERSION_AT) < FIRST_EXACT_VERSION
+}
+
 fn is_truncated(bytes: &[u8]) -> bool {
-    let word = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("these are four bytes"));
     bytes.len() < HEADER_BYTES
-        || (bytes.starts_with(&TABLE)
-            && word(SERVER_VERSION_AT) >= FIRST_EXACT_VERSION
-            && bytes.len() < word(LENGTH_AT) as usize)
+        || (bytes.starts_with(&TABLE) && !is_old(bytes) && bytes.len() < word(bytes, LENGTH_AT) as usize)
 }

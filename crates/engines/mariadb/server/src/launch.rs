@@ -155,8 +155,8 @@ impl Launcher<'_> {
         let Some(stamp) = stamp.filter(|_| output.status.success()) else {
             return Ok(Err(last_words(&output)));
         };
-        if let Some(path) = definitions::find_truncated(dir).map_err(at(dir))? {
-            return Ok(Err(format!("{} has lost its end", path.display())));
+        if let Some(damage) = definitions::find_damaged_definition(dir, false).map_err(at(dir))? {
+            return Ok(Err(damage));
         }
         if let Some(damage) = self.read_system_tables(programs, dir)? {
             return Ok(Err(damage));

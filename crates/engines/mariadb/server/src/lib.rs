@@ -30,6 +30,7 @@ mod users;
 
 pub use adopt::Adopted;
 pub use backup::checkpoint;
+pub use definitions::find_damaged_definition;
 pub use error::Error;
 pub use footprint::Footprint;
 pub use founding::Founding;

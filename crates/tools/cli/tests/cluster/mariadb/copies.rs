@@ -325,57 +325,78 @@ async fn init_gives_each_founder_the_adopted_rows_and_one_without_them_is_refuse
     create(3).await.fails(1, "every founder needs them");
 }
 
-#[tokio::test]
-async fn a_member_with_a_damaged_system_table_is_rebuilt() {
+/// Does each harm to a file of a stopped replica, and requires its next start to notice.
+async fn assert_each_harm_is_repaired(harms: &[(&str, fn(&Path))]) {
     let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
-    let member = cluster.others(cluster.primary().await)[0];
-    let harms = [
-        ("func.frm", truncate as fn(&_)),
-        ("event.MAD", truncate),
-        ("global_priv.MAI", delete),
-        ("wsrep_cluster.frm", truncate),
-    ];
-    for (before, (file, harm)) in harms.into_iter().enumerate() {
+    let member = replica(&cluster).await;
+    for (before, (file, harm)) in harms.iter().enumerate() {
         cluster.stop(store(member)).await;
-        harm(&cluster.data(store(member)).join("engine/mysql").join(file));
-        cluster.restart(store(member)).await;
-        cluster.wait_until_settled().await;
-        assert_eq!(
-            cluster.output(store(member)).matches("the rows are damaged").count(),
-            before + 1,
-            "{file}"
-        );
-        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT synod_role() FROM t").await, "replica");
-    }
-    cluster.synod("verify").await.ok();
-}
-
-#[tokio::test]
-async fn a_member_with_a_damaged_wsrep_table_is_rebuilt() {
-    fn flip_a_bit(path: &std::path::Path, at: usize) {
-        let mut bytes = std::fs::read(path).unwrap();
-        bytes[at] ^= 1;
-        std::fs::write(path, bytes).unwrap();
-    }
-    let cluster = mariadb(3).start().await;
-    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
-    let member = cluster.others(cluster.primary().await)[0];
-    let harms = [
-        ("wsrep_allowlist.ibd", truncate as fn(&_)),
-        ("wsrep_streaming_log.ibd", |path| flip_a_bit(path, 9998)),
-        ("wsrep_cluster_members.frm", |path| flip_a_bit(path, 0)),
-        ("wsrep_cluster.frm", delete),
-    ];
-    for (before, (file, harm)) in harms.into_iter().enumerate() {
-        cluster.stop(store(member)).await;
-        harm(&cluster.data(store(member)).join("engine/mysql").join(file));
+        harm(&datadir(&cluster, member).join(file));
         cluster.restart(store(member)).await;
         cluster.wait_until_settled().await;
         let rebuilds = cluster.output(store(member)).matches("the rows are damaged").count();
         assert_eq!(rebuilds, before + 1, "{file}");
         assert_eq!(ask(&mut cluster.connect(member).await, "SELECT synod_role() FROM t").await, "replica");
     }
+    cluster.synod("verify").await.ok();
+}
+
+fn flip_a_bit(path: &Path, at: usize) {
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes[at] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_member_with_a_damaged_system_table_is_rebuilt() {
+    assert_each_harm_is_repaired(&[
+        ("mysql/func.frm", truncate),
+        ("mysql/event.MAD", truncate),
+        ("mysql/global_priv.MAI", delete),
+        ("mysql/wsrep_cluster.frm", truncate),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_with_a_damaged_wsrep_table_is_rebuilt() {
+    assert_each_harm_is_repaired(&[
+        ("mysql/wsrep_allowlist.ibd", truncate),
+        ("mysql/wsrep_streaming_log.ibd", |path| flip_a_bit(path, 9998)),
+        ("mysql/wsrep_cluster_members.frm", |path| flip_a_bit(path, 0)),
+        ("mysql/wsrep_cluster.frm", delete),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_a_definition_is_found_and_the_servers_own_changes_are_not() {
+    let cluster = mariadb(2).start().await;
+    let member = replica(&cluster).await;
+    let checksums = || std::fs::read(datadir(&cluster, member).join("synod-definitions")).unwrap_or_default();
+    wait_until("the first checksums", async || !checksums().is_empty()).await;
+    for change in [
+        "CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN (5))",
+        "ALTER TABLE t ADD PARTITION (PARTITION b VALUES LESS THAN (9))",
+        "ALTER TABLE t ADD v INT DEFAULT 7654321",
+    ] {
+        let before = checksums();
+        cluster.write(change).await;
+        wait_until(change, async || checksums() != before).await;
+    }
+    cluster.stop(store(member)).await;
+    // A start takes the checksum of whatever the last look has missed.
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
+    cluster.stop(store(member)).await;
+    assert!(!cluster.output(store(member)).contains("the rows are damaged"));
+    let file = datadir(&cluster, member).join("synod/t.frm");
+    let default = std::fs::read(&file).unwrap().windows(4).position(|it| it == 7654321u32.to_le_bytes());
+    flip_a_bit(&file, default.unwrap());
+    cluster.restart(store(member)).await;
+    assert!(cluster.output(store(member)).contains("t.frm has a wrong checksum"));
+    cluster.wait_until_settled().await;
     cluster.synod("verify").await.ok();
 }
 
