@@ -5,8 +5,9 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::time::Duration;
 
 use crate::session::{Session, literal, quote, texts};
@@ -23,6 +24,17 @@ const FILE_ID_AT: usize = 34;
 
 /// The pages of `ibdata1` that hold copies of other files' pages, which may be in any format.
 const DOUBLEWRITE_PAGES: std::ops::Range<u64> = 64..192;
+
+/// Each run of this many pages starts with its allocation map, which has an entry for each extent of 64 pages.
+const PAGES_PER_MAP: u64 = 16 << 10;
+const EXTENTS_AT: usize = 150;
+const EXTENT_BYTES: usize = 40;
+/// In such an entry: the low byte of its state, and two bits for each page, of which the first is set if it is free.
+const EXTENT_STATE_AT: usize = 23;
+const EXTENT_BITS_AT: usize = 24;
+const EXTENT_IN_USE: std::ops::RangeInclusive<u8> = 2..=4;
+/// This bounds the memory of a scrub. Unwritten pages are in the buffer pool, and this is 16 GiB of them.
+const MAX_BLANKS: usize = 1 << 20;
 
 /// A page that is read while the server writes it looks torn. So it counts as damaged only once it has been
 /// read this many more times, this far apart, with the same bytes each time.
@@ -82,20 +94,36 @@ fn is_discarded(sql: &mut dyn Session, path: &str) -> io::Result<bool> {
 /// Reads InnoDB's files in `datadir`, and names the first page whose checksum is wrong. Files with compressed
 /// pages, or in a format from before MariaDB 10.5, are passed over. `pace` is told of the bytes read, and
 /// returns whether to go on.
-pub fn find_damaged_page(datadir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<Option<String>> {
+///
+/// A page of zeros that its table counts as in use is lost, unless InnoDB has yet to write it. So it is named only if it
+/// stays so across several calls of `flush`, which must have InnoDB write all of its pages.
+pub fn find_damaged_page(
+    datadir: &Path,
+    pace: &mut dyn FnMut(u64) -> bool,
+    flush: &mut dyn FnMut() -> io::Result<()>,
+) -> io::Result<Option<String>> {
+    let mut blanks = Vec::new();
     let mut pages = vec![0; PAGES_PER_READ * PAGE_BYTES];
     for path in tablespaces(datadir)? {
-        let Some(file) = unless_dropped(File::open(&path))? else { continue };
+        let Some(file) = unless_dropped(File::open(&path))?.map(Rc::new) else { continue };
+        let is_table = path.extension().is_some_and(|it| it == "ibd");
         let (is_system, mut number) = (path.ends_with("ibdata1"), 0);
         loop {
             let read = file.read_at(&mut pages, number * PAGE_BYTES as u64)?;
             if read < PAGE_BYTES || (number == 0 && is_of_another_format(&pages)) {
+                if is_table && number == 0 && is_blank_in_use(&file, 0)? {
+                    blanks.push((path, file, 0));
+                }
                 break;
             }
             for page in pages[..read].chunks_exact(PAGE_BYTES) {
                 let is_copy = is_system && DOUBLEWRITE_PAGES.contains(&number);
                 if !is_copy && !is_sound(page) && stays_as_it_is(&file, number, page)? {
                     return Ok(Some(format!("page {number} of {}", path.display())));
+                }
+                if is_table && blanks.len() < MAX_BLANKS && is_zeros(page) && is_blank_in_use(&file, number)?
+                {
+                    blanks.push((path.clone(), file.clone(), number));
                 }
                 number += 1;
             }
@@ -104,7 +132,62 @@ pub fn find_damaged_page(datadir: &Path, pace: &mut dyn FnMut(u64) -> bool) -> i
             }
         }
     }
-    Ok(None)
+    for round in 0..=REREADS {
+        if round > 0 && !blanks.is_empty() {
+            flush()?;
+        }
+        // InnoDB writes no more to the file of a table that has been dropped or rebuilt.
+        let id = |file: io::Result<fs::Metadata>| file.map(|it| it.ino()).ok();
+        blanks.retain(|(path, file, number)| {
+            is_blank_in_use(file, *number).unwrap_or(false) && id(path.metadata()) == id(file.metadata())
+        });
+    }
+    Ok(blanks.first().map(|(path, _, number)| format!("page {number} of {}", path.display())))
+}
+
+/// Has InnoDB write every page that it has changed so far. It leaves a time limit on the session.
+pub fn write_pages(sql: &mut dyn Session, is_unwanted: &dyn Fn() -> bool) -> io::Result<()> {
+    /// A checkpoint adds a record of its own to the redo log, of at most this size.
+    const CHECKPOINT_BYTES: u64 = 24;
+    let status = |sql: &mut dyn Session, name| {
+        let query = format!(
+            "SELECT variable_value FROM information_schema.global_status WHERE variable_name = '{name}'"
+        );
+        texts(sql, &query).ok()?.first().and_then(|[value]| value.parse::<u64>().ok())
+    };
+    let changed =
+        status(sql, "innodb_lsn_current").ok_or(io::Error::other("InnoDB does not show its redo log"))?;
+    // Without a limit, the server makes one checkpoint after another until nobody writes.
+    sql.query("SET max_statement_time = 0.1")?;
+    while status(sql, "innodb_lsn_last_checkpoint").is_none_or(|written| written + CHECKPOINT_BYTES < changed)
+    {
+        if is_unwanted() {
+            return Err(io::Error::other("the server is stopping"));
+        }
+        let _ = sql.query("SET GLOBAL innodb_log_checkpoint_now = 1");
+    }
+    Ok(())
+}
+
+/// Whether the page is all zeros, though the file's allocation map has it in use.
+fn is_blank_in_use(file: &File, number: u64) -> io::Result<bool> {
+    let read = |number: u64| {
+        let mut page = vec![0; PAGE_BYTES];
+        file.read_at(&mut page, number * PAGE_BYTES as u64).map(|_| page)
+    };
+    let (index, map) = ((number % PAGES_PER_MAP) as usize, read(number - number % PAGES_PER_MAP)?);
+    let extent = &map[EXTENTS_AT + index / 64 * EXTENT_BYTES..];
+    let is_free = extent[EXTENT_BITS_AT + index % 64 / 4] >> (index % 4 * 2) & 1 == 1;
+    let is_in_use = match index {
+        // A map that is lost cannot speak for itself, but the page after it is written together with it.
+        0 => !is_zeros(&read(number + 1)?),
+        _ => EXTENT_IN_USE.contains(&extent[EXTENT_STATE_AT]) && !is_free,
+    };
+    Ok(is_in_use && is_zeros(&read(number)?))
+}
+
+fn is_zeros(page: &[u8]) -> bool {
+    page.iter().fold(0, |bits, byte| bits | byte) == 0
 }
 
 fn tablespaces(folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -138,7 +221,7 @@ fn is_of_another_format(page: &[u8]) -> bool {
 
 fn is_sound(page: &[u8]) -> bool {
     let (body, checksum) = page.split_last_chunk().expect("a page is not empty");
-    crc32c::crc32c(body) == u32::from_be_bytes(*checksum) || page.iter().all(|&byte| byte == 0)
+    crc32c::crc32c(body) == u32::from_be_bytes(*checksum) || is_zeros(page)
 }
 
 fn stays_as_it_is(file: &File, number: u64, page: &[u8]) -> io::Result<bool> {
@@ -163,6 +246,25 @@ mod tests {
     }
 
     #[test]
+    fn a_page_of_zeros_is_damage_only_if_it_is_in_use_and_a_flush_does_not_write_it() {
+        let datadir = tempfile::tempdir().unwrap();
+        let path = datadir.path().join("accounts.ibd");
+        let scrub = |bits, flushed: Vec<u8>| {
+            let mut map = page(USUAL_FLAGS)[..PAGE_BYTES - 4].to_vec();
+            map[EXTENTS_AT + EXTENT_STATE_AT..][..2].copy_from_slice(&[2, bits]);
+            map.extend(crc32c::crc32c(&map).to_be_bytes());
+            fs::write(&path, [&map[..], &[0; PAGE_BYTES]].concat()).unwrap();
+            let mut flush = || fs::write(&path, [&map[..], &flushed].concat());
+            find_damaged_page(datadir.path(), &mut |_| true, &mut flush).unwrap().is_some()
+        };
+        let zeros = || vec![0; PAGE_BYTES];
+        assert_eq!(
+            [scrub(0, zeros()), scrub(0b100, zeros()), scrub(0, page(USUAL_FLAGS))],
+            [true, false, false]
+        );
+    }
+
+    #[test]
     fn a_wrong_checksum_is_found_unless_the_format_is_unknown() {
         let datadir = tempfile::tempdir().unwrap();
         fs::create_dir(datadir.path().join("bank")).unwrap();
@@ -170,7 +272,7 @@ mod tests {
             let mut file = [page(flags), vec![0; 70 * PAGE_BYTES], page(flags)].concat();
             flipped.into_iter().for_each(|at| file[at] ^= 1);
             fs::write(datadir.path().join("bank/accounts.ibd"), file).unwrap();
-            find_damaged_page(datadir.path(), &mut |_| true).unwrap()
+            find_damaged_page(datadir.path(), &mut |_| true, &mut || Ok(())).unwrap()
         };
         assert_eq!(scrub(USUAL_FLAGS, None), None);
         assert!(scrub(USUAL_FLAGS, Some(71 * PAGE_BYTES + 99)).unwrap().starts_with("page 71 of"));

@@ -18,7 +18,7 @@ mod session;
 
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
-pub use files::{find_damaged_page, find_missing_file};
+pub use files::{find_damaged_page, find_missing_file, write_pages};
 pub use keys::tables_with_exact_keys;
 pub use rows::{Rows, begin_snapshot, serve_snapshot};
 pub use session::{QueryError, Row, Session};

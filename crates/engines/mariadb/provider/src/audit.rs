@@ -112,9 +112,15 @@ pub fn scrub(member: &'static Member, pace: &mut dyn FnMut(u64) -> bool) -> io::
         // Files come and go during a schema change. The next scrub will look again.
         if member.schema.last_begun() <= position { missing } else { Ok(None) }
     };
+    let mut flush = || {
+        let writing =
+            in_session(member, "synod-scrub", |sql| audit::write_pages(sql, &|| member.closed.initialized()));
+        writing?.join().expect("a panic ends the process")
+    };
     let damage = match in_session(member, "synod-scrub", look)?.join().expect("a panic ends the process")? {
         Some(file) => Some(format!("{file} is missing")),
-        None => audit::find_damaged_page(datadir, pace)?.map(|page| format!("{page} has a wrong checksum")),
+        None => audit::find_damaged_page(datadir, pace, &mut flush)?
+            .map(|page| format!("{page} has a wrong checksum")),
     };
     if let Some(why) = damage {
         let _ = member.fault.set(Fault::Corrupt(why));

@@ -137,7 +137,7 @@ async fn the_scrub_passes_every_kind_of_sound_table_and_names_what_is_damaged() 
             let _ = client.query(&format!("CREATE TABLE `a-b`.{name} (id INT PRIMARY KEY)"));
         }
         assert_eq!(find_missing_file(&mut client, &datadir).unwrap(), None);
-        assert_eq!(find_damaged_page(&datadir, &mut |_| true).unwrap(), None);
+        assert_eq!(find_damaged_page(&datadir, &mut |_| true, &mut || Ok(())).unwrap(), None);
         for name in ["a@002db/parted#P#p1.ibd", "a@002db/plain.frm"] {
             std::fs::rename(datadir.join(name), datadir.join("aside")).unwrap();
             assert_eq!(find_missing_file(&mut client, &datadir).unwrap().as_deref(), Some(name));
@@ -149,7 +149,7 @@ async fn the_scrub_passes_every_kind_of_sound_table_and_names_what_is_damaged() 
         let mut bytes = std::fs::read(&path).unwrap();
         bytes[(3 << 14) + 200] ^= 1;
         std::fs::write(&path, bytes).unwrap();
-        let found = find_damaged_page(&datadir, &mut |_| true).unwrap();
+        let found = find_damaged_page(&datadir, &mut |_| true, &mut || Ok(())).unwrap();
         assert_eq!(found, Some(format!("page 3 of {}", path.display())));
     };
     spawn_blocking(check).await.unwrap();

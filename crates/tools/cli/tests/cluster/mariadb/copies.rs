@@ -51,10 +51,13 @@ async fn behind_the_logs_back(cluster: &Cluster, member: u8, sql: &str) {
     as_owner(cluster, member, &format!("SET wsrep_on = OFF, sql_log_bin = OFF; {sql}")).await.ok();
 }
 
-fn damage_page(file: &Path, page: usize) {
+fn overwrite(file: &Path, at: usize, bytes: &[u8]) {
     use std::os::unix::fs::FileExt;
-    let file = std::fs::File::options().write(true).open(file).unwrap();
-    file.write_all_at(b"damage", (page * PAGE_BYTES + 9000) as u64).unwrap();
+    std::fs::File::options().write(true).open(file).unwrap().write_all_at(bytes, at as u64).unwrap();
+}
+
+fn damage_page(file: &Path, page: usize) {
+    overwrite(file, page * PAGE_BYTES + 9000, b"damage");
 }
 
 #[tokio::test]
@@ -96,7 +99,8 @@ async fn a_damaged_page_or_a_missing_file_is_found_and_the_member_is_rebuilt() {
     outgrow_the_log(&cluster).await;
     let member = replica(&cluster).await;
     let cold = datadir(&cluster, member).join(DATABASE).join("cold.ibd");
-    let harms: [(&dyn Fn(), &str); 3] = [
+    let harms: [(&dyn Fn(), &str); 4] = [
+        (&|| overwrite(&cold, 6 * PAGE_BYTES, &[0; PAGE_BYTES]), "page 6 of ./synod/cold.ibd"),
         (&|| damage_page(&cold, 5), "cold.ibd has a wrong checksum"),
         (&|| std::fs::remove_file(&cold).unwrap(), "cold.ibd is missing"),
         (
