@@ -48,6 +48,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb](mariadb.md): a wsrep provider: the tip in InnoDB, schema changes, truthful errors, the commit order
 - [The fault harness on MariaDB](mariadb-faults.md): placing a read by its rows, a crash during a migration, and snapshots that never were
 - [mariadb-speed](mariadb-speed.md): one thread commits for all sessions, writes skip the read's round, and only 32 run at once
+- [mariadb-gaps](mariadb-gaps.md): a rebuild that never ended, spacing schema changes, and damage without a checksum
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [mariadb-software](mariadb-software.md): stock software, keyless tables, and the count from MariaDB's Galera suite

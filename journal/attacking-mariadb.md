@@ -55,6 +55,4 @@ and a shutdown during a commit gave no false answer.
 
 ## Left
 
-- `CREATE OR REPLACE TABLE ... SELECT` in dynamic SQL *inside a stored program* still costs the primary a rebuild. The server shows its text to no hook.
-- `SET` and `DO` wait only once their tables are open, so on a replica they can miss a table that has just been created.
-- A page of zeros passes the scrub. InnoDB's allocation map could tell, but a page that is allocated and not yet flushed looks the same, and a false alarm costs a copy.
+Three gaps were left then, and [were taken up later](mariadb-gaps.md).

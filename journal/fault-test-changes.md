@@ -66,3 +66,7 @@ file lists those changes.
 | tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | pending |
 | simulator: the operator of `force` | Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed 2006586 had stalled after a plan that counted on a damaged file. The checks are the same | pending |
 | fault runs on MariaDB: a binlog reader | New: `mariadb-binlog` follows every run, and what it gets is held against the log (`Binlog`). The binlog server is killed and cut off whenever the router is. No draw, limit or existing check changes, but the reader adds load | pending |
+| `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::copies::the_documented_command...` | A comment no longer hides what kind a statement is, so theirs now starts with `SET STATEMENT`, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | pending |
+| `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more forms of it must get 1235 | pending |
+| `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | pending |
+| `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | pending |

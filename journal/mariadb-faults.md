@@ -74,6 +74,6 @@ and no rehearsal of the whole start: a definition that is garbled but opens can 
   runtime checked the disk at every MiB, counted from its start, so a short backlog could wait after all. The stand-in shares that code.
 - A checkpoint's two hundred small files each waited for two fsyncs in turn. They are now synced side by side.
 - Damage to a system table or to a definition went unnoticed, since the scrub reads only InnoDB's pages. Each start now reads the first
-  and checks the length of the second. A flipped bit in a definition is still not found, unless it keeps one of those tables from opening.
+  and checks the length of the second. A flipped bit in a definition [is found by other means](mariadb-gaps.md).
 - The harness itself followed the links in `store/plugins`, and damaged three of the machine's installed plugins. It now follows no link.
 - Five of the first ten privileged seeds failed because InnoDB aborts on a failed write, where Synod's own processes exit with 1.

@@ -47,8 +47,7 @@ put 1290 in place of 1213, or 1180 in place of any "no" after a commit. Replacin
 the same, but ahead of the server's own handlers, which catch some errors in order to retry. The server keeps a request's start time
 across its statements, but stored programs may reset it, so the ends of requests come from the audit events as well.
 
-One gap is known: a text `EXECUTE` that fails is not reported as its request's end. If that request had committed, an error in the
-very next one is reported as 1180 with that earlier ID.
+A text `EXECUTE` that fails is not reported as its request's end, so the start of the next request stands in for that.
 
 ## A chosen transaction that fails
 

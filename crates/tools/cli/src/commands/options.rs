@@ -20,7 +20,7 @@ pub struct ClusterOptions {
     /// That user's password [default: a random one, saved in the folder]
     #[arg(long, value_name = "P")]
     pub password: Option<String>,
-    /// The default database [default: synod]
+    /// The database to create; on MariaDB, sessions must name it [default: synod]
     #[arg(long, value_name = "NAME", value_parser = parse_database)]
     pub database: Option<String>,
     /// Change a key in every member's synod.toml, such as store.memory=4GiB; may be repeated
