@@ -128,7 +128,7 @@ async fn a_server_that_is_tied_to_its_parent_stays_so_when_it_starts_over() {
     cluster.spawn_command(store(1), parent);
     let starts = || cluster.output(store(1)).matches("ready for connections.").count();
     wait_until("the third start", async || starts() == 3).await;
-    let mut session = cluster.connect_primary().await;
-    cluster.kill(store(1));
-    session.closed().await;
+    let parent = cluster.pid(store(1)).unwrap();
+    rustix::process::kill_process(parent, rustix::process::Signal::KILL).unwrap();
+    wait_until("the server to end", async || cluster.pid(store(1)).is_none()).await;
 }
