@@ -329,8 +329,10 @@ async fn init_gives_each_founder_the_adopted_rows_and_one_without_them_is_refuse
     create(3).await.fails(1, "every founder needs them");
 }
 
+type Harm = fn(&Path);
+
 /// Does each harm to a file of a stopped replica, and requires its next start to notice.
-async fn assert_each_harm_is_repaired(harms: &[(&str, fn(&Path))]) {
+async fn assert_each_harm_is_repaired(harms: &[(&str, Harm)]) {
     let cluster = mariadb(3).start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     let member = replica(&cluster).await;
