@@ -11,7 +11,7 @@
 use bytes::{BufMut, Bytes};
 use synod_mariadb_record::{Event, Record, events, statements};
 use synod_mysql_protocol::Outbox;
-use synod_types::{Batch, Position, Txn};
+use synod_types::{Batch, Position, Timestamp, Txn};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
@@ -100,7 +100,7 @@ impl Encoder {
     /// Encodes the transactions of `batch`, but none beyond `last`.
     pub fn add(&mut self, batch: &Batch, last: Position, out: &mut Outbox) -> Result<(), Stranded> {
         for Txn { id, position, time, payload } in batch.txns() {
-            let (point, time) = (Point { epoch: id.epoch, position }, (time.0 / 1_000_000) as u32);
+            let (point, time) = (Point { epoch: id.epoch, position }, seconds(time));
             let record = Record::decode(payload).map_err(|_| Stranded::Unreadable(position))?;
             if let Some((change, time, events)) = self.change.take() {
                 self.schema_change(change, time, &events, record, out)?;
@@ -233,7 +233,10 @@ impl Encoder {
         body.push(HEADER_BYTES);
         body.extend(COMMON_SIZES.into_iter().chain([0; 127]).chain(OWN_SIZES));
         body.push(1); // Checksums are CRC-32.
-        write(Event { time: 0, kind: FORMAT_DESCRIPTION, flags: 0, body: &body }, SERVER_ID, 0, out);
+        // Debezium fails at a `BEGIN` unless an earlier event had a time. `mariadb-binlog` would compare that time with
+        // its `--stop-datetime`.
+        let time = if self.options.spells_begin { seconds(Timestamp::now()) } else { 0 };
+        write(Event { time, kind: FORMAT_DESCRIPTION, flags: 0, body: &body }, SERVER_ID, 0, out);
     }
 
     fn gtid(&self, point: Point, flags: u8) -> [u8; 19] {
@@ -299,6 +302,10 @@ fn has_failed_cleanly(statement: &[u8], error: u32) -> bool {
             .next()
             .is_some_and(|word| !["OR", "USER", "ROLE", "/*"].iter().any(|it| word.starts_with(it)));
     (error != 0 && is_atomic) || (WRONG_NAME.contains(&error) && !statement.contains(&b','))
+}
+
+fn seconds(time: Timestamp) -> u32 {
+    (time.0 / 1_000_000) as u32
 }
 
 fn rotation(name: &str, offset: u64) -> Vec<u8> {
