@@ -46,9 +46,6 @@ pub struct MariaDbConfig {
     /// Whether one thread runs the commits of all sessions, where the machine allows that. By default it does on the
     /// server releases for which that has been checked.
     pub commit_thread: Option<bool>,
-    /// An experiment: the server writes a binlog of its own.
-    #[serde(default)]
-    pub own_binlog: bool,
 }
 
 impl MariaDbConfig {

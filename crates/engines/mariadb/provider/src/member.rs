@@ -103,11 +103,11 @@ impl Member {
         let member = Self {
             lending: lending.ok(),
             slots: Slots::new(SLOTS),
-            queue: Queue::new(tip).merging(!config.mariadb.own_binlog),
             config,
             server,
             order: Order::new(tip),
             committer: Committer::start().map_err(|error| error.to_string())?,
+            queue: Queue::new(tip),
             schema: Schema::new(marker),
             reads: Reads::default(),
             sessions: Sessions::default(),

@@ -62,20 +62,12 @@ struct State {
     /// The last chosen transaction that an applier or a session has been given.
     tip: Tip,
     is_closed: bool,
-    max_merged: usize,
 }
 
 impl Queue {
     pub fn new(tip: Tip) -> Self {
-        let state =
-            State { entries: VecDeque::new(), bytes: 0, tip, is_closed: false, max_merged: MAX_MERGED };
+        let state = State { entries: VecDeque::new(), bytes: 0, tip, is_closed: false };
         Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
-    }
-
-    /// Transactions that are applied as one would be one in this server's binlog, and many in the primary's.
-    pub fn merging(self, may_merge: bool) -> Self {
-        self.state.lock().max_merged = if may_merge { MAX_MERGED } else { 1 };
-        self
     }
 
     pub fn bytes(&self) -> usize {
@@ -184,7 +176,7 @@ impl State {
             bytes += entry.payload.len();
             entry.is_plain() && bytes <= MAX_MERGED_BYTES
         };
-        self.entries.iter().take(self.max_merged).take_while(fits).count().max(1)
+        self.entries.iter().take(MAX_MERGED).take_while(fits).count().max(1)
     }
 
     fn pop(&mut self, count: usize) -> Job {

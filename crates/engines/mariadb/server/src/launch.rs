@@ -151,9 +151,7 @@ impl Launcher<'_> {
             return Err(Error::Server { task: "recover its rows", output: "it was killed".into() });
         }
         let messages = String::from_utf8_lossy(&output.stderr);
-        let stamp = messages
-            .lines()
-            .find_map(|line| line.split_once("Recovered position: ")?.1.split(',').next()?.parse().ok());
+        let stamp = messages.lines().find_map(|line| line.split_once("Recovered position: ")?.1.parse().ok());
         let Some(stamp) = stamp.filter(|_| output.status.success()) else {
             return Ok(Err(last_words(&output)));
         };

@@ -151,14 +151,6 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
         set("require_secure_transport", &u8::from(store.require_tls));
     }
 
-    if config.mariadb.own_binlog {
-        // In this mode each server numbers the transactions that it commits, under IDs that all of them share.
-        set("log_bin", &"binlog");
-        set("log_slave_updates", &1);
-        set("wsrep_gtid_mode", &1);
-        set("wsrep_gtid_domain_id", &7);
-    }
-
     // The rest are defaults. The log makes a commit durable, so InnoDB need not wait for its own disk.
     set("innodb_flush_log_at_trx_commit", &0);
     set("innodb_buffer_pool_size", &store.memory.max(32 << 20));
