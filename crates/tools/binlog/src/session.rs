@@ -24,9 +24,10 @@ use crate::link::Link;
 use crate::queries::Query;
 
 /// The largest packet of a login, and of a request. Readers send only short queries, and their answers are passed on
-/// in pieces.
+/// in pieces of the third size.
 const LOGIN_BYTES: usize = 64 << 10;
 const REQUEST_BYTES: usize = 1 << 20;
+const RELAY_BYTES: usize = 64 << 10;
 
 /// How long a new connection waits for a primary. It is well within the listener's limit on a login.
 const HOLD: Duration = Duration::from_secs(5);
@@ -185,6 +186,7 @@ impl Session<'_> {
     async fn relay(mut self) -> Result<Option<Request>, Error> {
         loop {
             let Link { stream, inbox, .. } = &mut self.primary.link;
+            inbox.space().reserve(RELAY_BYTES);
             let packet = tokio::select! {
                 packet = self.reader.read() => packet?,
                 received = stream.receive(inbox) => {
@@ -238,7 +240,9 @@ impl Session<'_> {
             }
             Query::Binlog(question) => {
                 let outline = self.server.source.outline().await?;
-                Ok(Some(question.rewrite(self.server.names, &outline, self.snapshot)?))
+                let select = question.rewrite(self.server.names, &outline, self.snapshot)?;
+                // A primary that is losing its lease would fail a strong read, and a replica gives up after that error.
+                Ok(Some(format!("SET STATEMENT wsrep_sync_wait = 0 FOR {select}")))
             }
         }
     }

@@ -8,11 +8,15 @@ use super::{authority, connect};
 use crate::mariadb::{ask, mariadb};
 use crate::support::*;
 
-/// One place in the stream, as the arguments of `mariadb-binlog`: by GTID, and by file and offset.
-async fn end_of(cluster: &Cluster) -> [String; 2] {
+/// The end of the stream, or so many transactions beyond it, as the arguments of `mariadb-binlog`: by GTID, and by file
+/// and offset.
+async fn end_of(cluster: &Cluster, beyond: u64) -> [String; 2] {
     let mut session = connect(cluster).await;
     let status = session.query("SHOW MASTER STATUS").await.unwrap().text().remove(0);
-    [ask(&mut session, "SELECT @@gtid_binlog_pos").await, status[1].clone()]
+    let gtid = ask(&mut session, "SELECT @@gtid_binlog_pos").await;
+    let (origin, position) = gtid.rsplit_once('-').unwrap();
+    let [position, offset] = [position, &status[1]].map(|number| number.parse::<u64>().unwrap());
+    [format!("{origin}-{}", position + beyond), (offset + beyond * 100_000).to_string()]
         .map(|start| format!("--start-position={start} {}", status[0]))
 }
 
@@ -52,7 +56,7 @@ async fn a_login_needs_its_password_the_privilege_and_tls_if_the_store_requires_
 #[tokio::test]
 async fn a_position_that_is_trimmed_or_foreign_or_ahead_is_refused() {
     let cluster = mariadb(1).trimming().start().await;
-    let early = end_of(&cluster).await;
+    let early = end_of(&cluster, 0).await;
     let payments = cluster.pay_with(1, 32 << 10).await;
     cluster.wait_until_trimmed(Position(10)).await;
     payments.finish().await;
@@ -61,7 +65,7 @@ async fn a_position_that_is_trimmed_or_foreign_or_ahead_is_refused() {
     let file = ask(&mut connect(&cluster).await, "SHOW MASTER STATUS").await;
     let foreign = [format!("--start-position=0-1-5 {file}"), "synod-00c0ffee00c0ffee.110000000000".into()];
     assert_refused(&cluster, &foreign, "not a binlog position of this cluster").await;
-    let ahead = end_of(&cluster).await.map(|start| start.replace(' ', "0 "));
+    let ahead = end_of(&cluster, 1).await;
     assert_refused(&cluster, &ahead, "beyond the end of the log").await;
 }
 
@@ -75,11 +79,11 @@ async fn a_position_that_a_forced_recovery_gave_up_is_refused_though_the_log_has
     };
     cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
     cluster.wait_until_settled().await;
-    let kept = end_of(&cluster).await;
+    let kept = end_of(&cluster, 0).await;
     let survivor = cluster.others(cluster.primary().await)[0];
     cluster.kill_member(survivor);
     insert(700..703).await;
-    let lost = end_of(&cluster).await;
+    let lost = end_of(&cluster, 0).await;
     cluster.others(survivor).into_iter().for_each(|member| cluster.kill_member(member));
     cluster.restart_member(survivor).await;
     let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());

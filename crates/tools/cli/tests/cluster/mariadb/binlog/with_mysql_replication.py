@@ -8,9 +8,12 @@ import sys
 import time
 
 import pymysql
-from pymysqlreplication import BinLogStreamReader
+from pymysqlreplication import BinLogStreamReader, binlogstream
 from pymysqlreplication.event import MariadbGtidEvent, XidEvent
 from pymysqlreplication.row_event import WriteRowsEvent
+
+# The library would reconnect by itself, and with GTIDs to where it first began, whatever the server.
+binlogstream.MYSQL_EXPECTED_ERROR_CODES.clear()
 
 port, user, password, authority = sys.argv[1:]
 login = {"host": "127.0.0.1", "port": int(port), "user": user, "password": password, "ssl": {"ca": authority}}
@@ -48,8 +51,8 @@ while 0 not in payments:
     turn += 1
     try:
         read_some(by_gtid=turn % 2 == 0)
-    except pymysql.OperationalError as error:
-        if error.args[0] == 1236:
+    except (pymysql.Error, OSError) as error:
+        if error.args[:1] == (1236,):
             raise
         time.sleep(0.1)
 print(*payments)
