@@ -70,3 +70,4 @@ file lists those changes.
 | `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more forms of it must get 1235 | pending |
 | `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | pending |
 | `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | pending |
+| `mariadb::commits::a_write_that_commits_nothing...` | Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed | pending |

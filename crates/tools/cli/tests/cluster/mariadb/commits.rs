@@ -96,10 +96,18 @@ async fn a_primary_that_is_cut_off_commits_nothing_and_reads_nothing_stale() {
 #[tokio::test]
 async fn a_write_that_commits_nothing_is_answered_only_with_a_majority() {
     let cluster = mariadb(3).options(&["--lease", "3s"]).proxied().start().await;
-    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)").await;
+    cluster.write("CREATE PROCEDURE tidy() DELETE FROM t WHERE id = 7").await;
     let primary = cluster.primary().await;
     let mut sessions = Vec::new();
+    let mut prepared = cluster.connect(primary).await;
+    let delete = prepared.prepare("DELETE FROM t WHERE id = 7").await.unwrap();
+    let (mut manual, sql) = (cluster.connect(primary).await, "DELETE FROM t WHERE id = 7; COMMIT");
+    manual.query("SET autocommit = 0").await.unwrap();
+    sessions.push((sql, manual));
     for (sql, error) in [
+        ("INSERT IGNORE INTO t VALUES (3)", None),
+        ("CALL tidy()", None),
         ("DELETE FROM t WHERE id = 7", None),
         ("BEGIN; DELETE FROM t WHERE id = 7; COMMIT", None),
         ("INSERT INTO t VALUES (1)", Some(1062)),
@@ -115,6 +123,8 @@ async fn a_write_that_commits_nothing_is_answered_only_with_a_majority() {
         session.send(sql);
         session.flush().await.unwrap();
     }
+    let error = prepared.execute(delete, &[]).await.expect_err("it cannot be confirmed");
+    assert!(matches!(error.code(), Some(1290 | 1205)), "{error}");
     for (sql, session) in &mut sessions {
         let answer = session.receive().await.map(|response| response.error.map(|error| error.code));
         assert!(matches!(answer, Ok(Some(1290 | 1205))), "{sql}: {answer:?}");
