@@ -47,15 +47,23 @@ pub fn enter(member: &Member, thread: &Thread, position: Position) {
         Turn::Session(_) => {
             member.order.wait_for_turn(position.previous());
             member.order.claim(position);
+            wait_for_snapshots(member);
         }
         Turn::WriteSets { previous, .. } => {
             member.order.wait_for_turn(*previous);
             if !thread.is_committing() {
                 member.fail(cannot_apply(*previous, position));
             }
+            wait_for_snapshots(member);
         }
         Turn::Alone(_) => {}
     });
+}
+
+fn wait_for_snapshots(member: &Member) {
+    if member.snapshots.before_commit() {
+        member.counters.snapshot_waits.inc();
+    }
 }
 
 pub fn leave(member: &Member, position: Position, error: &[u8]) {
@@ -65,6 +73,7 @@ pub fn leave(member: &Member, position: Position, error: &[u8]) {
         Turn::Alone(_) => return TURN.set(Some(Turn::Alone(error.into()))),
     };
     assert_eq!(tip.position, position, "a thread commits what it was given");
+    member.snapshots.after_commit();
     member.order.advance(previous, tip);
 }
 

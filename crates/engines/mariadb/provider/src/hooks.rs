@@ -175,6 +175,10 @@ impl Provider for Hooks {
         Ok(Some(position.0))
     }
 
+    fn take_snapshot(&self, take: &mut dyn FnMut()) {
+        self.member.snapshots.guard(take);
+    }
+
     fn pause(&self) -> u64 {
         let hold = self.member.order.hold(None).expect("a hold without a position is never refused");
         let position = hold.position;

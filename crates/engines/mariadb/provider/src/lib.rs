@@ -40,6 +40,7 @@ mod schema;
 mod sequencer;
 mod session;
 mod slots;
+mod snapshots;
 mod spacing;
 mod unchecked;
 mod victims;

@@ -30,6 +30,7 @@ use crate::schema::Schema;
 use crate::sequencer::Sequencer;
 use crate::session::{self, Session, Sessions};
 use crate::slots::{SLOTS, Slots};
+use crate::snapshots::Snapshots;
 use crate::victims::Victims;
 
 /// How long a session waits for the log: for a strong read, a lookup, or the verdict on a deposed primary's commit.
@@ -43,6 +44,7 @@ pub struct Member {
     pub config: Config,
     pub server: Server,
     pub order: Order,
+    pub snapshots: Snapshots,
     pub committer: Committer,
     /// `None` if each session commits on its own thread.
     pub lending: Option<Lending>,
@@ -80,6 +82,7 @@ pub struct Counters {
     pub aborted: Counter,
     pub evicted: Counter,
     pub restored_settings: Counter,
+    pub snapshot_waits: Counter,
 }
 
 impl Member {
@@ -106,6 +109,7 @@ impl Member {
             config,
             server,
             order: Order::new(tip),
+            snapshots: Snapshots::default(),
             committer: Committer::start().map_err(|error| error.to_string())?,
             queue: Queue::new(tip),
             schema: Schema::new(marker),
@@ -124,6 +128,10 @@ impl Member {
                 evicted: counter(
                     "evicted_sessions",
                     "Sessions closed because their table locks held up the log",
+                ),
+                snapshot_waits: counter(
+                    "snapshot_waits",
+                    "Commits that slept until a reader had taken its snapshot",
                 ),
                 restored_settings: counter(
                     "restored_settings",

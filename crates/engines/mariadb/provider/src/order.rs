@@ -1,5 +1,5 @@
 //! The commit order: transactions commit one at a time, in the order of the log, whether a session or an applier
-//! runs them. So readers see a prefix of the log, and so does InnoDB's crash recovery.
+//! runs them. So InnoDB's crash recovery finds a prefix of the log, and so do readers, with the help of `snapshots`.
 //!
 //! The order can be *held* at a position, for a backup or a comparison. Whoever is about to commit *claims* its
 //! positions first. A claim beyond a hold has to wait, and a hold below a claim is refused.

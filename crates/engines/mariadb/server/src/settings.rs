@@ -29,13 +29,18 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 }
 
 /// The server starts with these, and the provider puts back any that changes.
-pub const REQUIRED: [Required; 16] = [
+pub const REQUIRED: [Required; 17] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
     // Writes wait too, because one that changes no row, or fails on a key, is a read. So does `SHOW`.
     required("wsrep_sync_wait", "15", STALE),
     required("wsrep_dirty_reads", "0", STALE),
+    required(
+        "query_cache_size",
+        "0",
+        "the cache takes snapshots that may show a commit without an earlier one",
+    ),
     required("wsrep_retry_autocommit", "0", "a retry would commit under an ID that the client was not told"),
     required("wsrep_ignore_apply_errors", "0", DIVERGE),
     required("wsrep_auto_increment_control", "0", OWN),

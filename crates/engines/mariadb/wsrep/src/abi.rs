@@ -171,7 +171,8 @@ pub struct Plugin {
     pub author: *const c_char,
     pub summary: *const c_char,
     pub licence: c_int,
-    pub start_and_stop: [usize; 2],
+    pub start: Option<unsafe extern "C" fn(Opaque) -> c_int>,
+    pub stop: usize,
     pub version: u32,
     pub variables: [usize; 2],
     pub version_text: *const c_char,
@@ -180,3 +181,28 @@ pub struct Plugin {
 
 // SAFETY: it points only to statics, which never change.
 unsafe impl Sync for Plugin {}
+
+/// The beginning of a storage engine's description of itself.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct StorageEngine {
+    numbers: [u32; 3],
+    transactions: [usize; 14],
+    flush_log: usize,
+    checkpoints_and_cursors: [usize; 4],
+    pub open_table: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> Opaque>,
+    drop_and_stop: [usize; 3],
+    pub take_snapshot: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
+}
+
+impl StorageEngine {
+    /// Whether it has the functions that InnoDB has, and lacks those that it lacks. No version number covers this
+    /// structure, but a field more or less would shift that pattern.
+    pub fn is_laid_out_as_innodb(&self) -> bool {
+        let functions = self.open_table.is_some() && self.take_snapshot.is_some();
+        functions
+            && self.flush_log != 0
+            && self.checkpoints_and_cursors == [0; 4]
+            && !self.drop_and_stop.contains(&0)
+    }
+}

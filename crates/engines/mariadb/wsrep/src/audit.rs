@@ -6,7 +6,8 @@ use std::ptr::null;
 use std::sync::OnceLock;
 
 use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
-use crate::{Event, Thread, guarded};
+use crate::snapshot::{self, Guard};
+use crate::{Event, Thread, exit, guarded};
 
 const GENERAL: u32 = 0;
 const LOG: u32 = 0;
@@ -26,10 +27,20 @@ const DROP: u32 = 2;
 const ALTER: u32 = 4;
 
 static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
+static GUARD: OnceLock<Guard> = OnceLock::new();
 
 /// Events are dropped until this is called, as they are in a server that runs without its provider.
-pub(crate) fn listen(listener: fn(&Thread, Event)) {
-    let _ = LISTENER.set(listener);
+pub(crate) fn listen(listener: fn(&Thread, Event), guard: Guard) {
+    let _ = (LISTENER.set(listener), GUARD.set(guard));
+}
+
+unsafe extern "C" fn start(_: Opaque) -> c_int {
+    // SAFETY: the server starts audit plugins after its storage engines, and before it opens a table of theirs.
+    if let Some(Err(why)) = guarded(|| GUARD.get().map(|&guard| unsafe { snapshot::install(guard) })) {
+        eprintln!("error: Synod cannot start in this server: {why}");
+        exit(1);
+    }
+    0
 }
 
 unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent) {
@@ -84,7 +95,8 @@ const END: Plugin = Plugin {
     author: null(),
     summary: null(),
     licence: 0,
-    start_and_stop: [0; 2],
+    start: None,
+    stop: 0,
     version: 0,
     variables: [0; 2],
     version_text: null(),
@@ -102,6 +114,7 @@ static PLUGINS: [Plugin; 2] = [
     Plugin {
         kind: 5, // An audit plugin.
         description: &AUDIT,
+        start: Some(start),
         name: c"synod".as_ptr(),
         author: c"Synod".as_ptr(),
         summary: c"Tells Synod's provider about sessions".as_ptr(),

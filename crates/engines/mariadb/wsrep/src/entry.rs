@@ -126,7 +126,10 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
             eprintln!("error: Synod cannot start in this server: {why}");
             return abi::NODE_FAILED;
         }
-        audit::listen(|thread: &Thread, event: Event| provider::<P>().observe(thread, event));
+        audit::listen(
+            |thread: &Thread, event: Event| provider::<P>().observe(thread, event),
+            |take| provider::<P>().take_snapshot(take),
+        );
         OK
     })
 }

@@ -4,7 +4,8 @@
 //! One library plays three parts in the server:
 //!
 //! - It is the wsrep provider (interface 26), which is asked before each commit, and feeds the appliers.
-//! - It is an audit plugin, which is how it hears that sessions and their requests begin and end.
+//! - It is an audit plugin, which is how it hears that sessions and their requests begin and end. As that starts,
+//!   it also puts itself between the server and InnoDB, in order to guard snapshots.
 //! - It exports SQL functions.
 //!
 //! The first two reach the [`Provider`] that [`export_provider!`] names, and [`export_function!`] makes the
@@ -20,6 +21,8 @@
 //!   server that lacks one is refused.
 //! - Between `certify` and the end of the commit order, the server tells threads apart only by their thread-local
 //!   storage, and not by the kernel's IDs for them. A [`Loan`] relies on that.
+//! - InnoDB's description of itself begins as `abi` says, which is checked as far as it can be, and its tables are C++
+//!   objects whose methods have the same places as Aria's. `snapshot` relies on that.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
@@ -29,6 +32,7 @@ mod function;
 mod loan;
 mod provider;
 mod server;
+mod snapshot;
 mod sql;
 mod symbols;
 mod thread;

@@ -135,6 +135,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// statement run without that; the server then asks again for the next one in the request.
     fn wait_for_latest(&self, thread: &Thread) -> Result<Option<u64>, Refusal>;
 
+    /// Runs `take`, in which InnoDB takes a transaction's snapshot unless it has one. `take` waits for no row or table.
+    fn take_snapshot(&self, take: &mut dyn FnMut());
+
     /// Stops all commits, for a backup, and returns the last one.
     fn pause(&self) -> u64;
 

@@ -8,7 +8,7 @@ use std::ffi::{CString, c_char, c_int, c_uint, c_ulong};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, AtomicU8};
 
-use crate::abi::{Buffer, Opaque};
+use crate::abi::{Buffer, Opaque, StorageEngine};
 use crate::sql::Service;
 
 macro_rules! symbols {
@@ -39,6 +39,7 @@ symbols! {
     thd_current_command: unsafe extern "C" fn(Opaque) -> c_int,
     thd_tx_isolation: unsafe extern "C" fn(Opaque) -> c_int,
     thd_test_options: unsafe extern "C" fn(Opaque, i64) -> i64,
+    thd_in_lock_tables: unsafe extern "C" fn(Opaque) -> c_int,
     thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,
     thd_current_status: unsafe extern "C" fn(Opaque) -> c_int,
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
@@ -51,6 +52,7 @@ symbols! {
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
     begin_snapshot = "_Z28ha_start_consistent_snapshotP3THD": unsafe extern "C" fn(Opaque) -> c_int,
+    find_engine = "_Z25ha_resolve_by_legacy_typeP3THD14legacy_db_type": unsafe extern "C" fn(Opaque, c_int) -> *mut StorageEngine,
     find_variable = "_Z12find_sys_varP3THDPKcmb": unsafe extern "C" fn(Opaque, *const u8, usize, bool) -> Opaque,
     variable_value = "_ZNK7sys_var9value_ptrEP3THD13enum_var_typePK25st_mysql_const_lex_string":
         unsafe extern "C" fn(Opaque, Opaque, c_int, *const Buffer) -> *const u8,
@@ -79,7 +81,7 @@ pub(crate) fn is_loaded() -> bool {
     SYMBOLS.get().is_some()
 }
 
-fn address(name: &str) -> Result<Opaque, String> {
+pub(crate) fn address(name: &str) -> Result<Opaque, String> {
     let symbol = CString::new(name).expect("a name has no NUL");
     // SAFETY: the name is a C string.
     let found = unsafe { libc::dlsym(libc::RTLD_DEFAULT, symbol.as_ptr()) };

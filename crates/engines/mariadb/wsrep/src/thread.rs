@@ -15,6 +15,7 @@ const DROP_TABLE: i32 = 9;
 const SHOW_VARIABLES: i32 = 15;
 const SHOW_STATUS: i32 = 16;
 const DROP_DATABASE: i32 = 37;
+const FLUSH: i32 = 49;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
 const CREATE_EVENT: i32 = 120;
@@ -22,11 +23,23 @@ const ALTER_EVENT: i32 = 121;
 const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const TEXT_REQUEST: i32 = 3;
-const REPEATABLE_READ: i32 = 2;
+const READ_HANDLER: i32 = 69;
+/// `ANALYZE TABLE` and `CHECKSUM TABLE`.
+const INSPECTIONS: [i32; 2] = [51, 85];
+/// `CREATE TABLE`, `UPDATE`, `INSERT ... SELECT` and `REPLACE ... SELECT`.
+const COPIES: [i32; 4] = [CREATE_TABLE, 4, 6, 41];
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
 const TABLES_LOCKED: i64 = 1 << 21;
 const NO_FOREIGN_KEY_OR_UNIQUE_CHECKS: i64 = 1 << 26 | 1 << 27;
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Isolation {
+    ReadUncommitted,
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
 
 /// A connection or an applier, lent for the length of one call from the server.
 pub struct Thread(pub(crate) Opaque);
@@ -179,7 +192,37 @@ impl Thread {
 
     /// Whether its writes lock all that they read, as they do from `REPEATABLE READ` up.
     pub fn locks_what_writes_read(&self) -> bool {
-        ask!(self, thd_tx_isolation) >= REPEATABLE_READ
+        self.isolation() >= Isolation::RepeatableRead
+    }
+
+    pub(crate) fn isolation(&self) -> Isolation {
+        match ask!(self, thd_tx_isolation) {
+            0 => Isolation::ReadUncommitted,
+            1 => Isolation::ReadCommitted,
+            2 => Isolation::RepeatableRead,
+            _ => Isolation::Serializable,
+        }
+    }
+
+    /// Whether the current statement, although it is no `SELECT`, takes no locks in the tables that it only reads.
+    pub(crate) fn reads_sources_without_locks(&self) -> bool {
+        let command = ask!(self, thd_sql_command);
+        INSPECTIONS.contains(&command) || (COPIES.contains(&command) && !self.locks_what_writes_read())
+    }
+
+    /// Whether the current statement is a `FLUSH`.
+    pub(crate) fn is_flushing(&self) -> bool {
+        ask!(self, thd_sql_command) == FLUSH
+    }
+
+    /// Whether the current statement is a `HANDLER ... READ`.
+    pub(crate) fn is_reading_handler(&self) -> bool {
+        ask!(self, thd_sql_command) == READ_HANDLER
+    }
+
+    /// Whether the server is running a `LOCK TABLES` at this moment.
+    pub(crate) fn is_locking_tables(&self) -> bool {
+        ask!(self, thd_in_lock_tables) != 0
     }
 
     /// Whether the statement should stop, because of `KILL`, a timeout, an abort or a shutdown.

@@ -8,6 +8,7 @@ mod hostile;
 mod schema;
 mod sessions;
 mod settings;
+mod snapshots;
 mod software;
 mod traps;
 

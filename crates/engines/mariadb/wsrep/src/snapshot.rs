@@ -1,0 +1,314 @@
+//! Tells the provider when InnoDB takes a snapshot, which no interface of the server does.
+//!
+//! InnoDB takes a transaction's snapshot deep inside its first plain read of a row, and only if it has none. It also
+//! has a function that takes one on request. So this module calls that function just before such a read, inside
+//! [`Provider::take_snapshot`](crate::Provider::take_snapshot), and InnoDB then finds its work done.
+//!
+//! To see the read coming, it gives each InnoDB table that the server opens a copy of its C++ method table, in which
+//! six methods lead here first, as a subclass would. There is one copy for each [`Mode`], so a table's mode takes no
+//! memory of its own. None of the server's code is changed.
+//!
+//! The rules for the mode follow InnoDB's. If they were to miss a plain read, InnoDB would take that snapshot
+//! unguarded. If they took a locking read for a plain one, the transaction's snapshot would be older than usual.
+//! They do so for a `SELECT` that reads the row of a sequence, which looks like any other table from here.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_uint};
+use std::mem::{transmute, zeroed};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::abi::{Opaque, StorageEngine};
+use crate::symbols::{address, symbols};
+use crate::thread::Isolation;
+use crate::{Thread, guarded};
+
+const INNODB: c_int = 12;
+
+// What the server's parser wants of a table.
+const IGNORE: c_int = -1;
+const READ: c_int = 2;
+const READ_HIGH_PRIORITY: c_int = 4;
+const READ_NO_INSERT: c_int = 5;
+
+/// The words before a method table's first method, which describe the class.
+const HEADER: usize = 2;
+
+/// How an open table is read.
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    /// Under row locks, or not at all.
+    Locking,
+    /// From the snapshot, but only in the current `SELECT` of a stored program or under `LOCK TABLES`.
+    PlainForNow,
+    /// From the snapshot, until the table is unlocked.
+    Plain,
+}
+
+/// Lists the methods that lead here, each with the name of the same method of the Aria engine. InnoDB's own are not
+/// exported, but a method has the same place in every engine's table.
+macro_rules! methods {
+    ($($name:ident = $aria:literal: fn($($argument:ty),*) -> $result:ty,)*) => {
+        /// InnoDB's own.
+        struct Methods {
+            $($name: unsafe extern "C" fn(Opaque, $($argument),*) -> $result,)*
+        }
+
+        const ARIA_METHODS: &[&str] = &[$($aria),*];
+
+        /// Puts ours into `table` at `places`, which are in the order above, and returns those that were there.
+        unsafe fn exchange(table: &mut [usize], places: &[usize]) -> Methods {
+            let mut places = places.iter();
+            Methods { $($name: {
+                let ours: unsafe extern "C" fn(Opaque, $($argument),*) -> $result = $name;
+                let own = std::mem::replace(&mut table[*places.next().expect("each has one")], ours as usize);
+                // SAFETY: the mangled name of Aria's method vouches for the arguments.
+                unsafe { transmute::<usize, unsafe extern "C" fn(Opaque, $($argument),*) -> $result>(own) }
+            },)* }
+        }
+    };
+}
+
+methods! {
+    store_lock = "_ZN8ha_maria10store_lockEP3THDPP16st_thr_lock_data13thr_lock_type": fn(Opaque, Opaque, c_int) -> Opaque,
+    external_lock = "_ZN8ha_maria13external_lockEP3THDi": fn(Opaque, c_int) -> c_int,
+    start_statement = "_ZN8ha_maria10start_stmtEP3THD13thr_lock_type": fn(Opaque, c_int) -> c_int,
+    clone = "_ZN8ha_maria5cloneEPKcP11st_mem_root": fn(*const c_char, Opaque) -> Opaque,
+    start_index_read = "_ZN8ha_maria10index_initEjb": fn(c_uint, bool) -> c_int,
+    start_scan = "_ZN8ha_maria8rnd_initEb": fn(bool) -> c_int,
+}
+
+/// The provider's function, which runs its argument.
+pub(crate) type Guard = fn(&mut dyn FnMut());
+
+struct Hooks {
+    guard: Guard,
+    /// InnoDB's description of itself, and a copy from before we changed it.
+    engine: AtomicPtr<StorageEngine>,
+    innodb: StorageEngine,
+    places: Vec<usize>,
+    /// The words in a method table.
+    length: usize,
+}
+
+struct Subclass {
+    own: Methods,
+    /// By [`Mode`].
+    tables: [Vec<usize>; 3],
+}
+
+static HOOKS: OnceLock<Hooks> = OnceLock::new();
+/// Made from the first table that is opened.
+static SUBCLASS: OnceLock<Subclass> = OnceLock::new();
+
+thread_local! {
+    /// Whether the thread has asked for a snapshot since it last locked or unlocked a table, or began a statement.
+    /// InnoDB drops one at no other time.
+    static HAS_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) fn is_installed() -> bool {
+    HOOKS.get().is_some()
+}
+
+/// # Safety
+/// The server must have started InnoDB, and have no thread that opens tables yet.
+pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
+    let aria = words_of("_ZTV8ha_maria")?;
+    let place = |name: &&str| {
+        let method = address(name)? as usize;
+        let found: Vec<usize> = (0..aria.len()).filter(|&place| aria[place] == method).collect();
+        if let [place] = found[..] { Ok(place) } else { Err(format!("`{name}` is not one virtual method")) }
+    };
+    let places = ARIA_METHODS.iter().map(place).collect::<Result<_, String>>()?;
+    // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
+    let (engine, found) = unsafe {
+        let engine = (symbols().find_engine)(null_mut(), INNODB);
+        (engine, engine.as_mut().filter(|it| it.is_laid_out_as_innodb()))
+    };
+    let innodb = found.ok_or("its InnoDB is not that of MariaDB 10.11")?;
+    // InnoDB's class adds no virtual methods to those of all engines.
+    let hooks = Hooks {
+        guard,
+        engine: engine.into(),
+        innodb: *innodb,
+        places,
+        length: words_of("_ZTV7handler")?.len(),
+    };
+    HOOKS.set(hooks).map_err(|_| "it is loaded already")?;
+    innodb.open_table = Some(open_table);
+    innodb.take_snapshot = Some(take_snapshot);
+    Ok(())
+}
+
+/// The contents of an exported method table.
+fn words_of(name: &str) -> Result<&'static [usize], String> {
+    const SYMBOL_ENTRY: c_int = 1;
+    let (start, mut entry) = (address(name)?, null_mut());
+    // SAFETY: the loader describes a symbol that it has just found, and a method table never changes.
+    unsafe {
+        libc::dladdr1(start, &mut zeroed(), &mut entry, SYMBOL_ENTRY);
+        let entry = entry.cast::<libc::Elf64_Sym>().as_ref().ok_or(format!("`{name}` has no size"))?;
+        Ok(std::slice::from_raw_parts(start.cast(), entry.st_size as usize / size_of::<usize>()))
+    }
+}
+
+fn hooks() -> &'static Hooks {
+    HOOKS.get().expect("nothing leads here before it is set")
+}
+
+fn subclass() -> &'static Subclass {
+    SUBCLASS.get().expect("nothing leads here before it is set")
+}
+
+/// An open table of InnoDB's, lent for one call. Its first word points to its methods.
+struct Table(*mut *const usize);
+
+impl Table {
+    fn mode(&self) -> Mode {
+        // SAFETY: the table is alive, and this thread's.
+        let methods = unsafe { *self.0 };
+        let is_current = |&mode: &Mode| subclass().tables[mode as usize][HEADER..].as_ptr() == methods;
+        [Mode::Plain, Mode::PlainForNow].into_iter().find(is_current).unwrap_or(Mode::Locking)
+    }
+
+    fn set_mode(&self, mode: Mode) {
+        // SAFETY: as above, and each copy has all of InnoDB's methods.
+        unsafe { *self.0 = subclass().tables[mode as usize][HEADER..].as_ptr() }
+    }
+
+    fn prepare_read(&self) {
+        if self.mode() != Mode::Locking {
+            guarded(|| ensure_snapshot(&Thread::current()));
+        }
+    }
+}
+
+fn under_guard<T>(call: impl Fn() -> T) -> T {
+    let mut result = None;
+    (hooks().guard)(&mut || result = Some(call()));
+    result.expect("the provider runs what it is given")
+}
+
+fn ensure_snapshot(thread: &Thread) {
+    if !HAS_SNAPSHOT.replace(true) && thread.isolation() != Isolation::ReadUncommitted {
+        // SAFETY: InnoDB gets its own description, and the current thread.
+        unsafe { take_snapshot(hooks().engine.load(Relaxed), thread.0) };
+    }
+}
+
+// The rest is called by the server, and passes the server's arguments on to InnoDB's function for the same purpose.
+// That is why each is safe.
+
+/// This is also the server's way to `START TRANSACTION WITH CONSISTENT SNAPSHOT`.
+unsafe extern "C" fn take_snapshot(engine: *mut StorageEngine, thread: Opaque) -> c_int {
+    // SAFETY: see above.
+    let own = || unsafe { hooks().innodb.take_snapshot.expect("it was checked")(engine, thread) };
+    guarded(|| under_guard(own))
+}
+
+unsafe extern "C" fn open_table(engine: *mut StorageEngine, share: Opaque, memory: Opaque) -> Opaque {
+    guarded(|| {
+        let Hooks { innodb, places, length, .. } = hooks();
+        // SAFETY: see above.
+        let table = unsafe { innodb.open_table.expect("it was checked")(engine, share, memory) };
+        if !table.is_null() {
+            // SAFETY: a new table points past the header of InnoDB's method table, which has this length at least.
+            SUBCLASS.get_or_init(|| unsafe {
+                let start = table.cast::<*const usize>().read().sub(HEADER);
+                let mut copy = std::slice::from_raw_parts(start, *length).to_vec();
+                Subclass { own: exchange(&mut copy, places), tables: [copy.clone(), copy.clone(), copy] }
+            });
+            Table(table.cast()).set_mode(Mode::Locking);
+        }
+        table
+    })
+}
+
+/// A statement says what it wants of a table.
+unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wanted: c_int) -> Opaque {
+    guarded(|| {
+        // SAFETY: see above.
+        let (thread, own) =
+            unsafe { (Thread::new(thread), || (subclass().own.store_lock)(table, thread, locks, wanted)) };
+        // This asks for nothing, and may come from a thread that does not own the table.
+        if wanted == IGNORE {
+            return own();
+        }
+        let is_plain = match thread.is_selecting() {
+            true => [READ, READ_HIGH_PRIORITY].contains(&wanted) && !thread.is_locking_tables(),
+            false => [READ, READ_NO_INSERT].contains(&wanted) && thread.reads_sources_without_locks(),
+        };
+        Table(table.cast()).set_mode(if is_plain { Mode::Plain } else { Mode::Locking });
+        // With `innodb_snapshot_isolation`, InnoDB takes the snapshot already here. `FLUSH` may wait here.
+        if thread.isolation() == Isolation::Serializable && !thread.is_flushing() {
+            under_guard(own)
+        } else {
+            own()
+        }
+    })
+}
+
+/// A statement begins or ends its use of a table.
+unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -> c_int {
+    guarded(|| {
+        // SAFETY: see above.
+        let (error, thread) =
+            unsafe { ((subclass().own.external_lock)(table, thread, lock), Thread::new(thread)) };
+        HAS_SNAPSHOT.set(false);
+        let is_reading = error == 0 && lock == libc::F_RDLCK;
+        if is_reading && thread.is_reading_handler() {
+            // `HANDLER ... READ` may go on with a scan that an earlier statement started.
+            ensure_snapshot(&thread);
+        } else if !is_reading
+            || (thread.isolation() == Isolation::Serializable && !thread.is_autocommitting())
+        {
+            Table(table.cast()).set_mode(Mode::Locking);
+        }
+        error
+    })
+}
+
+/// A statement uses a table that is locked already, for a stored program or by `LOCK TABLES`.
+unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_int) -> c_int {
+    guarded(|| {
+        // SAFETY: see above.
+        let (thread, own) =
+            unsafe { (Thread::new(thread), || (subclass().own.start_statement)(table, thread, wanted)) };
+        let table = Table(table.cast());
+        // InnoDB takes a snapshot here if a write to a temporary table follows a plain `SELECT` from it.
+        let error =
+            if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own) } else { own() };
+        HAS_SNAPSHOT.set(false);
+        if table.mode() != Mode::Plain {
+            let is_plain =
+                thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
+            table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::Locking });
+        }
+        error
+    })
+}
+
+/// A statement needs a second cursor on a table.
+unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -> Opaque {
+    // SAFETY: see above.
+    let second = unsafe { (subclass().own.clone)(table, name, memory) };
+    if !second.is_null() {
+        Table(second.cast()).set_mode(Table(table.cast()).mode());
+    }
+    second
+}
+
+unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: bool) -> c_int {
+    Table(table.cast()).prepare_read();
+    // SAFETY: see above.
+    unsafe { (subclass().own.start_index_read)(table, index, is_sorted) }
+}
+
+unsafe extern "C" fn start_scan(table: Opaque, is_sequential: bool) -> c_int {
+    Table(table.cast()).prepare_read();
+    // SAFETY: see above.
+    unsafe { (subclass().own.start_scan)(table, is_sequential) }
+}
