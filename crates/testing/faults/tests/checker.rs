@@ -279,7 +279,10 @@ fn rows_that_name_no_position_are_placed_by_what_they_show() {
         broken_on_mariadb_by(|h| h.reads.extend([report(60, 3), report(70, 2)])),
         [Promise::Monotonic]
     );
-    assert_eq!(broken_on_mariadb_by(|h| h.reads[2].rows[1].1 = balances(2)[1]), [Promise::Atomic]);
+    assert_eq!(
+        broken_on_mariadb_by(|h| h.reads[2].rows[1].1 = balances(2)[1]),
+        [Promise::Atomic, Promise::Agreed]
+    );
 }
 
 #[test]
@@ -296,20 +299,17 @@ fn a_transaction_that_a_stale_primary_committed_without_answering() {
     assert_eq!(broken_on_mariadb_by(|h| h.transactions[2].answer = Answer::Doomed), [Promise::Refused]);
 }
 
-/// The third transaction leaves Bob alone here, and the read has it without the second.
+/// The third transaction leaves Bob alone here, and the read has it without the second, which overlaps the read.
 #[test]
-fn a_snapshot_on_mariadb_may_miss_only_a_commit_that_overlaps_it() {
-    let broken = |span| {
-        broken_on_mariadb_by(|h| {
-            (h.reads, h.dumps) = (vec![], vec![]);
-            h.transactions[2].writes.truncate(1);
-            in_every_log(h, |log| log[2].changes.truncate(1));
-            let rows = vec![(ALICE, balances(3)[0]), (BOB, balances(1)[1])];
-            h.reads.push(Read { strong: true, span, rows, ..unplaced(1, 0, 1) });
-        })
-    };
-    assert_eq!(broken(Span { began: 24, ended: 40 }), []);
-    assert_eq!(broken(Span { began: 26, ended: 40 }), [Promise::Fresh]);
+fn a_snapshot_on_mariadb_that_has_a_commit_without_an_earlier_one() {
+    let broken = broken_on_mariadb_by(|h| {
+        (h.reads, h.dumps) = (vec![], vec![]);
+        h.transactions[2].writes.truncate(1);
+        in_every_log(h, |log| log[2].changes.truncate(1));
+        let rows = vec![(ALICE, balances(3)[0]), (BOB, balances(1)[1])];
+        h.reads.push(Read { strong: true, span: Span { began: 24, ended: 40 }, rows, ..unplaced(1, 0, 1) });
+    });
+    assert_eq!(broken, [Promise::Atomic, Promise::Agreed]);
 }
 
 #[test]

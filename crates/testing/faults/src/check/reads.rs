@@ -43,33 +43,16 @@ fn place<'a>(read: &'a Read, log: &Log, timeline: &Timeline, verdicts: &mut Verd
         check_whole(read, wrong.and_then(|_| torn_row(read, log)), verdicts);
         return Some(Placed { read, earliest: read.position, latest: read.position });
     }
-    let ceiling = timeline.ceiling(read.span.ended);
-    let positions = log.positions_showing(&read.rows, ceiling);
-    let half = positions.is_none().then(|| half_transaction(read, log, ceiling)).flatten();
-    check_whole(read, half, verdicts);
-    // InnoDB takes a snapshot while commits go on, so it may miss one of those and have a later one. Then `latest` is
-    // below `earliest`, and the checks on `latest` show that nothing is missing which was committed before the read.
-    let positions = positions.or_else(|| {
-        let mut each = read.rows.iter().map(|&row| log.positions_showing(&[row], ceiling));
-        each.try_fold((0, ceiling), |all, one| one.map(|one| (all.0.max(one.0), all.1.min(one.1))))
-    });
+    let positions = log.positions_showing(&read.rows, timeline.ceiling(read.span.ended));
     verdicts.require(Promise::Agreed, positions.is_some(), || {
-        format!("{} returned {:?}, some of which the log never had by then", describe(read), read.rows)
+        format!("{} returned {:?}, which the log had at no position by then", describe(read), read.rows)
     });
+    check_whole(read, positions.is_none().then(|| torn_row(read, log)).flatten(), verdicts);
     let (earliest, latest) = positions?;
     verdicts.require(Promise::Monotonic, latest >= read.position, || {
         format!("{} shows the rows of {latest} at most", describe(read))
     });
     Some(Placed { read, earliest: earliest.max(read.position), latest })
-}
-
-/// A row from before a transaction that wrote it, although another row of the same read names that transaction.
-fn half_transaction<'a>(read: &'a Read, log: &Log, ceiling: Position) -> Option<&'a (Key, Option<Row>)> {
-    let shown = || read.rows.iter().filter_map(|(_, row)| log.with_mark(row.as_ref()?.writer));
-    read.rows.iter().find(|&&row| {
-        let Some((_, last)) = log.positions_showing(&[row], ceiling) else { return false };
-        shown().any(|entry| entry.position > last && entry.changes.iter().any(|change| change.key == row.0))
-    })
 }
 
 fn check_whole(read: &Read, torn: Option<&(Key, Option<Row>)>, verdicts: &mut Verdicts) {
