@@ -75,14 +75,14 @@ pub enum Effect {
     Delete,
 }
 
-/// What the log, or an answer inside a writing transaction, revealed about a row.
+/// What an answer inside a writing transaction revealed about a row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
     /// A read returned this.
     Is(Option<Row>),
     /// A guarded update matched no row, so the amount is below this.
     Below(i64),
-    /// An insert met a duplicate key, or a before image has only the key.
+    /// An insert met a duplicate key.
     Exists,
 }
 
@@ -192,8 +192,8 @@ pub struct Lookup {
 pub struct Change {
     /// The row.
     pub key: Key,
-    /// What the log says of the row until then.
-    pub before: Fact,
+    /// None for an insert.
+    pub before: Option<Row>,
     /// None for a delete.
     pub after: Option<Row>,
 }

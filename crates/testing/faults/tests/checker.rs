@@ -39,7 +39,7 @@ fn balances(position: Position) -> [Option<Row>; 2] {
 
 fn entry(position: Position) -> Entry {
     let (before, after) = (balances(position - 1), balances(position));
-    let change = |key, i: usize| Change { key, before: Fact::Is(before[i]), after: after[i] };
+    let change = |key, i: usize| Change { key, before: before[i], after: after[i] };
     let changes = vec![change(ALICE, 0), change(BOB, 1)];
     Entry { position, id: format!("1-{position}"), digest: 0, changes }
 }
@@ -249,12 +249,10 @@ fn a_benchmark_without_logs_still_shows_a_lost_or_unrefused_insert() {
     assert_eq!(broken(Answer::Refused(1290), false), [Promise::Refused]);
 }
 
-/// The sound history as MariaDB gives it: a read's position is only a lower bound, and a before image has only the key.
+/// The sound history as MariaDB gives it: a read's position is only a lower bound.
 fn broken_on_mariadb_by(spoil: impl FnOnce(&mut History)) -> Vec<Promise> {
     broken_by(|h| {
         h.reads.iter_mut().for_each(|read| (read.position, read.is_lower_bound) = (0, true));
-        let changes = h.tails.iter_mut().flat_map(|tail| &mut tail.entries).flat_map(|it| &mut it.changes);
-        changes.filter(|it| it.before != Fact::Is(None)).for_each(|it| it.before = Fact::Exists);
         spoil(h);
     })
 }
@@ -286,10 +284,10 @@ fn rows_that_name_no_position_are_placed_by_what_they_show() {
 }
 
 #[test]
-fn a_log_without_before_images_still_shows_a_lost_update_and_a_row_from_nowhere() {
+fn the_log_on_mariadb_shows_a_lost_update_and_a_row_from_nowhere() {
     let lost = |log: &mut Vec<Entry>| log[2].changes[0].after = row(90, 3);
     assert!(broken_on_mariadb_by(|h| in_every_log(h, lost)).contains(&Promise::Isolated));
-    let from_nowhere = |log: &mut Vec<Entry>| log[0].changes[0].before = Fact::Exists;
+    let from_nowhere = |log: &mut Vec<Entry>| log[0].changes[0].before = row(1, 1);
     assert_eq!(broken_on_mariadb_by(|h| in_every_log(h, from_nowhere)), [Promise::Isolated]);
 }
 

@@ -51,7 +51,7 @@ impl<'a> Log<'a> {
         for change in &entry.changes {
             let versions = self.versions.entry(change.key).or_insert_with(|| vec![(0, None)]);
             let current = versions[versions.len() - 1];
-            verdicts.require(Promise::Isolated, change.before.holds_of(current.1), || {
+            verdicts.require(Promise::Isolated, change.before == current.1, || {
                 format!("position {} logs {change:?}, but the row was {current:?}", entry.position)
             });
             versions.push((entry.position, change.after));

@@ -13,7 +13,7 @@ use synod_cluster::command::{drain, end_with_thread, finish};
 use synod_cluster::wait_until;
 
 use super::{Context, HEALTH_PATIENCE};
-use crate::history::{Change, Fact, Group, Key, Position, Row, Stream, Table};
+use crate::history::{Change, Group, Key, Position, Row, Stream, Table};
 use crate::promise::Promise;
 
 /// How long one process reads. Most faults take less, so many connections live through a whole failover.
@@ -185,7 +185,7 @@ impl<'a> Reader<'a> {
             };
             let (before, after) = (image("WHERE")?, image("SET")?);
             let (id, _) = before.or(after).with_context(|| format!("no values in {row:?}"))?;
-            let (before, after) = (Fact::Is(before.map(|(_, row)| row)), after.map(|(_, row)| row));
+            let (before, after) = (before.map(|(_, row)| row), after.map(|(_, row)| row));
             changes.push(Change { key: Key(table, id), before, after });
         }
         Ok(changes)

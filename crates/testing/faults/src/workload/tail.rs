@@ -13,11 +13,10 @@ use anyhow::{Context as _, Result};
 use serde::Deserialize;
 use serde_json::Value;
 use synod_cluster::command::drain;
-use synod_cluster::target::Target;
-use synod_cluster::{Engine, wait_until};
+use synod_cluster::wait_until;
 
 use super::Context;
-use crate::history::{Change, Entry, Fact, Key, Member, Position, Row, Table, Tail};
+use crate::history::{Change, Entry, Key, Member, Position, Row, Table, Tail};
 use crate::promise::Promise;
 
 /// Copies a member's log from `next` on, across its restarts, until `done` is content with the next position due.
@@ -64,7 +63,7 @@ fn copy_once(
             let (mut entries, mut line) = (Vec::new(), String::new());
             // The last line of a killed process may be cut short.
             while lines.read_line(&mut line)? > 0 && line.ends_with('\n') {
-                let entry = parse(&line, &context.target).with_context(|| format!("in {line}"))?;
+                let entry = parse(&line, &context.target.database).with_context(|| format!("in {line}"))?;
                 next.store(entry.position + 1, Relaxed);
                 entries.push(entry);
                 line.clear();
@@ -95,40 +94,34 @@ struct Line {
     changes: Vec<Value>,
 }
 
-fn parse(text: &str, target: &Target) -> Result<Entry> {
+fn parse(text: &str, database: &str) -> Result<Entry> {
     let mut hasher = DefaultHasher::new();
     text.hash(&mut hasher);
     let Line { position, id, changes } = serde_json::from_str(text)?;
-    let changes = changes.iter().filter_map(|change| parse_change(change, target).transpose());
+    let changes = changes.iter().filter_map(|change| parse_change(change, database).transpose());
     Ok(Entry { position, id, digest: hasher.finish(), changes: changes.collect::<Result<_>>()? })
 }
 
 /// None for a schema change, or a table that is not the workload's.
-fn parse_change(change: &Value, target: &Target) -> Result<Option<Change>> {
-    let name =
-        change["table"].as_str().and_then(|name| name.strip_prefix(&target.database)?.strip_prefix('.'));
+fn parse_change(change: &Value, database: &str) -> Result<Option<Change>> {
+    let name = change["table"].as_str().and_then(|name| name.strip_prefix(database)?.strip_prefix('.'));
     let Some(table) = Table::ALL.into_iter().find(|table| Some(table.name()) == name) else {
         return Ok(None);
     };
-    let (before, after) = (&change["before"], &change["after"]);
-    if before.is_null() && after.is_null() {
-        return Ok(None);
-    }
-    let key = Key(table, column(if before.is_null() { after } else { before }, "id")?);
-    let before = match target.engine {
-        Engine::MariaDb if !before.is_null() && before.get("writer").is_none() => Fact::Exists,
-        _ => Fact::Is(parse_image(before)?),
-    };
-    Ok(Some(Change { key, before, after: parse_image(after)? }))
+    let (before, after) = (parse_image(&change["before"])?, parse_image(&change["after"])?);
+    let Some((id, _)) = before.or(after) else { return Ok(None) };
+    Ok(Some(Change {
+        key: Key(table, id),
+        before: before.map(|image| image.1),
+        after: after.map(|image| image.1),
+    }))
 }
 
-fn parse_image(image: &Value) -> Result<Option<Row>> {
+fn parse_image(image: &Value) -> Result<Option<(i64, Row)>> {
     if image.is_null() {
         return Ok(None);
     }
-    Ok(Some(Row { amount: column(image, "amount")?, writer: column(image, "writer")? as u64 }))
-}
-
-fn column(image: &Value, name: &str) -> Result<i64> {
-    image.get(name).and_then(Value::as_i64).with_context(|| format!("no column {name}"))
+    let column =
+        |name: &str| image.get(name).and_then(Value::as_i64).with_context(|| format!("no column {name}"));
+    Ok(Some((column("id")?, Row { amount: column("amount")?, writer: column("writer")? as u64 })))
 }
