@@ -50,13 +50,14 @@ file lists those changes.
 | `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | Stricter: steps were only added at the story's end, and every earlier kind is still required |
 | the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | As strict: only the relay's own queue grew, and the relay is no part of the system. Connections that it passes on still meet the real backlogs of the router and the stores |
 | simulator, seeds from 2 x 10^12 on | They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before | As strict for lower seeds: the new step returns before it draws a number. Their runs do differ once a primary hands over, since the simulated primary then releases its lease. The new seeds have a tenth as many other faults, so they add to the old and replace none |
-| `synod-faults`, with `--engine mariadb` | New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though the checker was rearranged and a saved history has another shape | Both allowances were read, beside the server's source, and have rows of their own below. The rearrangement of the checker is unchecked |
+| `synod-faults`, with `--engine mariadb` | New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though the checker was rearranged and a saved history has another shape | Both allowances were read, beside the server's source, and have rows of their own below. The rearrangement (9eb3d23) was checked later, line by line, by someone who did not write it. On the stand-in no read is a lower bound, so its earliest and latest positions are the reported one, and every comparison is the old one. `Doomed` and InnoDB's abort cannot arise there, and its SQL, random draws and limits are the same. **One small loss:** an update's after image no longer had to have its key. That is restored: see `Isolated` below |
 | `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows` | A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | As strict: one string differs, and the test still requires the rebuild. The plain statement has a new test of its own |
 | `protocol::hanging_logins_take_nobodys_place` | `store.max_connections` is 5 and was 4, because one connection is now kept for an administrator | As strict: there are still 400 hanging logins, exactly four ordinary sessions get in, and the fifth gets 1040 |
 | `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | Its time limit is now the session's, since one in the statement's text is refused. The hidden `CREATE OR REPLACE` is now inside a stored program, the only place where it still gets as far as a rebuild. Errors and checks are the same | As strict for the cases that it has: the six errors and the checks are unchanged. The row omits that the session is now reset after each statement, which clears the limit. The refused time limit has a case in `hostile.rs`. The plain `EXECUTE IMMEDIATE` of a hidden `CREATE OR REPLACE` is no longer tried with a count of the rows afterwards |
 | `files_in` of `synod-cluster` | It no longer follows links, which led the damage of a MariaDB store to the machine's installed plugins. The stand-in's folders have no links | As strict: the only links in a store's folder are its plugins, which each start makes anew. So copies and sizes lose nothing by leaving them out, and no damage is wasted on them |
 | `NoCrash`, on MariaDB | An abort is excused if it follows InnoDB's own report of a failed write or fsync | The test was wrong, and this is nearly as strict. InnoDB calls `abort()` there on purpose, which is the safe answer to a failed fsync, and a provider could only disguise it. It is excused only while an exit with 1 would be, and the member must still recover. Three small gaps: the error number is not looked at; an abort that prints nothing is judged by the previous abort's lines; and `ends_in_failed_io` has no test |
-| `Agreed` and `Atomic`, on MariaDB | A read's rows need no longer be those of one position | **Weaker, and the old check was right: it found wrong answers.** The cause is InnoDB's, whose `snapshot_ids` walks the open transactions while they commit, and no commit order prevents that. Stored rows still agree, and strong reads still see every acknowledged commit. But a read can show a payment's credit, inside a later payment's row, without its debit. `Atomic` passes that, since it looks only at each row's last writer. Any number of reads may use the allowance, and none is counted, so a fault of ours that showed concurrent commits out of order would pass too. The provider [could prevent some of it](mariadb-faults.md#snapshots-that-never-were). This is an open defect, not a replacement as strict |
+| `Agreed` and `Atomic`, on MariaDB | A read's rows need no longer be those of one position | **Weaker, and the old check was right: it found wrong answers.** The cause is InnoDB's, whose `snapshot_ids` walks the open transactions while they commit, and no commit order prevents that. Stored rows still agree, and strong reads still see every acknowledged commit. But a read can show a payment's credit, inside a later payment's row, without its debit. `Atomic` passes that, since it looks only at each row's last writer. Any number of reads may use the allowance, and none is counted, so a fault of ours that showed concurrent commits out of order would pass too. **Taken back:** [the system is mended](mariadb-snapshots.md), and `check/reads.rs` is again what it was before b923271. With it, `returning-primary` fails on the old library and holds on the new |
+| `Isolated`, and the reading of `synod tail` | MariaDB now logs whole rows, so a before image with only the key is no longer accepted. `workload/tail.rs` and that comparison are again what they were before 9eb3d23 | pending |
 | `sickness::a_network_that_is_congested_for_everybody_causes_no_failover` | It failed before it was first committed, in 0bb177a, and was altered until it passed. The simulated thin link was made to deliver in order, and the congestion to set in by three steps. No row was written then | Delivery in order is fair, since the link stands for TCP. **The gradual onset was weaker, and hid a real bug:** sudden congestion for everybody caused a failover. A comment in the test admitted that, and [real processes then showed it](sick-primaries.md#a-link-that-is-suddenly-thin). 1c685c1 mended the system and added a story that drops to the lowest rate at once and allows no candidacy, for 10 periods. Both stories pass, and together they cover both onsets. The version that failed is in no commit, so it could not be compared |
 | simulator: when `force` may be refused | Seed 189921 demanded a forced recovery from a log whose last three transactions were never chosen, because the stores had applied three others and so were at the same position. Stores that are ahead of every log were exempt already, but by position alone. A store is now exempt too if that log holds another transaction where the store has its last, going by the true log. | The test was wrong, and the refusal right. The first version let any log of that length excuse a refusal; only the best one does now, as the checker asked |
 | simulator: a new check on choosing | `scripts/planted` stopped finding `CountInherited`: none of seeds 0 to 420,000 lost an entry to it. The script's seeds and limits are unchanged. The oracle now also fails whoever chooses an entry before a record of its own epoch, which seed 106022 shows | Sound, and no weaker on real code. But **`scripts/planted` proves less**: it catches the broken rule, and no longer shows that random schedules reach the loss. Why they do not is open. A scripted test still plays it |

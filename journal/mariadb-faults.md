@@ -46,11 +46,8 @@ transactions that had each inserted a row, and two more added the balances up:
 |---|--:|--:|
 | `START TRANSACTION`, or the same `WITH CONSISTENT SNAPSHOT` | 114,854 | 1,598 |
 
-No hook of an unpatched server closely surrounds the snapshot of an ordinary `SELECT`. So the promise is narrower, and the checker allows that.
-
-`START TRANSACTION WITH CONSISTENT SNAPSHOT` is different, since it does little else, and the provider is called before it and after it.
-Holding the commit order in between should make it exact, as it does for `synod verify`, at the price of a short pause in commits. That
-is not built. Until it is, `mariadb-dump --single-transaction` under load can save balances that never were.
+No hook of an unpatched server closely surrounds the snapshot of an ordinary `SELECT`, so at first we narrowed the promise and relaxed the
+checker. That was wrong: the library can [make such a hook](mariadb-snapshots.md), and the checker is strict again.
 
 ## Damage that passes recovery and stops the start
 
