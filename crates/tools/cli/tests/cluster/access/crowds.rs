@@ -19,11 +19,9 @@ use super::*;
 async fn five_thousand_routers_lock_nobody_out() {
     let cluster = Cluster::start().await;
     let payments = cluster.pay().await;
-    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    limit.current = limit.maximum;
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    let limit = crate::support::raise_file_limit();
     // A log node gives routers half of its descriptors at most.
-    let count = limit.maximum.map_or(5_000, |descriptors| (descriptors / 3).min(5_000));
+    let count = limit.map_or(5_000, |descriptors| (descriptors / 3).min(5_000));
 
     let router = credentials_in(&cluster, Identity::Router, "tls/router");
     let client = Client::new(router, cluster.config(1).log.listen.to_string());

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use synod_mysql_protocol::client::Connection;
 
 use super::{ask, mariadb};
-use crate::support::Cluster;
+use crate::support::{Cluster, raise_file_limit};
 
 const WRITERS: usize = 16;
 const COMMITS_EACH: usize = 150;
@@ -35,6 +35,7 @@ const READS: [&str; 9] = [
 
 #[tokio::test]
 async fn every_kind_of_read_sees_a_prefix_of_the_log_on_primary_and_replica() {
+    raise_file_limit();
     let cluster = mariadb(3).start().await;
     cluster.write(SCHEMA).await;
     cluster.write(&format!("INSERT INTO t SELECT seq - 1, 0 FROM seq_1_to_{WRITERS}")).await;

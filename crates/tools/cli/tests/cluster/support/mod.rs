@@ -125,3 +125,11 @@ pub async fn run(program: &str, args: &[&str]) -> Run {
 pub async fn synod(line: &str) -> Run {
     run(BINARY, &line.split_whitespace().collect::<Vec<_>>()).await
 }
+
+/// Lets the tests have as many descriptors as the system allows, and returns how many that is, if it is bounded.
+pub fn raise_file_limit() -> Option<u64> {
+    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    limit.current = limit.maximum;
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    limit.maximum
+}
