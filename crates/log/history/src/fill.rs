@@ -98,6 +98,8 @@ fn next_piece(shared: &Shared<impl Host>, inventory: &[Span]) -> Option<Span> {
 
 /// Copies as much of `piece` as the peer gives. Returns whether that was anything.
 async fn copy<H: Host>(shared: &Shared<H>, peer: &mut PeerConnection<H>, piece: Span) -> io::Result<bool> {
+    // Whoever sees a repair must be able to see its reason.
+    shared.report_damage();
     let (first, last) = (Slot(piece.after.index).next(), Slot(piece.through.index));
     let (mut filler, mut next, mut unsynced) = (shared.files.filler(), first, 0);
     while next <= last {

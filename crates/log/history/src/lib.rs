@@ -287,6 +287,16 @@ impl<H: Host> Shared<H> {
         consensus.chosen.membership.voters().filter(|voter| is_other(voter.member)).count()
     }
 
+    fn report_damage(&self) {
+        for (file, span) in self.files.take_damage() {
+            self.host.count_damage();
+            let (first, last) = (span.after.index + 1, span.through.index);
+            tracing::warn!(
+                "log file {file} is damaged or missing at slots {first} to {last}; peers will supply them"
+            );
+        }
+    }
+
     fn publish(&self) {
         let (as_of, policy, holes) = (self.files.chosen(), self.policy(), self.files.holes());
         let leading = holes.first().filter(|hole| hole.after == synod_storage::FOUNDING);

@@ -37,7 +37,7 @@ pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
         } else if shared.files.spare_bytes() > spare_budget {
             shared.host.blocking(move || moved.files.set_spare_budget(spare_budget)).await?;
         }
-        report_damage(shared);
+        shared.report_damage();
         shared.publish();
         if shared.files.has_spares_to_zero() {
             zero_spares(shared).await?;
@@ -69,14 +69,4 @@ fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::R
     let through = spent.min(shared.outcomes.saved().with(&passed).unbroken_through());
     shared.trimmed.fetch_max(through.index, Relaxed);
     shared.files.trim(Slot(through.index))
-}
-
-fn report_damage(shared: &Shared<impl Host>) {
-    for (file, span) in shared.files.take_damage() {
-        shared.host.count_damage();
-        let (first, last) = (span.after.index + 1, span.through.index);
-        tracing::warn!(
-            "log file {file} is damaged or missing at slots {first} to {last}; peers will supply them"
-        );
-    }
 }
