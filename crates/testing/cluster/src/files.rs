@@ -1,5 +1,6 @@
 //! Looking at a stopped or running process's files, and spoiling them. These are for tests, so an I/O error panics.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,11 @@ pub fn files_in(path: &Path) -> Vec<PathBuf> {
         }
         Err(_) => Vec::from_iter(path.is_file().then(|| path.into())),
     }
+}
+
+/// Every file at or below `path`, with its bytes.
+pub fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    files_in(path).into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect()
 }
 
 /// The size of a file, or of all files in a folder.

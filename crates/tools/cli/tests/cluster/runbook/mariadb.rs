@@ -11,7 +11,7 @@ use super::site::Site;
 use super::{CHANGING_MEMBERS, Scene};
 use crate::support::*;
 
-async fn install_library(site: &Site, machine: Machine) {
+pub async fn install_library(site: &Site, machine: Machine) {
     let library = Path::new(BINARY).with_file_name("deps/libsynod_wsrep.so");
     symlink(library, site.path(machine, "libsynod_wsrep.so")).unwrap();
     site.follow(machine, &Section::named("Deploying").inline("install -D")).await;

@@ -9,6 +9,7 @@ mod mariadb;
 mod outages;
 mod restore;
 mod site;
+mod upgrade;
 
 use std::fs;
 use std::time::Duration;

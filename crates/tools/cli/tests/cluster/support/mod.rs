@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 
 pub use synod::layout::Process;
 pub use synod::remote::{ClusterReport, Health, Role};
-pub use synod_cluster::files::{bytes_in, copy_folder, delete, files_in, flip_a_bit, truncate};
+pub use synod_cluster::files::{bytes_in, contents, copy_folder, delete, files_in, flip_a_bit, truncate};
 pub use synod_cluster::network::Link;
 pub use synod_cluster::{Home, PortBlock};
 use synod_types::MemberId;
