@@ -79,7 +79,8 @@ fn check_version(table: &Table) -> Result<(), String> {
     match table.get("version") {
         Some(Value::Integer(version)) if *version == i64::from(VERSION) => Ok(()),
         Some(other) => Err(format!(
-            "`version` is {other}, but this build reads version {VERSION}: run the Synod that wrote the file"
+            "`version` is {other}, but this build reads version {VERSION}: run the Synod that wrote the file, \
+             and see docs/runbook.md for moving to this one"
         )),
         None => Err(format!("`version` is missing: begin the file with `version = {VERSION}`")),
     }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use synod_config::{EngineKind, PasswordHash, Ports};
-use synod_types::MemberId;
+use synod_types::{Epoch, MemberId, Position};
 
 use super::Usage;
 use super::options::{ClusterOptions, parse_ports};
@@ -33,8 +33,20 @@ pub struct Args {
     /// Start with the database in this `mariadb-backup` copy; `synod check` says beforehand whether it is fit
     #[arg(long, value_name = "BACKUP", requires = "engine")]
     adopt: Option<PathBuf>,
+    /// Number the transactions after those of a cluster whose rows are to be copied in, as its `synod status` shows them
+    #[arg(long, value_name = "EPOCH:POSITION", conflicts_with = "adopt", value_parser = parse_after)]
+    after: Option<(Epoch, Position)>,
     #[command(flatten)]
     options: ClusterOptions,
+}
+
+fn parse_after(text: &str) -> Result<(Epoch, Position), &'static str> {
+    // No cluster comes near this, and larger numbers would leave the new one no room.
+    let number = |text: &str| text.parse().ok().filter(|&number: &u64| number < 1 << 50);
+    let parsed = text.split_once(':').and_then(|(epoch, position)| Some((number(epoch)?, number(position)?)));
+    parsed
+        .map(|(epoch, position)| (Epoch(epoch), Position(position)))
+        .ok_or("write two numbers, such as 121:196451")
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -45,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         aliases: args.aliases,
         binlog_host: args.binlog_host,
         adopt: args.adopt,
+        after: args.after,
         ..Plan::local(0, args.port)
     };
     let plan = args.options.apply_to(plan);

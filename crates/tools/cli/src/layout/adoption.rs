@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use synod_config::{Config, EngineKind};
 use synod_mariadb_server::{Adopted, Founding};
+use synod_rowstore::RowStore;
+use synod_runtime::Engine;
+use synod_types::{Epoch, Position};
 use tempfile::TempDir;
 
 use super::Folder;
@@ -53,6 +56,23 @@ impl Folder {
         }
         template.founded_at = Some(adopted.position);
         Founding::begin(&dir, template.founding_tip())?;
+        Ok(FoundingRows { dir, scratch })
+    }
+
+    /// Has `template` found the cluster without rows, but beyond another cluster's `epoch` and `position`. It then
+    /// calls that cluster's transactions forgotten, and never mistakes their IDs for its own.
+    pub(super) fn empty_after(
+        &self,
+        template: &mut Config,
+        epoch: Epoch,
+        position: Position,
+    ) -> Result<FoundingRows> {
+        ensure!(template.engine == EngineKind::RowStore, "--after is only for --engine rowstore");
+        let scratch = self.scratch()?;
+        let dir = scratch.path().join("rows");
+        (template.founded_at, template.founding_epoch) =
+            (Some(position.next()), Some(epoch.inherited_after()));
+        RowStore::open(&dir, template)?.close_for_founding(template.founding_tip())?;
         Ok(FoundingRows { dir, scratch })
     }
 

@@ -14,7 +14,7 @@ use synod_config::{
     User, VERSION,
 };
 use synod_net::{Authority, CertificateOptions, Identity};
-use synod_types::{ClusterId, MemberId, Serial};
+use synod_types::{ClusterId, Epoch, MemberId, Position, Serial};
 
 use super::adoption::FoundingRows;
 use super::certificates::write_secret;
@@ -118,6 +118,8 @@ pub struct Plan {
     pub database: String,
     /// A `mariadb-backup` copy of the database to start with, instead of an empty one.
     pub adopt: Option<PathBuf>,
+    /// The last epoch and position of a cluster that this one takes over from, without its rows.
+    pub after: Option<(Epoch, Position)>,
     /// Changes to every member's configuration.
     pub settings: Vec<Setting>,
 }
@@ -137,6 +139,7 @@ impl Plan {
             password: None,
             database: "synod".into(),
             adopt: None,
+            after: None,
             settings: Vec::new(),
         }
     }
@@ -172,7 +175,13 @@ impl Folder {
     pub fn lay_out(&self, plan: &Plan) -> Result<()> {
         let mut draft = self.draft(plan)?;
         // This comes first, so that a backup which is refused leaves no part of a cluster behind.
-        let rows = plan.adopt.as_ref().map(|backup| self.adopt(&mut draft.template, backup)).transpose()?;
+        let rows = match (&plan.adopt, plan.after) {
+            (Some(backup), _) => Some(self.adopt(&mut draft.template, backup)?),
+            (None, Some((epoch, position))) => {
+                Some(self.empty_after(&mut draft.template, epoch, position)?)
+            }
+            (None, None) => None,
+        };
         self.write_cluster(plan, draft, rows)
     }
 

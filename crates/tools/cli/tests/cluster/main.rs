@@ -29,6 +29,7 @@ mod mariadb;
 mod membership;
 mod monitoring;
 mod old_disks;
+mod older_folders;
 mod package;
 mod protocol;
 mod reads;
