@@ -86,6 +86,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry
 - [dashboard](dashboard.md): where a failover's cause and gap come from, and what polling costs
 - [packaging](packaging.md): the Debian package
+- [upgrades](upgrades.md): five encodings that can gain fields, format levels, and where a second build comes from
 - [libraries](libraries.md): HTTP, metrics, logs and plots, by hand or not
 
 ## Checking
