@@ -127,7 +127,7 @@ fn describe(package: &str, source: &str) -> BTreeSet<String> {
 
 fn field(field: &Field) -> String {
     let attributes = String::from_iter(field.attrs.iter().filter(|it| it.path().is_ident("serde")).map(text));
-    format!("{}{}{}{attributes}", text(&field.ident), text(&field.colon_token), text(&field.ty))
+    format!("{}{}{}{attributes}", text(&field.ident), text(field.colon_token), text(&field.ty))
 }
 
 fn text(tokens: impl ToTokens) -> String {
