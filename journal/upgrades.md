@@ -7,7 +7,7 @@ one. So a cluster could be upgraded only to a build with the same formats, and t
 
 The commit path must not grow. Each cell is bytes / instructions to encode and decode one message, counted by callgrind over 1,000
 rounds, so the busy machine does not matter. The types are copies of the real ones, with every derive on them, and a batch has 800
-bytes. Frames and the batch's checksum are left out, since they are the same for all. The program is `bench/encodings`, in the history.
+bytes. Frames and the batch's checksum are left out, since they are the same for all. The program is `bench/encodings` in ef31d78.
 
 | | append | Accept | entry in a segment | Ack | chosen |
 |---|--:|--:|--:|--:|--:|
