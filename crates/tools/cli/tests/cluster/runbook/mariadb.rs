@@ -5,8 +5,10 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
+use synod_mysql_protocol::client::{Connection, Options};
+
 use super::document::Section;
-use super::site::Machine::{self, Member, Operator};
+use super::site::Machine::{self, Member, Operator, Router};
 use super::site::Site;
 use super::{CHANGING_MEMBERS, Scene};
 use crate::support::*;
@@ -17,10 +19,18 @@ pub async fn install_library(site: &Site, machine: Machine) {
     site.follow(machine, &Section::named("Deploying").inline("install -D")).await;
 }
 
+/// Puts it on the router's machine, which has the binary and the units.
+async fn deploy_binlog_server(site: &Site) {
+    let copy = format!("cp -r ledger/binlog.toml ledger/tls/binlog {}", site.path(Router, "").display());
+    site.follow(Operator, &[copy]).await;
+    site.follow(Router, &Section::on_the_binlog("Running the server").blocks::<1>()[0]).await;
+}
+
 #[tokio::test]
 async fn deploying_replacing_a_machine_and_a_disk_renewing_and_upgrading() {
     let scene = Scene::on(Site::new(3).with_mariadb(), install_library).await;
     let (site, cluster) = (&scene.site, &scene.site.cluster);
+    deploy_binlog_server(site).await;
     let [add, replace] = Section::named(CHANGING_MEMBERS).blocks();
     scene.add_prepared(4, &add, install_library).await;
     site.follow(Operator, &replace).await;
@@ -43,5 +53,8 @@ async fn deploying_replacing_a_machine_and_a_disk_renewing_and_upgrading() {
     for member in scene.in_restart_order().await {
         site.follow(Member(member), &upgrade).await;
     }
+    let reader = Options::new(cluster.ports.binlog(), USER, PASSWORD);
+    let ask = async || Connection::open(&reader).await.ok()?.query("SHOW MASTER STATUS").await.ok();
+    eventually("the binlog server to answer", ask).await;
     scene.finish(&[1, 2, 4]).await;
 }

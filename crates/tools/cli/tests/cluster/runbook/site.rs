@@ -176,6 +176,7 @@ impl Unit {
             ("synod-log", Machine::Member(member)) => log(member),
             ("synod-store", Machine::Member(member)) => store(member),
             ("synod-router", Machine::Router) => Process::Router,
+            ("synod-binlog", Machine::Router) => Process::Binlog,
             _ => panic!("{name} does not belong on {machine:?}"),
         };
         Self { process, text: text.replace("%i", instance) }
