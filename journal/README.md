@@ -53,6 +53,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [mariadb-software](mariadb-software.md): stock software, keyless tables, and the count from MariaDB's Galera suite
+- [binlog](binlog.md): from the log or from the members' own binlogs; offsets without files; Debezium
 - [auditing-mariadb](auditing-mariadb.md): comparing rows, definitions and grants; scrubbing InnoDB
 - [founding-with-rows](founding-with-rows.md): a log that starts with a past
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress
