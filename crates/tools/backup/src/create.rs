@@ -146,6 +146,7 @@ impl Job<'_> {
             catalog.backups.push(backup.clone());
         };
         self.archive.update(enter).await?;
+        self.advanced = Instant::now();
         Ok((backup, download))
     }
 

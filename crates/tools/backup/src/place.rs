@@ -19,6 +19,9 @@ use crate::{Error, Result};
 /// How long the S3 client tries one request. Its default of minutes would hide a wrong address for that long.
 const RETRY_FOR: Duration = Duration::from_secs(20);
 
+/// A few writers share a file, each about once a second. So this many lost races in a row mean a server that is at fault.
+const MAX_SWAPS: usize = 50;
+
 /// The file whose lock stands in for compare-and-swap in a folder.
 const LOCK_FILE: &str = ".lock";
 
@@ -89,7 +92,7 @@ impl Place {
         mut change: impl FnMut(Option<Bytes>) -> Result<Option<Bytes>>,
     ) -> Result<()> {
         let _lock = self.lock_folder().await?;
-        loop {
+        for _ in 0..MAX_SWAPS {
             let (old, version) = self.get_with_version(file).await?.unzip();
             let Some(new) = change(old)? else { return Ok(()) };
             let mode = match self.folder {
@@ -102,6 +105,7 @@ impl Place {
                 done => return done.map(drop).map_err(|error| self.failure(error)),
             }
         }
+        Err(self.failure(format!("it refuses every conditional write of `{file}`")))
     }
 
     /// The files below `folder`, in no order.

@@ -14,7 +14,8 @@ use tempfile::TempDir;
 use super::Folder;
 use crate::system;
 
-const SCRATCH_PREFIX: &str = "founding-";
+/// Folders that start so are deleted without asking, so no other may be mistaken for one.
+const SCRATCH_PREFIX: &str = "synod-founding-scratch-";
 
 /// An engine's folder that is at a new cluster's founding tip, and waits for the members' folders to be written.
 pub struct FoundingRows {
