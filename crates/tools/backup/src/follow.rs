@@ -76,6 +76,8 @@ impl Archiver<'_> {
     }
 
     async fn session(&self) -> Result<()> {
+        // An archiver outlives its certificate. If the files are being replaced just now, the next session reads them.
+        let _ = self.remote.credentials.reload();
         let mut catalog = self.archive.catalog().await?;
         let polled_at = Timestamp::now();
         let poll = self.remote.poll(ANSWER_WITHIN).await;

@@ -169,6 +169,18 @@ async fn an_archive_keeps_the_commits_that_a_forced_recovery_gave_up_and_takes_n
 }
 
 #[tokio::test]
+async fn an_archiver_takes_up_a_renewed_certificate() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    let _archiver = place.follow(&cluster).await;
+    cluster.synod("cert renew admin").await.ok();
+    cluster.synod("cert revoke admin").await.ok();
+    cluster.kill(log(1));
+    cluster.restart(log(1)).await;
+    add_ballast(&cluster, 0..1).await;
+    place.catch_up(&cluster).await;
+}
+
+#[tokio::test]
 async fn two_archivers_share_a_bucket_and_one_takes_over_from_the_other() {
     let (cluster, ports) = (Cluster::start().await, PortBlock::claim(1));
     let (port, script) = (ports.ports.0, concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/s3-server"));
