@@ -56,6 +56,34 @@ Three things would have given wrong answers, and were found by reading before th
 A fourth was found by its test. `humantime` reads `03:00:01.5+02:00` as three o'clock in UTC, so `--time` would have restored two hours too
 much, the mistake included. It now uses `chrono`, which `object_store` had brought in anyway.
 
+A fifth showed in a run by hand: the archiver read its certificate once, so after a renewal and a revocation it was refused for good.
+
+## What it costs
+
+`bench/backup` with 200,000 accounts, for 10 or 12 s a step, with the whole cluster, the load and the archiver on four cores of a machine whose load
+average was above 55. So the CPU times mean something, and the rates and latencies little.
+
+| | stand-in | MariaDB, uniform | MariaDB, Zipf |
+|---|---|---|---|
+| runs | 4 | 1 | 1 |
+| replay, µs of CPU a payment | 3.1 to 3.9 | 29 | 33 |
+| replay, payments a second | 375,000 to 429,000 | 78,000 | 52,000 |
+| the archiver, µs of CPU a payment | 2.3 to 3.4 | 7.2, at 8,900 a second | 23, at 2,500 a second |
+| archived bytes a payment | 143 | 234 | 234 |
+
+At 30,000 payments a second on the stand-in, with the folders in memory, p99 was 9.9 ms both beside the archiver and beside the archiver and seven backups
+in a row. In three runs on the shared disk it was 25 ms to 5.5 s with them and 99 ms to 1.2 s without, and was never highest in the step with the backups.
+That is the machine's noise, so the aim of 20 ms still has to be shown on a quiet disk.
+
+**MariaDB has not been seen to replay 90,000 payments a second.** At 29 µs that takes three busy appliers, which uniform payments should allow on quiet cores.
+Under Zipf's law it cannot: nearly every job of 64 payments touches a hot account of the job before, so the appliers mostly take turns. The 52,000 above is from under a
+second of replay, and a run by hand gave about 28,000, which is one applier's worth. In a profile of that, finding, changing and inserting rows was 28 of the
+appliers' 50 parts, so opening the tables once a job instead of once a statement would gain less than a factor of two. What would do it is to write only the last version of each row in a
+long window, which also removes the conflicts. That needs to know each table's unique and foreign keys, and was not built.
+
+Two more runs by hand, one on each engine, froze the primary, froze and killed each log node in turn, killed the archiver, added a member, switched over
+and removed a member, all under load. The 53,000 restored rows were the same as the cluster's, byte for byte.
+
 ## Left out
 
 Backups are always full, and are not encrypted. A restore that is killed starts over. It also writes each member's copy on one machine, so a

@@ -72,3 +72,5 @@ file lists those changes.
 | `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | pending |
 | `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | pending |
 | `mariadb::commits::a_write_that_commits_nothing...` | Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed | pending |
+| `dashboard::a_browser_sees_a_primary_killed_and_replaced` | Before the kill it now also takes a backup, and waits for the page to show its age. No step or check was removed | pending |
+| the payers of the cluster tests | A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not have committed. Only the new tests that drop the table of payments do | pending |
