@@ -108,6 +108,24 @@ Taking out the survey, that numbering, the comparison, or the wait for the surve
 `crates/testing/sim/tests/stories.rs`. Random seeds were another matter: with the survey taken out, 5,000 of them passed, because
 the loss takes four faults in the right order. Seeds now draw those four as one fault, and seed 93 found it.
 
+## Testimony that comes too late
+
+A disk went back, surveyed, caught up and voted. Another member then lost its disk, which three members survive. But an `Ack` from
+before the rollback was still on its way. It exposed the first disk, which gave up its vote and left one voter of three (seed 4016503).
+
+The survey is safe without any such testimony, since it exists for the case in which none arrives. So a witness now names the last boot
+that finished a survey, and an account from after that survey replaces any from before it. Until then testimony counts as it did, which
+still stops a cluster that has lost more disks than it can bear. Two boots with one number never excuse each other: the second one's
+witness is what cancels the first one's votes.
+
+That costs a field in the state file, and one more save after a reboot. Three ways to do without the field fell to reasoning.
+
+| option | why not |
+|---|---|
+| Raise what the boot *began* with when its survey ends | A peer that has heard only the survey's first message still sets the flag, which is sticky |
+| Count the end of the survey as a new boot | Peers save witnesses lazily, so after a power cut they have forgotten that boot, and flag the next |
+| Put the number of finished surveys at the top of the boot number | An old disk's new boot would be lower than its forgotten one, and so would not cancel that one's votes |
+
 ## A `chown` took every vote
 
 To notice files copied in place, the state recorded the change time of a file that was never written. A `chown -R` moves

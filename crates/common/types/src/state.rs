@@ -25,7 +25,9 @@ pub struct Witness {
     /// A number drawn at random for that boot. Two boots with the same count and different nonces mean that
     /// the disk was rolled back.
     pub nonce: u64,
-    /// What the disk held at that boot.
+    /// The last boot in which the disk finished a survey of its peers, or 0.
+    pub surveyed: u64,
+    /// What the disk held when the highest boot began.
     pub began: Mark,
     /// The highest mark that the node has announced since.
     pub reached: Mark,
@@ -40,6 +42,8 @@ pub struct Durable {
     pub node: NodeId,
     /// Rises each time a log node starts on this disk. See [`next_boot`](Self::next_boot).
     pub boots: u64,
+    /// The last boot in which a survey of the peers was finished, or 0.
+    pub surveyed: u64,
     /// Nothing of a lower epoch is accepted any more.
     pub promised: Epoch,
     /// Entries up to here are chosen. They are history: they may be trimmed, or have holes.
@@ -54,6 +58,7 @@ impl Durable {
         Self {
             node: NodeId { member, incarnation },
             boots: 0,
+            surveyed: 0,
             promised: base.epoch(),
             base,
             witnesses: Vec::new(),

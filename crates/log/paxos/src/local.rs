@@ -110,6 +110,7 @@ impl Local {
         Box::new(Durable {
             node: self.me.node,
             boots: self.me.boot,
+            surveyed: self.me.surveyed,
             promised: self.promised,
             base,
             witnesses,

@@ -51,7 +51,7 @@ fn max(counts: impl IntoIterator<Item = u64>) -> u64 {
 /// The largest epoch, slot, position, boot or round. Nonces and incarnations are random, and are not counts.
 fn largest_count(Envelope { from, witnesses, message }: &Envelope) -> u64 {
     let mark = |mark: Mark| count(mark.promised).max(mark.slot.0);
-    let witness = |seen: &Witness| max([seen.boot, mark(seen.began), mark(seen.reached)]);
+    let witness = |seen: &Witness| max([seen.boot, seen.surveyed, mark(seen.began), mark(seen.reached)]);
     let in_summary = |summary: &LogSummary| max([count(summary.last_epoch), summary.end.0, summary.chosen.0]);
     let in_hint = |hint: &MatchHint| max([hint.agreed.0, hint.end.0, count(hint.last_epoch)]);
     let in_message = match message {

@@ -60,7 +60,7 @@ impl Core {
     /// Starts from what was found on disk. `nonce` must be drawn at random for each start.
     pub fn new(config: Config, recovered: Recovered, nonce: u64, now: Time) -> Self {
         let Recovered { durable, entries, verified } = recovered;
-        let boot = durable.next_boot(verified);
+        let (node, boot, surveyed) = (durable.node, durable.next_boot(verified), durable.surveyed);
         let mut log = Log::new(durable.base);
         entries.into_iter().for_each(|entry| log.push(entry));
         let began = Mark { promised: durable.promised.max(log.last_epoch()), slot: log.end() };
@@ -79,7 +79,7 @@ impl Core {
             stretched: 0,
             local: Local {
                 config,
-                me: Witness { node: durable.node, boot, nonce, began, reached, old: false },
+                me: Witness { node, boot, nonce, surveyed, began, reached, old: false },
                 promised,
                 log,
                 disk: Disk::new(reached, now),

@@ -18,12 +18,22 @@ fn supersedes(newer: Witness, older: Witness) -> bool {
     newer.reached.promised.is_forced_since(older.reached.promised)
 }
 
+/// Whether the node has finished a survey since the boot of an older account, or in that very boot. The survey has
+/// made up for whatever the disk forgot before it, so testimony that comes this late must not cost a vote.
+fn excuses(newer: Witness, older: Witness) -> bool {
+    let is_rival = newer.boot == older.boot && newer.nonce != older.nonce;
+    newer.surveyed > older.surveyed && newer.surveyed >= older.boot && !is_rival
+}
+
 /// What two accounts of one node say together.
 fn merge(a: Witness, b: Witness) -> Witness {
     if supersedes(a, b) || supersedes(b, a) {
         return if a.reached > b.reached { a } else { b };
     }
-    let (earlier, later) = if a.boot <= b.boot { (a, b) } else { (b, a) };
+    let (earlier, later) = if (a.boot, a.surveyed) <= (b.boot, b.surveyed) { (a, b) } else { (b, a) };
+    if excuses(later, earlier) {
+        return later;
+    }
     let old = a.old || b.old;
     if earlier.boot < later.boot {
         Witness { old: old || earlier.reached > later.began, ..later }
@@ -130,7 +140,7 @@ mod tests {
         let node = NodeId { member: MemberId::new(1), incarnation: Incarnation::FOUNDING };
         let account = |boot, promised| {
             let (began, reached) = (Mark::default(), Mark { promised, slot: Slot(9) });
-            Witness { node, boot, nonce: boot, began, reached, old: false }
+            Witness { node, boot, nonce: boot, surveyed: 0, began, reached, old: false }
         };
         let (before, after) =
             (account(5, Epoch(11)), account(2, Epoch(11).forced_for(node.member, Duration::ZERO)));

@@ -18,7 +18,7 @@ use crate::receipt::StateVersion;
 const NAMES: [&str; 2] = ["state-a", "state-b"];
 
 /// This version also stands for the encoding of the entries in the segments.
-const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 6 };
+const WRAPPER: Wrapper = Wrapper { magic: b"SynodSta", version: 7 };
 
 const BLOCK_BYTES: usize = 4096;
 

@@ -18,6 +18,8 @@
 //! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
 //! every vote. The later vote then cancels the forgotten one.
 //!
+//! So nothing that the disk forgot before a finished survey can matter, and its witness says when that was.
+//!
 //! [verified]: synod_types::Recovered::verified
 
 use std::collections::BTreeSet;
@@ -124,6 +126,8 @@ impl Core {
         // it.
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.local.log))
         {
+            self.local.me.surveyed = self.local.me.boot;
+            self.local.save(now);
             self.end_survey();
             self.local.emit(Event::SurveyEnded);
         }

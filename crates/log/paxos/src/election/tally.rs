@@ -102,8 +102,15 @@ mod tests {
             Membership::founding(numbers.iter().map(|&n| (MemberId::new(n), Default::default())))
         };
         let node = NodeId { member: MemberId::new(1), incarnation: Incarnation::FOUNDING };
-        let from =
-            Witness { node, boot: 1, nonce: 1, began: Mark::default(), reached: Mark::default(), old: false };
+        let from = Witness {
+            node,
+            boot: 1,
+            nonce: 1,
+            surveyed: 0,
+            began: Mark::default(),
+            reached: Mark::default(),
+            old: false,
+        };
         let mut tally = Tally::default();
         tally.add(
             from,

@@ -2,7 +2,7 @@
 
 use synod_paxos::{Core, Envelope, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
-use synod_types::Write;
+use synod_types::{Recovered, Write};
 
 /// The former disk still has its vote, and may turn up again without the entry.
 #[test]
@@ -210,4 +210,50 @@ fn a_backup_that_is_restored_twice_takes_a_different_identity_each_time() {
         cluster.core(B).node()
     });
     assert!(first != original && second != original && first != second);
+}
+
+/// B has caught up and votes again, so C's disk may be lost. If a late message took B's vote then, A would be the
+/// only voter left. It must not, though B has rebooted since and C has heard of neither boot.
+#[test]
+fn a_finished_survey_excuses_what_a_disk_forgot_before_it() {
+    for reboots_again in [false, true] {
+        let mut cluster = Cluster::led_by_a(3, Cluster::config());
+        cluster.elect(C, &[A, B, C]);
+        let (backup, identity) = (cluster.machine(B).disk.clone(), cluster.core(B).node());
+        cluster.append(C);
+        cluster.deliver(C, B);
+        let late = cluster.intercept(B, C);
+        cluster.settle(&[A, C]);
+
+        cluster.start_on(B, Recovered { verified: false, ..backup });
+        let survey = cluster.in_flight.iter().map(|(_, sent)| sent.clone()).next().expect("B asks");
+        cluster.settle(&[A, B, C]);
+        assert_eq!((cluster.role(B), cluster.core(B).node()), (Role::Follower, identity));
+
+        cluster.start_empty(C);
+        cluster.receive(C, late.into_iter().chain([survey]));
+        if reboots_again {
+            cluster.in_flight.clear();
+            cluster.machine(B).disk.verified = false;
+            cluster.restart(B);
+        }
+        cluster.settle(&[A, B, C]);
+        assert_eq!(cluster.core(B).node(), identity);
+        cluster.elect(A, &[A, B, C]);
+    }
+}
+
+/// A survey excuses only what came before it, and only the disk that made it.
+#[test]
+fn a_disk_that_goes_back_to_before_its_survey_is_exposed() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let identity = cluster.core(B).node();
+    let backup = Recovered { verified: false, ..cluster.machine(B).disk.clone() };
+    cluster.start_on(B, backup.clone());
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert_eq!((cluster.role(B), cluster.core(B).node()), (Role::Follower, identity));
+
+    cluster.start_on(B, backup);
+    cluster.round_trip(B, C);
+    assert_ne!(cluster.core(B).node(), identity);
 }

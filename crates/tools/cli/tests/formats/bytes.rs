@@ -31,11 +31,13 @@ fn entry() -> Value {
 fn envelope(message: Value) -> Value {
     let (began, reached) = (json!({"promised": 11, "slot": 2}), json!({"promised": 21, "slot": 299}));
     let node = json!({"member": 1, "incarnation": 3});
-    let from = json!({"node": node, "boot": 4, "nonce": 5, "began": began, "reached": reached, "old": false});
+    let from = json!({
+        "node": node, "boot": 4, "nonce": 5, "surveyed": 2, "began": began, "reached": reached, "old": false,
+    });
     json!({"from": from, "witnesses": [], "message": message})
 }
 
-const FROM: &str = "0103 04 05 0b02 15ab02 00 00";
+const FROM: &str = "0103 04 05 02 0b02 15ab02 00 00";
 const BATCH: &str = "0000000000 01150105a79cbeb5b2bfbdbe32 06 020503706179";
 
 #[test]

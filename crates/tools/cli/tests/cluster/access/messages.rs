@@ -17,8 +17,15 @@ async fn call_log(cluster: &Cluster, call: Call) -> Connection {
 /// Tells a leader to resign, in the name of a disk of `member`'s that nobody has seen before.
 fn outranked(member: u8, promised: Epoch) -> Envelope {
     let node = NodeId { member: MemberId::new(member), incarnation: Incarnation(777) };
-    let from =
-        Witness { node, boot: 1, nonce: 1, began: Mark::default(), reached: Mark::default(), old: false };
+    let from = Witness {
+        node,
+        boot: 1,
+        nonce: 1,
+        surveyed: 0,
+        began: Mark::default(),
+        reached: Mark::default(),
+        old: false,
+    };
     Envelope { from, witnesses: Vec::new(), message: Message::Preempted { promised } }
 }
 

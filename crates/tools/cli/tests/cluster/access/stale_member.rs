@@ -45,7 +45,7 @@ impl Missed {
         let peer = dial(&self.former, &self.log_address(), None, &call, None).await.ok()?;
         let node = NodeId { member: MemberId::new(3), incarnation: Incarnation(777) };
         let (began, reached) = (Mark::default(), Mark::default());
-        let from = Witness { node, boot: 1, nonce: 1, began, reached, old: false };
+        let from = Witness { node, boot: 1, nonce: 1, surveyed: 0, began, reached, old: false };
         peer.sender.post(&Envelope { from, witnesses: Vec::new(), message });
         Some(peer)
     }
