@@ -1,4 +1,4 @@
-//! Bounding the memory of reads that are under way.
+//! Bounding the memory and the threads of reads that are under way.
 //!
 //! A row can be counted against its session's budget only once it has been read, because its size is
 //! not known before. So each read that leaves its thread first takes room for the largest row that
@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::{Error, Result};
@@ -15,14 +16,26 @@ use crate::{Error, Result};
 /// is in memory up to three times: compressed, in its block, and as the caller's copy.
 const ROOM_BYTES: usize = 256 << 20;
 
+/// Further reads queue for these threads, which then go from one read to the next without sleeping. Given a
+/// thread each, hundreds of reads spend the cores on waking one another, and keep the log node from running.
+const THREADS: usize = 16;
+
 pub(crate) struct ReadGate {
     room: Arc<Semaphore>,
     largest_row: AtomicUsize,
+    /// Only its pool of blocking threads is used. They start when needed, and end when idle.
+    pool: Option<Runtime>,
 }
 
 impl ReadGate {
     pub fn new(largest_row: usize) -> Self {
-        Self { room: Arc::new(Semaphore::new(ROOM_BYTES)), largest_row: largest_row.into() }
+        let pool =
+            Builder::new_current_thread().max_blocking_threads(THREADS).thread_name("store-read").build();
+        Self {
+            room: Arc::new(Semaphore::new(ROOM_BYTES)),
+            largest_row: largest_row.into(),
+            pool: Some(pool.expect("a runtime without drivers asks nothing of the system")),
+        }
     }
 
     /// Takes note of a row that is about to be written, and returns whether it is the largest so far.
@@ -39,7 +52,8 @@ impl ReadGate {
         let room = self.room.clone().acquire_many_owned(bytes).await.expect("it is never closed");
         // The reserved room moves to the other thread and comes back with the result, since the caller
         // may be cancelled while the read still uses the memory.
-        match tokio::task::spawn_blocking(move || (read(), room)).await {
+        let pool = self.pool.as_ref().expect("it is taken only when the gate is dropped");
+        match pool.spawn_blocking(move || (read(), room)).await {
             Ok((result, _room)) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_) => Err(Error::Closed),
@@ -47,8 +61,18 @@ impl ReadGate {
     }
 }
 
+impl Drop for ReadGate {
+    /// The gate may be dropped by a task or by one of its own threads, so it must not wait for them.
+    fn drop(&mut self) {
+        if let Some(pool) = self.pool.take() {
+            pool.shutdown_background();
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
     use std::time::Duration;
 
     use tokio::task::JoinSet;
@@ -79,6 +103,20 @@ mod tests {
             reads.spawn(async move { rows.gate().off_thread(read).await.unwrap() });
         }
         assert!(reads.join_all().await.into_iter().all(|at_once| at_once <= 8));
+    }
+
+    #[tokio::test]
+    async fn many_reads_share_a_few_threads() {
+        let (gate, mut reads) = (Arc::new(ReadGate::new(100)), JoinSet::new());
+        for _ in 0..10 * THREADS {
+            let gate = gate.clone();
+            let read = || {
+                std::thread::sleep(Duration::from_millis(10));
+                Ok(std::thread::current().id())
+            };
+            reads.spawn(async move { gate.off_thread(read).await.unwrap() });
+        }
+        assert!(HashSet::<_>::from_iter(reads.join_all().await).len() <= THREADS);
     }
 
     #[tokio::test]
