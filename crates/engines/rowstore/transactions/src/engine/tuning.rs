@@ -31,6 +31,11 @@ const COMPACTION_NICENESS: i32 = 15;
 /// ahead, because what it did not use would be discarded all at once. The Rust crate has no setters for these.
 const GENTLE_WRITES: &str = "strict_bytes_per_sync=true;allow_fallocate=false";
 
+/// A long row starts a block of its own, or else reading a short row before it would read that too. RocksDB
+/// also shrinks the partitions of its filters by that deviation, to a hundredth of `metadata_block_size`. At the
+/// default size each would cover 50 keys, and their index, which is pinned in memory, would crowd out the rows.
+const BLOCKS: &str = "block_based_table_factory={block_size_deviation=99;metadata_block_size=65536}";
+
 /// Starts the process's compaction threads, which inherit the priority of the thread that does so.
 /// If that fails, RocksDB starts them later at the usual priority.
 fn start_compaction_threads() {
@@ -60,10 +65,8 @@ pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     db.create_if_missing(true);
     db.set_atomic_flush(true);
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
-    // A long row starts a block of its own, or else reading a short row before it would read that too. The
-    // bindings have no setter for this, and return a copy that keeps none of their own handles alive.
-    let mut db =
-        db.get_options_from_string("block_based_table_factory={block_size_deviation=99}").expect("it parses");
+    // This returns a copy that keeps none of the bindings' own handles alive.
+    let mut db = db.get_options_from_string(BLOCKS).expect("valid options");
 
     db.set_write_buffer_size(staggered_buffer_bytes(options));
     db.set_max_write_buffer_number(WRITE_BUFFERS as i32);
@@ -122,4 +125,25 @@ fn tables(cache_bytes: usize) -> BlockBasedOptions {
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
     tables
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_memory_that_files_pin_is_a_small_part_of_their_filters() {
+        const ROWS: u32 = 200_000;
+        let dir = tempfile::tempdir().unwrap();
+        let db = rocksdb::DB::open(&for_store(&Options::default()), dir.path()).unwrap();
+        (0..ROWS).for_each(|id| db.put(id.to_be_bytes(), b"row").unwrap());
+        db.flush().unwrap();
+        db.compact_range::<&[u8], &[u8]>(None, None);
+        drop(db);
+
+        let db = rocksdb::DB::open(&for_store(&Options::default()), dir.path()).unwrap();
+        db.get(7u32.to_be_bytes()).unwrap().unwrap();
+        let pinned = db.property_int_value(rocksdb::properties::BLOCK_CACHE_PINNED_USAGE).unwrap().unwrap();
+        assert!(pinned < u64::from(ROWS) / 10, "{pinned} bytes");
+    }
 }
