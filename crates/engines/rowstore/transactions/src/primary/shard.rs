@@ -16,7 +16,7 @@ use crate::data::Version;
 use crate::{Increment, Key};
 
 /// A slot's cost beyond its key and row: spare room in the table, and the row's allocation.
-const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 3 / 2 + 32;
+const SLOT_OVERHEAD_BYTES: usize = size_of::<RowSlot>() * 2 + 32;
 
 /// How many slots each sweep looks at in each queue. It is more than one, so that the queues shrink.
 const SWEEP_STEPS: usize = 4;
@@ -183,6 +183,7 @@ impl Shard {
             };
             let mut slot = queued(&mut self.newcomers, hash).remove().0;
             if slot.survives_sweep(written) {
+                make_room(&mut self.regulars);
                 self.regulars.insert_unique(hash, slot, |slot| slot.hash);
                 self.regular_queue.push_back(hash);
             } else {
@@ -207,9 +208,48 @@ impl Shard {
     }
 }
 
+/// Rebuilds a table that has no room left. Evictions leave tombstones behind, and a table that those have
+/// filled would double by itself, long after its rows had stopped growing in number.
+fn make_room(slots: &mut HashTable<RowSlot>) {
+    if slots.len() == slots.capacity() {
+        let roomier = HashTable::with_capacity(slots.len() + slots.len() / 8 + 1);
+        for slot in std::mem::replace(slots, roomier) {
+            slots.insert_unique(slot.hash, slot, |slot| slot.hash);
+        }
+    }
+}
+
 fn queued(slots: &mut HashTable<RowSlot>, hash: u64) -> OccupiedEntry<'_, RowSlot> {
     let Ok(entry) = slots.find_entry(hash, |slot| slot.hash == hash && slot.queued) else {
         unreachable!("queued hashes have slots");
     };
     entry
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+    use super::*;
+
+    #[test]
+    fn a_full_shard_stays_near_its_budget_however_many_rows_pass_through() {
+        for budget in (64..128).step_by(8).map(|kib| kib << 10) {
+            let (mut shard, owner) = (Shard::default(), Owner(std::num::NonZeroU64::MIN));
+            for id in 0..50_000u64 {
+                let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(id);
+                let key = Key::from_bytes(&id.to_be_bytes());
+                shard.admit(hash, key.clone(), owner);
+                shard.vacate(
+                    hash,
+                    &key,
+                    owner,
+                    Some(ReleasedRow { version: Version::default(), existed: true }),
+                );
+                shard.sweep(Position(0), budget);
+            }
+            let taken = shard.regulars.allocation_size();
+            assert!(taken <= budget * 5 / 4, "{taken} bytes of {budget}");
+        }
+    }
 }
