@@ -24,9 +24,9 @@ use crate::{Engine, Fault};
 
 /// Free disk space is checked each time this much has been applied.
 const MEASURE_DISK_EVERY_BYTES: usize = 1 << 20;
-/// A store waits for room only once this many checks in a row have found none. When all disks fill at once, the primary
+/// While there is no primary, a store passes this many checks that find no room. When all disks fill at once, the primary
 /// commits a little more before it refuses, and a replica that stopped short of that could never take over.
-const CHECKS_BEFORE_WAITING: u32 = 4;
+const CHECKS_PASSED_TO_TAKE_OVER: u32 = 3;
 
 /// Follows the log until this store is granted the lease and has applied everything before it.
 pub(super) async fn until_granted<E: Engine>(
@@ -72,8 +72,8 @@ impl<E: Engine> Follower<'_, E> {
             if unmeasured > MEASURE_DISK_EVERY_BYTES {
                 unmeasured = 0;
                 checks_without_room = if self.supervisor.has_room() { 0 } else { checks_without_room + 1 };
-                if checks_without_room >= CHECKS_BEFORE_WAITING {
-                    self.supervisor.wait_for_room("applying more of the log").await;
+                if checks_without_room > 0 {
+                    self.wait_for_room(checks_without_room <= CHECKS_PASSED_TO_TAKE_OVER).await;
                 }
             }
             self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
@@ -81,6 +81,17 @@ impl<E: Engine> Follower<'_, E> {
             // While batches are buffered this loop never has to wait, so it yields to let renewals run on the
             // same thread.
             tokio::task::yield_now().await;
+        }
+    }
+
+    /// Waits until the disk has room, or, if the store `may_overdraw`, until the cluster needs a primary.
+    async fn wait_for_room(&self, may_overdraw: bool) {
+        let mut view = self.supervisor.state.view.clone();
+        let vacancy = view.wait_for(|view| view.as_ref().is_some_and(|view| view.primary.is_none()));
+        tokio::select! {
+            biased;
+            true = async { vacancy.await.is_ok() }, if may_overdraw => {}
+            () = self.supervisor.wait_for_room("applying more of the log") => {}
         }
     }
 

@@ -208,6 +208,7 @@ async fn a_replica_waits_for_room_before_it_has_used_up_the_reserve() {
     payments.wait_for_more(2 * RESERVE as usize / (4 * MEMO_BYTES)).await;
     assert!(cluster.pid(store(2)).is_some(), "it ran out of room, and stopped");
     cluster.wait_for_output(store(2), "waiting for room").await;
+    assert!(!cluster.output(store(2)).contains("the disk is full"), "it used up the reserve first");
 
     disk.make_room();
     payments.finish().await.check(&cluster).await;
