@@ -99,13 +99,14 @@ impl Local {
     /// Returns the state to be saved, and notes it as saved. The caller must issue the write.
     pub fn state_to_save(&mut self, now: Time) -> Box<Durable> {
         let (base, witnesses) = (self.log.base().clone(), self.witnesses.0.clone());
-        // A save takes two syncs. On a slow disk one in every period would keep entries waiting most of the time.
+        // A save takes two syncs, and whatever comes meanwhile waits for them, even a promise that a failover needs.
+        // So a slow disk saves less often.
         let sync = self.health.wait_for(Symptom::LogDisk, now, &self.config, Frequency::Occasionally);
         self.saved = Saved {
             chosen: base.slot,
             witnesses: witnesses.clone(),
             bytes_since: 0,
-            due: now + (10 * sync).clamp(self.config.lease, 10 * self.config.lease),
+            due: now + (40 * sync).clamp(self.config.lease, 10 * self.config.lease),
         };
         Box::new(Durable {
             node: self.me.node,

@@ -257,3 +257,22 @@ fn a_disk_that_goes_back_to_before_its_survey_is_exposed() {
     cluster.round_trip(B, C);
     assert_ne!(cluster.core(B).node(), identity);
 }
+
+/// A save takes two syncs of its own, and a promise that arrives meanwhile waits for both.
+#[test]
+fn a_slow_disk_spends_little_of_its_time_on_saves_that_can_wait() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    let mut saves_in = |syncs| {
+        cluster.machine(B).outputs.clear();
+        for _ in 0..syncs {
+            cluster.stall_disk(B, true);
+            cluster.append(A);
+            cluster.run_for(LEASE / 20, &[A, B, C]);
+            cluster.stall_disk(B, false);
+        }
+        let is_save = |output: &&Output| matches!(output, Output::Write { write: Write::Save(_), .. });
+        cluster.machine(B).outputs.iter().filter(is_save).count()
+    };
+    saves_in(40);
+    assert!(matches!(saves_in(200), 1..=5));
+}
