@@ -85,6 +85,22 @@ fn a_sick_primary_hands_over_and_is_named_for_as_long_as_it_is_sick() -> Verdict
     })
 }
 
+/// On a link that loses packets, TCP backs off for a second or two now and then. An alert needs an unbroken stretch.
+#[test]
+fn a_sick_member_stays_named_through_a_short_silence_and_is_down_after_a_long_one() -> Verdict {
+    play(|world, members| {
+        world.sicken(members[0], Delay(LEASE / 5), FOR_GOOD);
+        next_primary(world, 3 * LEASE)?;
+        keeps_its_primary(world, 1)?;
+        world.inject(members[0], Fault::Isolate(FOR_GOOD))?;
+        keeps_its_primary(world, 2)?;
+        assert_eq!(sick_members(world), [(members[0], Symptom::Network)]);
+        keeps_its_primary(world, 2)?;
+        assert_eq!(sick_members(world), []);
+        Ok(())
+    })
+}
+
 #[test]
 fn nothing_happens_when_everybody_is_as_sick() -> Verdict {
     with_each_sickness(|world, members, sickness, _| {
@@ -170,6 +186,36 @@ fn a_sick_follower_causes_no_failover_and_is_passed_over_in_one() -> Verdict {
             assert_ne!(next_primary(world, 4 * LEASE)?, members[1]);
         }
         Ok(())
+    })
+}
+
+/// The first is on probation, but is well, and so is part of the majority that would do better than the second.
+#[test]
+fn a_second_primary_that_falls_sick_of_something_else_hands_over_too() -> Verdict {
+    let (slow_store, delay) = (SlowStoreDisk(SLOW_SYNC), Delay(LEASE / 5));
+    let cases = [(slow_store, delay, 3), (delay, Starved, 3), (delay, ThinLink(1), 1)];
+    cases.into_iter().try_for_each(|(first, second, periods)| {
+        play(|world, members| {
+            world.sicken(members[0], first, 3 * LEASE);
+            let successor = next_primary(world, 3 * LEASE)?;
+            keeps_its_primary(world, 5)?;
+            world.sicken(successor, second, FOR_GOOD);
+            assert!(![members[0], successor].contains(&next_primary(world, periods * LEASE)?));
+            Ok(())
+        })
+    })
+}
+
+/// The follower is not named, since a sick primary spoils the comparison. It would do better than the primary, too.
+#[test]
+fn a_sick_primary_hands_over_to_a_healthy_member_and_not_to_one_that_is_less_sick() -> Verdict {
+    [Delay(Duration::from_millis(350)), SlowLogDisk(SLOW_SYNC)].into_iter().try_for_each(|sickness| {
+        play(|world, members| {
+            world.sicken(members[0], sickness, FOR_GOOD);
+            world.sicken(members[1], SlowStoreDisk(SLOW_SYNC), FOR_GOOD);
+            assert!(members[2..].contains(&next_primary(world, 3 * LEASE)?));
+            Ok(())
+        })
     })
 }
 

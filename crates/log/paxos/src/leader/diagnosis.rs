@@ -15,9 +15,6 @@ use crate::health::{Delay, Frequency};
 use crate::local::Local;
 use crate::{Time, quorum};
 
-/// For how many lease periods a follower still counts as sick after it last looked it.
-const SICK_FOR_PERIODS: u32 = 3;
-
 /// A padded rehearsal that has found no better member within the first number of periods pauses for the second.
 /// It adds to the load on a network that may be slow for everybody.
 const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
@@ -47,7 +44,7 @@ impl Leader {
         self.schedule_rehearsals(local, now);
         for index in 0..self.peers.len() {
             if let Some(symptom) = self.symptom_of(&self.peers[index], local, now) {
-                self.peers[index].sick = Some((symptom, now + local.config.lease * SICK_FOR_PERIODS));
+                self.peers[index].record_symptom(now, &local.config, symptom);
             }
         }
         let own = local.health.vitals(now, &local.config).probation.map(|symptom| (local.member(), symptom));
@@ -65,10 +62,14 @@ impl Leader {
         }
     }
 
-    /// This leader's usual delay, if a majority of the voters have shown that they would clearly do better.
+    /// This leader's usual delay, if a majority of the voters have shown that they would clearly do better. Those
+    /// that have lately handed over for the same symptom do not count, since it may follow the lease around.
     pub(super) fn own_sickness(&self, local: &Local, now: Time) -> Option<Delay> {
         let delay = self.own_delay(local, now, Frequency::Usually)?;
-        self.majority_would_do_better(delay, local, now).then_some(delay)
+        let is_better = |peer: &Progress| {
+            peer.vitals.probation != Some(delay.symptom) && peer.would_do_better(delay, now, &local.config)
+        };
+        self.is_true_of_a_majority(local, is_better).then_some(delay)
     }
 
     /// Whether a majority answers heartbeats and gets no entries, and has shown that it could carry them itself.
@@ -76,7 +77,8 @@ impl Leader {
     /// since on such a network a stall can be many times as long as the next one.
     pub(super) fn is_blocked(&self, local: &Local, now: Time) -> bool {
         let delay = Delay { symptom: Symptom::Network, length: local.config.liveness_timeout() };
-        self.stall(local, now) >= delay.length && self.majority_would_do_better(delay, local, now)
+        self.stall(local, now) >= delay.length
+            && self.is_true_of_a_majority(local, |peer| peer.would_do_better(delay, now, &local.config))
     }
 
     /// Names this member as sick to the followers, so that it stands last in the election that follows.
@@ -87,10 +89,9 @@ impl Leader {
         }
     }
 
-    fn majority_would_do_better(&self, delay: Delay, local: &Local, now: Time) -> bool {
-        quorum::holds(local.log.membership(), |voter| {
-            self.progress_of(voter).is_some_and(|peer| peer.would_do_better(delay, now, &local.config))
-        })
+    /// Whether the followers that pass a test are a majority without this leader.
+    fn is_true_of_a_majority(&self, local: &Local, test: impl Fn(&Progress) -> bool) -> bool {
+        quorum::holds(local.log.membership(), |voter| self.progress_of(voter).is_some_and(&test))
     }
 
     /// For how long no majority has got any entries, though it has answered.

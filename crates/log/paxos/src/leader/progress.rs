@@ -16,6 +16,10 @@ use crate::{Ack, Config, Delay, PeerStatus, StoreProgress, Time, Vitals};
 /// stopped arriving.
 const CONGESTED_PERIODS: u32 = 4;
 
+/// For how many lease periods a follower still counts as sick after it last looked it, or last answered. On a link
+/// that loses packets, TCP backs off for a second or two now and then.
+const SICK_FOR_PERIODS: u32 = 3;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Progress {
     pub member: MemberId,
@@ -44,7 +48,7 @@ pub(crate) struct Progress {
     /// How long the leader has had to wait for it.
     pub waits: DelayMeter,
     /// What it was found to be sick of, and until when that counts.
-    pub sick: Option<(Symptom, Time)>,
+    sick: Option<(Symptom, Time)>,
     /// Since when it could have taken over at any moment.
     pub fit_since: Option<Time>,
     /// A heartbeat that it has not answered, and when that was sent. One is timed at a time.
@@ -57,6 +61,7 @@ pub(crate) struct Progress {
     /// For how long no entries had reached it when it last answered, beyond what their size explains.
     pub stall: Duration,
     congested_until: Time,
+    /// Until when a silence is put down to sickness.
     answers_until: Time,
     live_until: Time,
 }
@@ -127,18 +132,29 @@ impl Progress {
         self.waits.record(now, config, unexplained.max(now - asked_at));
     }
 
-    /// What it is sick of, by its own account or by the leader's. A member that does not answer is down, and
+    pub fn record_symptom(&mut self, now: Time, config: &Config, symptom: Symptom) {
+        self.sick = Some((symptom, now + config.lease * SICK_FOR_PERIODS));
+    }
+
+    /// What it is sick of, by its own account or by the leader's. A member that has long been silent is down, and
     /// not sick. One that answers may be sick even if no entries reach it.
     pub fn symptom(&self, now: Time) -> Option<Symptom> {
         let found = self.sick.filter(|&(_, until)| now < until).map(|(symptom, _)| symptom);
         self.vitals.probation.or(found).filter(|_| self.is_live(now) || now < self.answers_until)
     }
 
-    /// Whether it has shown that as the leader it would wait clearly less than `delay`.
+    /// Whether it is not sick, and does not wait for as long as a sick member either. It may do that without being
+    /// called sick, if the leader is slow too.
+    pub fn is_well(&self, now: Time, config: &Config) -> bool {
+        self.symptom(now).is_none()
+            && self.vitals.usual.is_none_or(|delay| delay.length < config.sick_delay())
+    }
+
+    /// Whether it has shown that it waits clearly less than `delay`, for its own machine and for a majority.
     pub fn would_do_better(&self, delay: Delay, now: Time, config: &Config) -> bool {
-        let Vitals { occasional, rehearsed, probation, .. } = self.vitals;
+        let Vitals { occasional, rehearsed, .. } = self.vitals;
         let is_quicker = |round| config.is_clearly_quicker(occasional.max(round), delay.length);
-        self.is_live(now) && probation.is_none() && rehearsed.is_some_and(is_quicker)
+        self.is_live(now) && rehearsed.is_some_and(is_quicker)
     }
 
     pub fn status(&self, now: Time) -> PeerStatus {
@@ -208,7 +224,7 @@ impl Progress {
 
     /// Notes what an answer shows of the oldest slice that had not arrived.
     fn watch_link(&mut self, now: Time, matched: Slot, config: &Config) {
-        self.answers_until = now + config.liveness_timeout();
+        self.answers_until = now + config.lease * SICK_FOR_PERIODS;
         let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
         let Some(&(end, bytes, sent_at)) = awaited else { return };
         let patience = config.lease * CONGESTED_PERIODS;

@@ -72,7 +72,13 @@ impl Leader {
             let wish = local.log.membership().candidacy(peer.member).in_effect();
             let wish = if is_close(peer, local) { wish } else { wish.min(Preference::Normal) };
             let is_nominee = Some(peer.member) == self.nominee;
-            (is_nominee, peer.symptom(now).is_none(), wish, peer.store.report.applied, Reverse(peer.member))
+            (
+                is_nominee,
+                peer.is_well(now, &local.config),
+                wish,
+                peer.store.report.applied,
+                Reverse(peer.member),
+            )
         })
     }
 
@@ -101,7 +107,9 @@ impl Leader {
     fn due_handover(&self, local: &Local, now: Time) -> Option<(MemberId, HandoverCause)> {
         let ready = self.ready_peers(local, now).filter(|peer| can_write(peer));
         if let Some(delay) = self.own_sickness(local, now) {
-            let better = ready.filter(|peer| peer.would_do_better(delay, now, &local.config));
+            let better = ready.filter(|peer| {
+                peer.vitals.probation.is_none() && peer.would_do_better(delay, now, &local.config)
+            });
             return Some((self.best_of(better, local, now)?.member, HandoverCause::Sick(delay)));
         }
         let wish = |member| local.log.base().membership.candidacy(member).in_effect();
