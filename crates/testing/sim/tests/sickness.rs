@@ -277,6 +277,29 @@ fn a_preferred_member_takes_over_and_takes_over_again_after_a_restart() -> Verdi
     })
 }
 
+/// Its store is well as a replica, and dies of a primary's load, as with too little memory.
+#[test]
+fn a_preferred_member_that_fails_whenever_it_leads_is_tried_ever_more_rarely() -> Verdict {
+    play(|world, members| {
+        let preferred = members[2];
+        order(world, Change::Prefer(preferred, Preference::Preferred))?;
+        let mut handovers = Vec::new();
+        for _ in 0..2 {
+            let before = world.counts.handovers;
+            for _ in 0..300 {
+                world.run_for(LEASE / 2)?;
+                if world.primary() == Some(preferred) {
+                    world.inject(preferred, Fault::Kill(LEASE))?;
+                }
+            }
+            handovers.push(world.counts.handovers - before);
+        }
+        println!("{} members: {handovers:?} handovers in each 150 periods", members.len());
+        assert!(handovers[0] <= 10 && handovers[1] < handovers[0], "{handovers:?}");
+        Ok(())
+    })
+}
+
 #[test]
 fn a_barred_member_is_the_primary_only_while_nobody_else_can_be() -> Verdict {
     play(|world, members| {

@@ -34,6 +34,11 @@ const STORE_DISK_ALLOWANCE: u32 = 5;
 const PROBATION_PERIODS: u32 = 20;
 const MAX_DOUBLINGS: u32 = 6;
 
+/// For how many lease periods a member must have been fit to take over before it is handed the lease for the
+/// sake of a preference. One that keeps restarting must not be given it each time. Nor must one that fails only
+/// when it leads, so from its third trial on the time doubles.
+const FIT_FOR_PERIODS: u32 = 5;
+
 /// How long a member waits, and for what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Delay {
@@ -71,6 +76,7 @@ pub(crate) struct Health {
     /// One for each [`Symptom`]. The network is not among a node's own delays, so the last stays empty.
     meters: [DelayMeter; Symptom::ALL.len()],
     probation: Option<Probation>,
+    trials: Option<Trials>,
     /// The sick members, according to the last heartbeat.
     pub sick: Vec<(MemberId, Symptom)>,
 }
@@ -80,6 +86,14 @@ struct Probation {
     symptom: Symptom,
     until: Time,
     relapses: u32,
+}
+
+/// How often in a row this node has handed the lease to one member for the sake of a preference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Trials {
+    member: MemberId,
+    count: u32,
+    forgotten_at: Time,
 }
 
 impl Core {
@@ -133,6 +147,21 @@ impl Health {
         let recent = self.probation.filter(|last| now < last.until + length(MAX_DOUBLINGS));
         let relapses = recent.map_or(0, |last| last.relapses.saturating_add(1));
         self.probation = Some(Probation { symptom, until: now + length(relapses), relapses });
+    }
+
+    /// Notes that this node is handing the lease to `member` for the sake of a preference.
+    pub fn note_trial(&mut self, now: Time, config: &Config, member: MemberId) {
+        let forgotten_at = now + config.lease * (FIT_FOR_PERIODS << (MAX_DOUBLINGS + 1));
+        self.trials = Some(Trials { member, count: self.trials_of(now, member) + 1, forgotten_at });
+    }
+
+    /// For how long `member` must have been fit before its next trial.
+    pub fn must_be_fit_for(&self, now: Time, config: &Config, member: MemberId) -> Duration {
+        config.lease * (FIT_FOR_PERIODS << self.trials_of(now, member).saturating_sub(1).min(MAX_DOUBLINGS))
+    }
+
+    fn trials_of(&self, now: Time, member: MemberId) -> u32 {
+        self.trials.filter(|it| it.member == member && now < it.forgotten_at).map_or(0, |it| it.count)
     }
 }
 

@@ -14,10 +14,6 @@ use super::progress::Progress;
 use crate::local::Local;
 use crate::{Core, HandoverCause, Output, Time};
 
-/// For how many lease periods a member must have been fit to take over before it is handed the lease for the
-/// sake of a preference. One that keeps restarting must not be given it each time.
-const FIT_FOR_PERIODS: u32 = 5;
-
 /// A preference counts only while that member's store is within this share of the lag that is still ready.
 /// Otherwise it would lengthen a failover.
 const CLOSE_SHARE: u64 = 10;
@@ -97,8 +93,9 @@ impl Leader {
             return;
         }
         let Some((to, cause)) = self.due_handover(local, now) else { return };
-        if let HandoverCause::Sick(delay) = cause {
-            local.health.begin_probation(now, &local.config, delay.symptom);
+        match cause {
+            HandoverCause::Sick(delay) => local.health.begin_probation(now, &local.config, delay.symptom),
+            HandoverCause::Preference => local.health.note_trial(now, &local.config, to),
         }
         (self.nominee, self.handover_by) = (Some(to), Some(now + local.config.lease_validity()));
         local.out.push(Output::HandOver { epoch: local.promised, to, cause });
@@ -113,9 +110,12 @@ impl Leader {
             return Some((self.best_of(better, local, now)?.member, HandoverCause::Sick(delay)));
         }
         let wish = |member| local.log.base().membership.candidacy(member).in_effect();
-        let is_proven = |since| now >= since + local.config.lease * FIT_FOR_PERIODS;
-        let wanted = ready
-            .filter(|peer| wish(peer.member) > wish(local.member()) && peer.fit_since.is_some_and(is_proven));
+        let is_proven = |peer: &Progress| {
+            peer.fit_since.is_some_and(|since| {
+                now >= since + local.health.must_be_fit_for(now, &local.config, peer.member)
+            })
+        };
+        let wanted = ready.filter(|peer| wish(peer.member) > wish(local.member()) && is_proven(peer));
         Some((self.best_of(wanted, local, now)?.member, HandoverCause::Preference))
     }
 }
