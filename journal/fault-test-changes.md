@@ -57,21 +57,21 @@ file lists those changes.
 | `files_in` of `synod-cluster` | It no longer follows links, which led the damage of a MariaDB store to the machine's installed plugins. The stand-in's folders have no links | As strict: the only links in a store's folder are its plugins, which each start makes anew. So copies and sizes lose nothing by leaving them out, and no damage is wasted on them |
 | `NoCrash`, on MariaDB | An abort is excused if it follows InnoDB's own report of a failed write or fsync | The test was wrong, and this is nearly as strict. InnoDB calls `abort()` there on purpose, which is the safe answer to a failed fsync, and a provider could only disguise it. It is excused only while an exit with 1 would be, and the member must still recover. Three small gaps: the error number is not looked at; an abort that prints nothing is judged by the previous abort's lines; and `ends_in_failed_io` has no test |
 | `Agreed` and `Atomic`, on MariaDB | A read's rows need no longer be those of one position | **Weaker, and the old check was right: it found wrong answers.** The cause is InnoDB's, whose `snapshot_ids` walks the open transactions while they commit, and no commit order prevents that. Stored rows still agree, and strong reads still see every acknowledged commit. But a read can show a payment's credit, inside a later payment's row, without its debit. `Atomic` passes that, since it looks only at each row's last writer. Any number of reads may use the allowance, and none is counted, so a fault of ours that showed concurrent commits out of order would pass too. **Taken back:** [the system is mended](mariadb-snapshots.md), and `check/reads.rs` is again what it was before b923271. With it, `returning-primary` fails on the old library and holds on the new |
-| `Isolated`, and the reading of `synod tail` | MariaDB now logs whole rows, so a before image with only the key is no longer accepted. `workload/tail.rs` and that comparison are again what they were before 9eb3d23 | pending |
+| `Isolated`, and the reading of `synod tail` | MariaDB now logs whole rows, so a before image with only the key is no longer accepted. `workload/tail.rs` and that comparison are again what they were before 9eb3d23 | Stricter. `tail.rs` is byte for byte what it was before 9eb3d23, and a before image must again equal the whole row |
 | `sickness::a_network_that_is_congested_for_everybody_causes_no_failover` | It failed before it was first committed, in 0bb177a, and was altered until it passed. The simulated thin link was made to deliver in order, and the congestion to set in by three steps. No row was written then | Delivery in order is fair, since the link stands for TCP. **The gradual onset was weaker, and hid a real bug:** sudden congestion for everybody caused a failover. A comment in the test admitted that, and [real processes then showed it](sick-primaries.md#a-link-that-is-suddenly-thin). 1c685c1 mended the system and added a story that drops to the lowest rate at once and allows no candidacy, for 10 periods. Both stories pass, and together they cover both onsets. The version that failed is in no commit, so it could not be compared |
 | simulator: when `force` may be refused | Seed 189921 demanded a forced recovery from a log whose last three transactions were never chosen, because the stores had applied three others and so were at the same position. Stores that are ahead of every log were exempt already, but by position alone. A store is now exempt too if that log holds another transaction where the store has its last, going by the true log. | The test was wrong, and the refusal right. The first version let any log of that length excuse a refusal; only the best one does now, as the checker asked |
 | simulator: a new check on choosing | `scripts/planted` stopped finding `CountInherited`: none of seeds 0 to 420,000 lost an entry to it. The script's seeds and limits are unchanged. The oracle now also fails whoever chooses an entry before a record of its own epoch, which seed 106022 shows | Sound, and no weaker on real code. But **`scripts/planted` proves less**: it catches the broken rule, and no longer shows that random schedules reach the loss. Why they do not is open. A scripted test still plays it |
-| the story `commits-interrupted` | It failed in CI, and then in three runs of six: "KILL QUERY interrupts" needs one of about 160 kills to find a request before its commit, and since statements became cheaper only zero to two do. The random kills, their seed and every check are unchanged. After them, twelve more requests are now held before their commits by a lock and killed there, and a new check demands that each is stopped | pending |
-| simulator, seeds from 5 x 10^11 to 10^12, and `scripts/planted` | They cut most new leaders off at once. Other seeds draw the same plans and faults as before. The script looks for `CountInherited` in 2,000 of them, with the oracle's check of the rule switched off for that planted bug alone, and demands a lost entry. Its lucky start seed is gone. `seeds.rs` runs 300 of them | pending |
-| simulator: when `force` may be refused | The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now also fails a plan or a refusal that went by another | pending |
-| tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | pending |
-| simulator: the operator of `force` | Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed 2006586 had stalled after a plan that counted on a damaged file. The checks are the same | pending |
-| fault runs on MariaDB: a binlog reader | New: `mariadb-binlog` follows every run, and what it gets is held against the log (`Binlog`). The binlog server is killed and cut off whenever the router is. No draw, limit or existing check changes, but the reader adds load | pending |
-| `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::copies::the_documented_command...` | A comment no longer hides what kind a statement is, so theirs now starts with `SET STATEMENT`, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | pending |
-| `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more forms of it must get 1235 | pending |
-| `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | pending |
-| `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | pending |
-| `mariadb::commits::a_write_that_commits_nothing...` | Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed | pending |
+| the story `commits-interrupted` | It failed in CI, and then in three runs of six: "KILL QUERY interrupts" needs one of about 160 kills to find a request before its commit, and since statements became cheaper only zero to two do. The random kills, their seed and every check are unchanged. After them, twelve more requests are now held before their commits by a lock and killed there, and a new check demands that each is stopped | The test was wrong: it rested on luck, and no answer had been wrong. Every check on answers is as strict, and the new requests are held to them too. On the stand-in the old claim is now met by the held requests alone, so it says nothing about the random kills any more. On MariaDB all twelve got 1213 in each of three runs, which the new check accepts and the row omits, and the random kills still gave 143 to 175 interruptions |
+| simulator, seeds from 5 x 10^11 to 10^12, and `scripts/planted` | They cut most new leaders off at once. Other seeds draw the same plans and faults as before. The script looks for `CountInherited` in 2,000 of them, with the oracle's check of the rule switched off for that planted bug alone, and demands a lost entry. Its lucky start seed is gone. `seeds.rs` runs 300 of them | Stricter: the script demands the loss itself again. Other seeds draw nothing more, since the new draw is behind the flag. These seeds have a thirtieth as many other faults, so they add to the old and replace none. No planted bug exercises the oracle's check of the rule any more |
+| simulator: when `force` may be refused | The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now also fails a plan or a refusal that went by another | Stricter: the two conditions are the same, term for term, and the two new checks can only fail a run |
+| tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | As strict, from the diffs of 5e80d11 and 2e6bcaa: each expected value is unchanged. One assertion now compares all the saved spans, where it compared one point |
+| simulator: the operator of `force` | Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed 2006586 had stalled after a plan that counted on a damaged file. The checks are the same | As strict: the system was mended, and the operator does what the command now does, in the same order. A refusal is still judged by the stretches that the history itself reports, so a check that threw good files away would excuse its own refusal. That was so before |
+| fault runs on MariaDB: a binlog reader | New: `mariadb-binlog` follows every run, and what it gets is held against the log (`Binlog`). The binlog server is killed and cut off whenever the router is. No draw, limit or existing check changes, but the reader adds load | As strict: only processes were added to two faults, and no draw changed. The new check has a gap. The reader skips ahead whenever it is told that the log is trimmed, and nothing checks that it was |
+| `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::copies::the_documented_command...` | A comment no longer hides what kind a statement is, so theirs now starts with `SET STATEMENT`, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | As strict: one prefix differs, and both tests still require the path that cannot tell how far the statement got |
+| `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more forms of it must get 1235 | Stricter: every member must now keep its rows, and all are counted. The last form no longer has to end in an error, but had it succeeded the count would be 1 |
+| `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | As strict: the same eight harms, in the same order, with the same three assertions |
+| `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | Stricter: the diff only adds cases. The write that the frozen replica misses now also creates a table |
+| `mariadb::commits::a_write_that_commits_nothing...` | Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed | Stricter: four cases were added, and the old ones expect the same errors |
 | `dashboard::a_browser_sees_a_primary_killed_and_replaced` | Before the kill it now also takes a backup, and waits for the page to show its age. No step or check was removed | pending |
 | the payers of the cluster tests | A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not have committed. Only the new tests that drop the table of payments do | pending |
 | `filling_disks::a_replica_waits_for_room_before_it_has_used_up_the_reserve` | It failed once, and the system was mended. It had been passing although the replica did use up the reserve, since a store that has filled its disk also says that it waits for room. One assertion is added, that the disk never became full; the old code fails it four times in four | Only an added assertion |
