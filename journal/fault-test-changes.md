@@ -72,6 +72,6 @@ file lists those changes.
 | `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | As strict: the same eight harms, in the same order, with the same three assertions |
 | `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | Stricter: the diff only adds cases. The write that the frozen replica misses now also creates a table |
 | `mariadb::commits::a_write_that_commits_nothing...` | Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed | Stricter: four cases were added, and the old ones expect the same errors |
-| `dashboard::a_browser_sees_a_primary_killed_and_replaced` | Before the kill it now also takes a backup, and waits for the page to show its age. No step or check was removed | pending |
-| the payers of the cluster tests | A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not have committed. Only the new tests that drop the table of payments do | pending |
+| `dashboard::a_browser_sees_a_primary_killed_and_replaced` | Before the kill it now also takes a backup, and waits for the page to show its age. No step or check was removed | As strict: three lines were added, and none changed |
+| the payers of the cluster tests | A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not have committed. Only the new tests that drop the table of payments do | As strict: the flag is off unless a test sets it, and only `backup::restoring` does. A refused payment must still be absent |
 | `filling_disks::a_replica_waits_for_room_before_it_has_used_up_the_reserve` | It failed once, and the system was mended. It had been passing although the replica did use up the reserve, since a store that has filled its disk also says that it waits for room. One assertion is added, that the disk never became full; the old code fails it four times in four | Only an added assertion |
