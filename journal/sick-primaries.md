@@ -106,14 +106,27 @@ the eleven failed all the same, with 25,293 commits in its fourth period, two pe
 **One failure is unexplained.** Before the change to elections, one run at 30,000 ended with a resignation after 1.6 s and nobody
 named. Half a period without any answer would do that, whether heartbeats were dropped or the busy machine held the leader up. It did
 not come back with tracing on. The old code also passed its one run of each scenario on the busy machine, so the simulator is the
-better evidence for the fix.
+better evidence for the fix. Six later runs at 30,000, one at a time on 8 cores at a load average of about 45, all passed.
 
 ## Not flapping
 
 A member that has handed over counts as sick for 20 periods, whatever it measures, and twice as long after each relapse. It looks
-well at once if it was sick only under a primary's load, as with too small a CPU quota. Since a handover needs a healthy majority,
+well at once if it was sick only under a primary's load, as with too small a CPU quota. It does not count toward the majority that would do better about the same symptom, so
 such a sickness moves the lease only until half the members are on probation. In the simulator, a sickness that always follows the
 primary caused 9 handovers in the first ten minutes and 2 in the next among three members, and 14 and 4 among five.
+
+A reviewer then found four more ways to go wrong. The first three are stories in the simulator, with its times.
+
+| what happened | now |
+|---|---|
+| A member on probation counted toward no majority. So after a hiccup of 3 s on one primary of three, the next stayed sick for 15 to 20 s, and one whose entries did not arrive stopped payments for 5.5 s | It counts unless the symptom is the same, and always if payments have stopped. They hand over within three periods, and one |
+| A sick leader spoils the comparison, so a follower with a slow disk was not called sick, and was chosen for its low number | A follower that waits as long as a sick member is chosen last |
+| A preferred member that died whenever it led got the lease back 45 times in 300 periods | From its third trial on it must be fit for twice as long each time: 8 times |
+| With 10% loss on real processes, the status named nobody while TCP backed off | A sick member stays named for three periods of silence |
+
+Two remain. Among three members, a second primary with the *same* symptom still waits out the first one's probation, which is the price
+of not flapping. And a leader that is sick of its own machine asks only for small pings, so it can hand over to a member whose link is thin
+in the sending direction alone. That one's own rehearsal is then padded.
 
 ## A slow follower
 
@@ -128,6 +141,40 @@ the candidate waits. And a node with a slow disk saves its chosen point less oft
 
 **Among three members that is not nothing, and cannot be.** The slow one is in every majority that is left, so its promise, the
 epoch record and the first commit each wait for its disk. Among five nobody waits for it, and the gaps were 77 to 188 ms.
+
+The logs of one such failover, of 2.72 s, account for all of it. The promise was in after 1.48 s, and the lease was granted after 1.88 s.
+
+| syncs of 400 ms | for | could it go? |
+|--:|---|---|
+| 0.7 | the one under way | no |
+| 1 | the entries that were queued behind it | only if the promise shared their sync |
+| 2 | the promise, once in each copy of the state | one, in the same way |
+| 1 | the epoch record | no |
+| 2 | a commit, which finds the disk busy with the very first | no: any commit takes one or two while this disk is needed |
+
+So two syncs are not Paxos's. Both would go if a promise were a record in the log's own file, which is a change of format and of recovery,
+and **was not built**. Answering after the first copy gains nothing, since the epoch record would wait for the second. Leaving that out
+would let one damaged file take back a promise.
+
+That was the good case. A save of the chosen point took two syncs in every ten, and a promise that met one waited three syncs longer: at
+50 ms, one failover took 603 ms and another 373. Now it is two in forty, or every ten periods at the least. That makes the bad case
+rarer, and no shorter.
+
+## On MariaDB
+
+Three members on 8 cores, at a load average of 25 to 45, with 1,000 payments a second offered. Ten of the eleven sicknesses passed in one
+run each, and so did `slow-follower` and the eight controls in which everybody or a follower is sick. With 10% loss the leader decided
+after 3.5 s in one run, which failed, and in time in two more. Loss makes only some intervals slow, so their median is near the threshold.
+
+At 2,000 a second, and a load average of 60 to 80, every primary was replaced but seven runs were not back to the rate in time. The load is
+Zipf over 1,000 connections. After a stall all of them are busy at once, and in six of them the new primary then made only 950 to 1,700 a second.
+
+**A store disk of 150 ms a sync is missed.** It counts only from 200 ms, on the belief that no commit waits for it. The stand-in lost nothing,
+but MariaDB fell from 1,300 commits a second to between 160 and 390, in three runs of three, and stayed the primary. We suppose that InnoDB syncs
+a file that it extends while it holds a latch, and did not check. A lower threshold would hand over in the middle of a table's rebuild, which keeps that
+disk busy too. The probe needs evidence of harm beside it, and that is open.
+
+Overload caused no handover when each member had a core to itself either, with 584 runnable threads in the primary's server.
 
 ## What went wrong on the way
 

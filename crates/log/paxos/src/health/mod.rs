@@ -25,7 +25,7 @@ pub(crate) use self::rehearsal::Rehearsal;
 use crate::local::Local;
 use crate::{Config, Core, Time};
 
-/// Commits do not wait for the store's disk, and an engine may keep it busy for a long time, as when it
+/// No commit syncs the store's disk, and an engine may keep it busy for a long time, as when it
 /// rebuilds a table. So that disk must be this many times slower than anything else to count the same.
 const STORE_DISK_ALLOWANCE: u32 = 5;
 
