@@ -135,7 +135,7 @@ pub fn begin(
     determinism::check(thread)?;
     let _turn =
         member.schema.spacing.wait_for_turn(member, thread, Footprint::covers(&statement_of(events)))?;
-    let exact = synod_mariadb_record::with_microseconds(events, thread.microseconds());
+    let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
     let mut draft = Draft::default();
     draft.append(&exact.expect("the server's own events are well formed"));
     let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;

@@ -10,6 +10,6 @@ mod binlog;
 mod format;
 mod json;
 
-pub use binlog::{Event, events, statements, with_microseconds};
+pub use binlog::{Event, events, statements, with_clock};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

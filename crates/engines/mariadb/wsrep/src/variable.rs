@@ -37,6 +37,7 @@ impl Variable {
     const SYNC_WAIT: Self = Self { name: "wsrep_sync_wait", storage: Storage::Bytes(4) };
     const SQL_MODE: Self = Self { name: "sql_mode", storage: Storage::Text };
     const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
+    const TIME_ZONE: Self = Self { name: "time_zone", storage: Storage::Text };
 
     /// Its name in SQL.
     pub fn name(self) -> &'static str {
@@ -79,6 +80,11 @@ impl Thread {
     /// Whether the session's `sql_mode` includes `mode`.
     pub fn has_sql_mode(&self, mode: &str) -> bool {
         Variable::SQL_MODE.read(self, SESSION).split(|&byte| byte == b',').any(|it| it == mode.as_bytes())
+    }
+
+    /// The name of the session's time zone.
+    pub fn time_zone(&self) -> Vec<u8> {
+        Variable::TIME_ZONE.read(self, SESSION)
     }
 
     /// Whether the current statement has a `max_statement_time`.

@@ -14,7 +14,7 @@ mod value;
 
 use serde_json::{Map, Value as Json};
 
-pub use self::clock::with_microseconds;
+pub use self::clock::with_clock;
 use self::cursor::{Cursor, bit};
 pub(crate) use self::table::Table;
 

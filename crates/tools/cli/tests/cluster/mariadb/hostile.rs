@@ -17,6 +17,8 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
     cluster.write(TABLE).await;
     for (request, error) in [
         ("ALTER TABLE t ADD at DATETIME(6) DEFAULT NOW(6)", None),
+        ("SET time_zone = '+05:17'; ALTER TABLE t ADD local DATETIME DEFAULT NOW()", None),
+        ("ALTER TABLE t ADD due TIMESTAMP DEFAULT '2020-01-01'", None),
         ("ALTER TABLE t ADD u UUID DEFAULT UUID()", Some(1235)),
         ("ALTER TABLE t ADD (u DOUBLE DEFAULT (2 * RAND()))", Some(1235)),
         ("ALTER TABLE t ADD u INT DEFAULT (@@port)", Some(1235)),
