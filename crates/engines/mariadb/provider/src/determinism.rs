@@ -42,6 +42,14 @@ pub fn check_unlogged(thread: &Thread) {
     }
 }
 
+/// Stops `ALTER PROCEDURE` and `ALTER FUNCTION`, which the server never logs, as they lock the table of routines.
+pub fn check_routine(thread: &Thread) {
+    if thread.is_altering_routine() {
+        session::refuse(thread, refusal("it would change the routine on one member; use CREATE OR REPLACE"));
+        thread.interrupt();
+    }
+}
+
 fn refusal(why: &str) -> Failure {
     Failure::new(failure::NOT_SUPPORTED, format!("this cannot be replicated: {why}"))
 }

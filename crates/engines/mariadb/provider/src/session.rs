@@ -328,6 +328,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
         }
         Event::UsingTable => {
+            determinism::check_routine(thread);
             create_select::check_source(thread);
             freshness::before_table(member, thread);
         }

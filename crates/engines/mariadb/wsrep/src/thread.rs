@@ -18,6 +18,8 @@ const DROP_DATABASE: i32 = 37;
 const FLUSH: i32 = 49;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
+/// `ALTER PROCEDURE` and `ALTER FUNCTION`.
+const ROUTINE_CHANGES: [i32; 2] = [90, 91];
 const CREATE_EVENT: i32 = 120;
 const ALTER_EVENT: i32 = 121;
 const BACKUP_LOCK: i32 = 160;
@@ -128,6 +130,11 @@ impl Thread {
     /// Whether the current statement is a `CREATE EVENT` or an `ALTER EVENT`.
     pub fn is_defining_event(&self) -> bool {
         [CREATE_EVENT, ALTER_EVENT].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is an `ALTER PROCEDURE` or an `ALTER FUNCTION`.
+    pub fn is_altering_routine(&self) -> bool {
+        ROUTINE_CHANGES.contains(&ask!(self, thd_sql_command))
     }
 
     /// Whether the current statement is a `RENAME TABLE`.

@@ -32,6 +32,8 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("CREATE TABLE synod.key (id INT)", Some(1173)),
         ("ALTER TABLE t ADD user INT, ADD payer INT DEFAULT (user)", None),
         ("CREATE PROCEDURE p() SELECT event, schedule, user FROM t", None),
+        ("ALTER PROCEDURE p SQL SECURITY INVOKER", Some(1235)),
+        ("CREATE FUNCTION f() RETURNS INT RETURN 1; EXECUTE IMMEDIATE 'ALTER FUNCTION f NO SQL'", Some(1235)),
         ("CREATE SEQUENCE s NOCACHE; ALTER TABLE t ADD u INT DEFAULT NEXTVAL(s)", Some(1235)),
         ("EXECUTE IMMEDIATE 'ALTER TABLE t ADD u INT DEFAULT ?' USING 5", Some(1235)),
         ("SET @n = 3; CREATE EVENT e ON SCHEDULE EVERY @n DAY DO DO 1", Some(1235)),
