@@ -15,6 +15,7 @@ use synod_types::{Batch, Position, Timestamp, Txn};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
+use crate::statement::{has_failed_cleanly, with_columns_of};
 
 const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
@@ -165,7 +166,8 @@ impl Encoder {
         out: &mut Outbox,
     ) -> Result<(), Stranded> {
         let unreadable = || Stranded::Unreadable(point.position);
-        let (_, text) = statements(change).pop().ok_or_else(unreadable)?;
+        let mut statements = statements(change);
+        let (_, text) = statements.pop().ok_or_else(unreadable)?;
         let error = match next {
             Record::SchemaResult { error, is_void, .. } if is_void || has_failed_cleanly(&text, error) => {
                 return self.transaction(point, time, &[], out);
@@ -177,6 +179,11 @@ impl Encoder {
             events(change).flatten().filter(|it| it.kind == QUERY).last().ok_or_else(unreadable)?;
         let (gtid, mut body) = (self.gtid(point, OF_STATEMENT), statement.body.to_vec());
         body[ERROR_CODE].copy_from_slice(&error.to_le_bytes());
+        // Only a copy of a temporary table has a statement before it. The text is the end of the event.
+        if let Some((_, temporary)) = statements.pop() {
+            body.truncate(body.len() - text.len());
+            body.extend(with_columns_of(&temporary, &text).ok_or_else(unreadable)?);
+        }
         let group = [
             Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },
             Event { body: &body, ..statement },
@@ -288,20 +295,6 @@ fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
     }
     ends.push(slot_end);
     (ends, fits)
-}
-
-/// Whether a statement that ended in `error` is sure to have changed nothing. `DROP TABLE a, b`, for one, may have
-/// dropped `a`.
-fn has_failed_cleanly(statement: &[u8], error: u32) -> bool {
-    /// The object of the statement does not exist, or the account exists already.
-    const WRONG_NAME: [u32; 10] = [1008, 1051, 1091, 1133, 1141, 1305, 1360, 1396, 1539, 4092];
-    let start = String::from_utf8_lossy(&statement[..statement.len().min(64)]).to_ascii_uppercase();
-    let mut words = start.split_ascii_whitespace();
-    let is_atomic = matches!(words.next(), Some("CREATE" | "ALTER" | "RENAME" | "TRUNCATE"))
-        && words
-            .next()
-            .is_some_and(|word| !["OR", "USER", "ROLE", "/*"].iter().any(|it| word.starts_with(it)));
-    (error != 0 && is_atomic) || (WRONG_NAME.contains(&error) && !statement.contains(&b','))
 }
 
 fn seconds(time: Timestamp) -> u32 {

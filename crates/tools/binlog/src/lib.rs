@@ -7,7 +7,7 @@
 //!
 //! `session` logs a reader in and relays its queries, of which `queries` rewrites those about the binlog. `dump`
 //! takes over when it asks for the stream: `coordinates` finds where to start, `source` reads the log from there,
-//! and `events` encodes it.
+//! and `events` encodes it, with the text that `statement` gives for a schema change.
 
 mod coordinates;
 mod dump;
@@ -17,6 +17,7 @@ mod link;
 mod queries;
 mod session;
 mod source;
+mod statement;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! Stock binlog readers at the cluster's one address.
 
 mod refusals;
+mod replicas;
 
 use std::collections::HashMap;
 use std::path::PathBuf;

@@ -1,0 +1,27 @@
+//! What once stopped a replica, or left it with other rows than the cluster.
+
+use super::Replica;
+use crate::mariadb::{error_of, mariadb};
+use crate::support::*;
+
+#[tokio::test]
+async fn a_replica_gets_the_effect_of_each_schema_change() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let mut replica = Replica::seed(&cluster, true).await;
+    let mut session = cluster.connect_primary().await;
+
+    // A replica would run each of these as `CREATE OR REPLACE`.
+    for start in ["/* step 7 */", "-- step 7\n", "SET STATEMENT lock_wait_timeout = 5 FOR"] {
+        assert_eq!(error_of(&mut session, &format!("{start} CREATE TABLE t (k INT KEY)")).await, Some(1050));
+    }
+    let copies = "CREATE TEMPORARY TABLE t (k INT PRIMARY KEY, memo TEXT);
+        CREATE TABLE a LIKE t; CREATE TABLE IF NOT EXISTS `like` (LIKE t); DROP TEMPORARY TABLE t;
+        INSERT INTO a VALUES (2, 'two'); INSERT INTO `like` SELECT * FROM a;
+        SET time_zone = '+05:17'; ALTER TABLE t ADD local DATETIME DEFAULT NOW()";
+    session.query(copies).await.unwrap();
+
+    replica.catch_up(&cluster).await;
+    let all = "SELECT * FROM t, a, `like`";
+    assert_eq!(replica.session.query(all).await.unwrap().text(), session.query(all).await.unwrap().text());
+}
