@@ -10,6 +10,10 @@
 //! have been trimmed. Each transaction has a slot of the same size instead, and readers accept the holes.
 //! Both forms name the epoch, so neither can be mistaken for a transaction that took the same position after a forced
 //! recovery.
+//!
+//! A transaction that is larger than its slot has offsets that later ones have too. While a replica reads it, the
+//! file's name therefore ends in a mark: `.220000000001-40003`. A replica orders files by the digits after the dot,
+//! and so takes that for the same file.
 
 use synod_client::Outline;
 use synod_types::{ClusterId, Epoch, Position};
@@ -85,7 +89,7 @@ pub fn file_ends(outline: &Outline) -> Vec<Point> {
     ends.chain((outline.head == Position(0)).then(Point::default)).collect()
 }
 
-/// Whether a reader can be served from `offset`. The last digit tells: 0 between transactions, and 2 between two events
+/// Whether a reader can be served from `offset` without a mark. The last digit tells: 0 between transactions, and 2 between two events
 /// inside their slot. Events that run over end in neither, since their offsets would be taken for those of a later
 /// transaction.
 pub fn is_resumable(offset: u64) -> bool {
@@ -99,13 +103,15 @@ pub struct Start {
     pub after: Point,
     /// The file that the reader takes itself to be in.
     pub file: File,
+    /// The position that its name for that file is marked with.
+    pub mark: Option<Position>,
     /// Its offset there, which may lie inside the next transaction.
     pub offset: u64,
 }
 
 impl From<Point> for Start {
     fn from(after: Point) -> Self {
-        Self { after, file: after.file(), offset: after.offset() }
+        Self { after, file: after.file(), mark: None, offset: after.offset() }
     }
 }
 
@@ -130,6 +136,10 @@ impl Names {
     pub fn file(self, File { epoch: Epoch(epoch), index }: File) -> String {
         let era = if epoch < EPOCHS { String::new() } else { format!("-{:010}", epoch / EPOCHS) };
         format!("synod-{}{era}.{:06}", self.0, epoch % EPOCHS * INDEXES + index)
+    }
+
+    pub fn marked_file(self, file: File, mark: Option<Position>) -> String {
+        self.file(file) + &mark.map_or(String::new(), |position| format!("-{position}"))
     }
 
     /// The server ID and the position that a list of GTIDs has for this cluster.
@@ -159,22 +169,21 @@ impl Names {
             return Ok(Point::default().into());
         }
         let foreign = || Stranded::Foreign(format!("{name}:{offset}"));
-        let file = self.parse_file(name).ok_or_else(foreign)?;
+        let (file, mark) = self.parse_file(name).ok_or_else(foreign)?;
         let before = Position(file.index * SLOTS_PER_FILE);
         let (after, offset) = if offset < SLOT_BYTES {
             // An epoch's first file begins in the middle of its run of positions.
             let own = outline.spans().find(|(epoch, _)| *epoch == file.epoch);
             let after = own.map_or(before, |(_, span)| before.max(span.start().previous()));
             (after, (after.since(before) + 1) * SLOT_BYTES)
-        } else if is_resumable(offset) {
+        } else if !is_resumable(offset) {
+            (mark.ok_or(Stranded::Inside(offset))?.previous(), offset)
+        } else if offset <= (SLOTS_PER_FILE + 1) * SLOT_BYTES {
+            // A mark counts for nothing here: a replica with parallel apply may keep an old one.
             (Position(before.0 + offset / SLOT_BYTES - 1), offset)
         } else {
-            return Err(Stranded::Inside(offset));
-        };
-        let last_offset = (SLOTS_PER_FILE + 1) * SLOT_BYTES;
-        if offset > last_offset {
             return Err(foreign());
-        }
+        };
         let after = Point::at(after, outline)?;
         let is_after_own = after.file() == file && offset == after.offset();
         let is_before_own = || {
@@ -182,16 +191,21 @@ impl Names {
             next.is_ok_and(|next| next.file() == file)
         };
         (is_after_own || is_before_own())
-            .then_some(Start { after, file, offset })
+            .then_some(Start { after, file, mark, offset })
             .ok_or(Stranded::GivenUp(after.position))
     }
 
-    fn parse_file(self, name: &str) -> Option<File> {
+    fn parse_file(self, name: &str) -> Option<(File, Option<Position>)> {
         let (stem, number) = name.strip_prefix(&format!("synod-{}", self.0))?.split_once('.')?;
         let era: u64 = if stem.is_empty() { 0 } else { stem.strip_prefix('-')?.parse().ok()? };
+        let (number, mark) = match number.split_once('-') {
+            Some((number, mark)) => (number, Some(Position(mark.parse().ok()?))),
+            None => (number, None),
+        };
         let number: u64 = number.parse().ok()?;
         let epoch = Epoch(era.checked_mul(EPOCHS)?.checked_add(number / INDEXES)?);
-        Some(File { epoch, index: number % INDEXES }).filter(|file| self.file(*file) == name)
+        let file = File { epoch, index: number % INDEXES };
+        (self.marked_file(file, mark) == name).then_some((file, mark))
     }
 }
 

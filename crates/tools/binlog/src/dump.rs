@@ -57,6 +57,8 @@ impl Request {
             spells_begin: gtids.is_none() && !is_replica && first_has_checksum,
             annotates: flags & ANNOTATE != 0,
             counts_bytes: is_replica,
+            // Other readers would take a marked name for another file.
+            marks_files: is_replica && gtids.is_none(),
         };
         Ok(Self {
             file: String::from_utf8_lossy(body.terminated()).into(),

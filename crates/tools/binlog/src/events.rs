@@ -64,6 +64,8 @@ pub struct Options {
     pub spells_begin: bool,
     /// Whether the reader is a replica, which counts the bytes that it gets, and takes offsets only to move forward.
     pub counts_bytes: bool,
+    /// Whether to mark the file's name during a large transaction, so that the reader can resume inside it.
+    pub marks_files: bool,
 }
 
 pub struct Encoder {
@@ -73,6 +75,7 @@ pub struct Encoder {
     sent: Point,
     /// Where the reader takes itself to be.
     file: File,
+    mark: Option<Position>,
     offset: u64,
     /// A schema change that waits for its result: its point, its commit time in seconds, and its events.
     change: Option<(Point, u32, Bytes)>,
@@ -81,8 +84,8 @@ pub struct Encoder {
 impl Encoder {
     /// Begins a stream.
     pub fn new(names: Names, options: Options, start: Start, out: &mut Outbox) -> Self {
-        let Start { after: sent, file, offset } = start;
-        let encoder = Self { names, options, sent, file, offset, change: None };
+        let Start { after: sent, file, mark, offset } = start;
+        let encoder = Self { names, options, sent, file, mark, offset, change: None };
         encoder.announce(encoder.options.first_has_checksum, out);
         encoder.gtid_list(0, out);
         encoder
@@ -120,7 +123,7 @@ impl Encoder {
 
     /// Shows an idle reader that the stream is alive.
     pub fn heartbeat(&self, out: &mut Outbox) {
-        let name = self.names.file(self.file);
+        let name = self.file_name();
         write(
             Event { time: 0, kind: HEARTBEAT, flags: 0, body: name.as_bytes() },
             SERVER_ID,
@@ -194,13 +197,17 @@ impl Encoder {
     /// Sends the events of one position, less those that a reader which resumes inside them has already.
     fn group(&mut self, point: Point, group: &[Event<'_>], out: &mut Outbox) -> Result<(), Stranded> {
         let (slot_end, slot_start) = (point.offset(), point.offset() - SLOT_BYTES);
-        if point.file() != self.file {
-            self.rotate(point.file(), slot_start, group[0].time, out);
-        }
         let (ends, fits) = lay_out(slot_start, group);
+        let mark = (!fits && self.options.marks_files).then_some(point.position);
+        if point.file() != self.file || (self.offset == slot_start && mark != self.mark) {
+            self.rotate(point.file(), mark, slot_start, group[0].time, out);
+        }
+        // A replica that has counted beyond the slot adds the last event's size, whatever end that event states.
+        let counted_end = ends[ends.len() - 2] + sent_size(&group[group.len() - 1]);
         let skipped = match ends.iter().position(|end| *end == self.offset) {
             Some(index) => index + 1,
             None if self.offset == slot_start => 0,
+            None if self.offset == counted_end && counted_end > slot_end => group.len(),
             None => return Err(Stranded::Inside(self.offset)),
         };
         for (event, end) in group.iter().zip(ends).skip(skipped) {
@@ -214,22 +221,28 @@ impl Encoder {
             }
         }
         (self.sent, self.offset) = (point, slot_end);
-        if !fits && self.options.counts_bytes {
+        if self.mark.is_some() {
+            self.rotate(self.file, None, slot_end, group[0].time, out);
+        } else if !fits && self.options.counts_bytes {
             self.announce(true, out);
         }
         Ok(())
     }
 
-    fn rotate(&mut self, file: File, offset: u64, time: u32, out: &mut Outbox) {
-        let body = rotation(&self.names.file(file), offset);
+    fn file_name(&self) -> String {
+        self.names.marked_file(self.file, self.mark)
+    }
+
+    fn rotate(&mut self, file: File, mark: Option<Position>, offset: u64, time: u32, out: &mut Outbox) {
+        let body = rotation(&self.names.marked_file(file, mark), offset);
         write(Event { time, kind: ROTATE, flags: 0, body: &body }, SERVER_ID, self.offset, out);
-        (self.file, self.offset) = (file, offset);
+        (self.file, self.mark, self.offset) = (file, mark, offset);
         self.announce(true, out);
     }
 
     /// Tells the reader where it is. A replica forgets the format at every rotation, so that must follow.
     fn announce(&self, has_checksum: bool, out: &mut Outbox) {
-        let body = rotation(&self.names.file(self.file), self.offset);
+        let body = rotation(&self.file_name(), self.offset);
         let event = Event { time: 0, kind: ROTATE, flags: ARTIFICIAL, body: &body };
         write_with(has_checksum, event, SERVER_ID, 0, out);
 
@@ -275,18 +288,18 @@ impl Encoder {
 
 /// The offset at which each event of a group ends, and whether they fit their slot. The last ends with the slot.
 fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
-    let size = |event: &Event<'_>| u64::from(HEADER_BYTES) + event.body.len() as u64 + CHECKSUM_BYTES;
     // Each event is preceded by a hole of less than ten bytes, which gives its end the right last digit.
-    let fits = group.iter().map(|event| size(event) + 9).sum::<u64>() < SLOT_BYTES;
+    let fits = group.iter().map(|event| sent_size(event) + 9).sum::<u64>() < SLOT_BYTES;
     let (mut ends, mut end, slot_end) =
         (Vec::with_capacity(group.len()), slot_start, slot_start + SLOT_BYTES);
     for pair in group.windows(2) {
-        end += size(&pair[0]);
+        end += sent_size(&pair[0]);
         // A replica adds the size of the last event itself, so beyond the slot that sum must not look resumable either.
-        let has_room = end + 9 + if ends.len() + 2 == group.len() { size(&pair[1]) } else { 0 } < slot_end;
+        let has_room =
+            end + 9 + if ends.len() + 2 == group.len() { sent_size(&pair[1]) } else { 0 } < slot_end;
         let suits = |end: u64| match has_room {
             true => end % 10 == 2,
-            false => !is_resumable(end) && !is_resumable(end + size(&pair[1])),
+            false => !is_resumable(end) && !is_resumable(end + sent_size(&pair[1])),
         };
         while !suits(end) {
             end += 1;
@@ -295,6 +308,10 @@ fn lay_out(slot_start: u64, group: &[Event<'_>]) -> (Vec<u64>, bool) {
     }
     ends.push(slot_end);
     (ends, fits)
+}
+
+fn sent_size(event: &Event<'_>) -> u64 {
+    u64::from(HEADER_BYTES) + event.body.len() as u64 + CHECKSUM_BYTES
 }
 
 fn seconds(time: Timestamp) -> u32 {
@@ -364,10 +381,11 @@ mod tests {
             annotates: true,
             spells_begin: true,
             counts_bytes: true,
+            marks_files: true,
         };
         let file = Point { epoch: Epoch(11), position: Position(1) }.file();
         let (mut out, mut inbox) = (Outbox::default(), Inbox::new(usize::MAX));
-        let start = Start { after: Point::default(), file, offset };
+        let start = Start { after: Point::default(), file, mark: None, offset };
         Encoder::new(Names(ClusterId(7)), options, start, &mut out).add(
             batch,
             Position(u64::MAX),
@@ -397,12 +415,14 @@ mod tests {
     }
 
     #[test]
-    fn no_offset_that_a_replica_reaches_in_a_large_transaction_passes_for_another() {
+    fn each_offset_that_a_replica_reaches_in_a_large_transaction_leads_to_the_rest_and_passes_for_no_other() {
         for size in 60_000..60_020 {
-            let mut counted = SLOT_BYTES;
-            for (end, size) in stream(&batch(&[&[size, size, 5]]), SLOT_BYTES).unwrap() {
+            let (batch, mut counted) = (batch(&[&[size, size, 5]]), SLOT_BYTES);
+            let whole = stream(&batch, SLOT_BYTES).unwrap();
+            for (index, &(end, size)) in whole.iter().enumerate() {
                 counted = end.max(counted + size);
                 assert_eq!(is_resumable(counted), counted < 2 * SLOT_BYTES, "{counted}");
+                assert_eq!(stream(&batch, counted).unwrap(), whole[index + 1..]);
             }
         }
     }

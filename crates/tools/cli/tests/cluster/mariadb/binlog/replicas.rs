@@ -1,7 +1,7 @@
 //! What once stopped a replica, or left it with other rows than the cluster.
 
 use super::Replica;
-use crate::mariadb::{error_of, mariadb};
+use crate::mariadb::{ask, error_of, mariadb};
 use crate::support::*;
 
 #[tokio::test]
@@ -24,4 +24,30 @@ async fn a_replica_gets_the_effect_of_each_schema_change() {
     replica.catch_up(&cluster).await;
     let all = "SELECT * FROM t, a, `like`";
     assert_eq!(replica.session.query(all).await.unwrap().text(), session.query(all).await.unwrap().text());
+}
+
+#[tokio::test]
+async fn a_replica_resumes_inside_a_large_transaction() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, text LONGTEXT)").await;
+    let (by_gtid, by_file) = tokio::join!(Replica::seed(&cluster, true), Replica::seed(&cluster, false));
+    let mut session = cluster.connect_primary().await;
+    for (first, mut replica) in [(1000, by_gtid), (2000, by_file)] {
+        // This limit breaks the connection at the one long row, far beyond the transaction's slot.
+        let limit = "STOP SLAVE; SET GLOBAL slave_max_allowed_packet = 1048576; START SLAVE";
+        replica.catch_up(&cluster).await;
+        replica.session.query(limit).await.unwrap();
+        let rows = format!(
+            "INSERT INTO t SELECT {first} + seq, REPEAT('x', IF(seq = 90, 2000000, 9000)) FROM seq_1_to_99;
+             INSERT INTO t VALUES ({first}, 'after')"
+        );
+        session.query(rows).await.unwrap();
+        wait_until("the connection to break", async || replica.status().await["Slave_IO_Running"] == "No")
+            .await;
+
+        replica.session.query("SET GLOBAL slave_max_allowed_packet = DEFAULT; START SLAVE").await.unwrap();
+        replica.catch_up(&cluster).await;
+        let sum = "SELECT SUM(CRC32(CONCAT(id, text))) FROM t";
+        assert_eq!(ask(&mut replica.session, sum).await, ask(&mut session, sum).await);
+    }
 }
