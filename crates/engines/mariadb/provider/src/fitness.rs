@@ -22,6 +22,12 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     // For a copy of a temporary table, the server logs the definition of that table first.
     for (database, statement) in synod_mariadb_record::statements(events) {
         if thread.is_creating_table() {
+            // That definition is in UTF-8, and replicas would read it in the session's character set.
+            if statement.starts_with(b"CREATE TEMPORARY") && !statement.is_ascii() {
+                let why =
+                    "a temporary table's definition must be ASCII to be copied; spell the new table out";
+                return Err(Failure::new(failure::NOT_SUPPORTED, why));
+            }
             check_creation(&database, &words(&statement))?;
         } else if thread.is_altering_table() && only_drops_key(&words(&statement)) {
             return Err(no_primary_key());

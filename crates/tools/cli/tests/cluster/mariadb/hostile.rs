@@ -44,6 +44,10 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
             Some(1361),
         ),
         ("CREATE TEMPORARY SEQUENCE q NOCACHE; CREATE TABLE w (id INT KEY DEFAULT NEXTVAL(q))", Some(1235)),
+        (
+            "SET NAMES latin1; CREATE TEMPORARY TABLE q (id INT KEY COMMENT 'é'); CREATE TABLE w LIKE q",
+            Some(1235),
+        ),
         ("ALTER TABLE t DISCARD TABLESPACE", Some(1235)),
         ("CREATE TABLE w (id INT PRIMARY KEY) DATA DIRECTORY = '/nowhere'", Some(1235)),
         ("CREATE TABLE w (PRIMARY KEY (id)) ENGINE = MyISAM SELECT id FROM t", Some(1235)),
