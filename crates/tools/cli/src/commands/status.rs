@@ -7,9 +7,11 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use synod_types::{Candidacy, Preference};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::Target;
-use crate::remote::{ClusterReport, MemberReport};
+use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport};
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -32,6 +34,7 @@ struct Json<'a> {
     #[serde(flatten)]
     report: &'a ClusterReport,
     binlog: &'a Option<String>,
+    binlog_listens: Option<bool>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -39,9 +42,15 @@ pub async fn run(args: Args) -> Result<()> {
     let is_redrawn = args.watch && !args.json && io::stdout().is_terminal();
     loop {
         let next = tokio::time::sleep(WATCH_EVERY);
-        let report = remote.report().await;
+        let (report, binlog_listens) = tokio::join!(remote.report(), listens(remote.binlog.as_deref()));
         let text = match &remote.binlog {
-            binlog if args.json => serde_json::to_string(&Json { report: &report, binlog })?,
+            binlog if args.json => serde_json::to_string(&Json { report: &report, binlog, binlog_listens })?,
+            Some(address) if binlog_listens == Some(false) => {
+                format!(
+                    "{}\n\nThe binlog server at {address} does not answer. Start it again.",
+                    describe(&report)
+                )
+            }
             Some(address) => format!("{}\n\nBinlog readers connect to {address}.", describe(&report)),
             None => describe(&report),
         };
@@ -51,6 +60,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
         next.await;
     }
+}
+
+async fn listens(address: Option<&str>) -> Option<bool> {
+    Some(matches!(timeout(ANSWER_WITHIN, TcpStream::connect(address?)).await, Ok(Ok(_))))
 }
 
 pub fn describe(report: &ClusterReport) -> String {

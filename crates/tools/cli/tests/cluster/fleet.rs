@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use synod::layout::Folder;
+use synod_mysql_protocol::client::{Connection, Options};
 
 use crate::support::*;
 
@@ -74,6 +75,27 @@ async fn a_machine_gets_its_own_members_keys_and_no_others() {
     synod(&format!("fleet up --dir {share} --routers")).await.ok();
     wait_until("health", async || health(&home).await.contains(&"c001 healthy".into())).await;
     synod(&format!("fleet down --dir {share}")).await.ok();
+}
+
+#[tokio::test]
+async fn the_machine_that_is_to_serve_a_binlog_runs_its_server() {
+    let (home, share) = (Home::new(1), Home::new(1));
+    let shape = format!("--clusters 1 --members 1 --engine mariadb --port {}", home.port());
+    synod(&format!("fleet init --dir {home} {shape} --hosts 127.0.0.2")).await.ok();
+    synod(&format!("fleet export --dir {home} --host 127.0.0.2 --to {share}")).await.ok();
+    synod(&format!("fleet up --dir {share} --host 127.0.0.2 --create")).await.ok();
+    let status = async |options: &str| synod(&format!("status --dir {home}/c001{options}")).await.ok();
+    wait_until("the binlog server", async || status(" --json").await.contains(r#""binlog_listens":true"#))
+        .await;
+
+    let admin = Folder::new(format!("{home}/c001")).admin().unwrap();
+    let (address, login) = (admin.binlog.unwrap(), admin.login.unwrap());
+    let reader = Options::new(address, &login.user, &login.password);
+    let ask = async || Connection::open(&reader).await.ok()?.query("SHOW MASTER STATUS").await.ok();
+    assert!(eventually("the end of the binlog", ask).await.text()[0][0].starts_with("synod-"));
+
+    synod(&format!("fleet down --dir {share}")).await.ok();
+    assert!(status("").await.contains("The binlog server at 127.0.0.2"));
 }
 
 /// The last number of each primary's address, in order.
