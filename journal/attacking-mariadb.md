@@ -33,6 +33,11 @@ never asked the provider at all, so the audit plugin stops them.
 A statement that failed for a reason of its session, such as `LOCK TABLES` or a timeout, succeeded on both replicas, which then
 threw their rows away. It is now void. If it had dropped a table by then, the primary gives up its own rows instead.
 
+Comparing a binlog replica with the primary later showed three more, all silent. The session's **time zone** is logged as late as the microseconds, so a new
+`TIMESTAMP` column's default was hours apart; it is now added too, always, because an applier keeps the last zone that it was given. `ALTER PROCEDURE` and
+`ALTER FUNCTION` never ask the provider; of 37 statements on routines, accounts, views and the like, no other succeeded without a trace in the log. And a temporary table's definition is logged
+in UTF-8 whatever the session's character set. Those two are refused.
+
 These checks read words, and are no parser. They stop accidents, and a determined user may get past them.
 
 ## Locks and reads

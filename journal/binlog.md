@@ -66,11 +66,31 @@ server makes them when it filters events. Slots that fit the largest transaction
 
 A replica by file and offset resumes wherever its connection broke, even inside a transaction. In one that overruns its slot, that offset would
 name a later transaction, and the reader would skip some. So holes of a few bytes give every offset a last digit that says which kind it is, and
-the ambiguous ones are refused. That is the one case in which a reader needs a hand. It takes a lost connection to the binlog server itself.
+the ambiguous ones were refused, which stopped such a replica for good. Now the file's name says which transaction it is in: `.220000000001-40003`.
+A replica reads a file's number with `strtoul`, so it orders that name as the plain one. It costs two more rotations for each large transaction, and only
+such replicas pay. Rotating *inside* the transaction was rejected, since parallel apply takes a rotation for a position to restart from. So was searching
+the log for the transaction that has such an offset, since two may have it. Through a proxy that cut 86 connections, over six switchovers, replicas by file
+(serial and parallel) and by GTID ended with the primary's checksums.
+
+That proxy also showed a limit that is the replica's own. Without GTIDs it keeps, across a reconnect, its expectation that rows follow rows until their statement ends,
+and the rotation that opens every stream breaks that: error 1595, until `START SLAVE`. Sending rows first would avoid it, but a restarted replica would then
+read them without a description of their format.
 
 **Why the epoch is in both forms.** `force` uses positions again. I first thought that its era would tell the histories apart. It does not:
 a survivor can keep an unchosen transaction of epoch 11 where the reader saw a chosen one of epoch 22. The log's epoch table settles it at once,
 also while nothing is written, so the one change to the log's protocol is a question for that table.
+
+## Schema changes are not what a binlog has
+
+The log has what was *asked*, and a binlog what was *done*. 33 short scripts, each followed by a comparison of dumps of the primary and a replica, found the gap.
+
+- **A failed `CREATE TABLE` emptied the replica's table.** Failures were recognised by their first two words, so one behind a comment was sent, with its error number.
+  A replica runs every `CREATE TABLE` as `CREATE OR REPLACE`, and only then notices that it got no error. The provider's tokenizer now reads the statement.
+- `CREATE TABLE ... LIKE` of a temporary table is logged after that table's definition, which was left out. The two are now joined into one statement. Its
+  `AUTO_INCREMENT` counter may differ.
+
+Three more differences lay [between the members themselves](attacking-mariadb.md#schema-changes). Savepoints, cascades, triggers, sequences, partitions, versioned
+tables and rows of 40 MB held, as did 1,700 malformed or extreme requests, and a restored cluster.
 
 ## Debezium
 

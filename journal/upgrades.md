@@ -90,3 +90,10 @@ By hand, at 500 payments a second: three members went from 10.11.18 to 10.11.19 
 went back and forward again. All 20,000 payments were there, `synod verify` passed at each stage, and the longest gap was 79 ms.
 `mariadb-upgrade` was not run. No test repeats this, since it needs two packages of the server, and no member was rebuilt from a donor of
 the other version.
+
+## Under faults
+
+One run by hand on each engine, at 200 payments a second: log nodes and stores were killed, frozen or emptied, and came back as either release; a member was replaced
+and one added by commands of the other release; and a member went back during `finish-upgrade`. No payment was lost, and `synod verify` passed. The older archiver
+and binlog server followed throughout, and each release restored the archive. An older member that is added afterwards stops with the reason in its own
+output, while `synod member add` says only that it does not answer.
