@@ -213,6 +213,8 @@ impl Launcher<'_> {
     fn server(&self, programs: &Programs) -> Command {
         let mut server = Command::new(&programs.server);
         server.arg(format!("--defaults-file={}", self.path("my.cnf").display())).stdin(Stdio::null());
+        // A schema change in the zone `SYSTEM` must compute the same times on every member's machine.
+        server.env("TZ", "UTC");
         server
     }
 

@@ -14,6 +14,10 @@ async fn assert_members_agree(cluster: &Cluster) {
 #[tokio::test]
 async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
     let cluster = mariadb(3).start().await;
+    // One member's machine is in another time zone.
+    cluster.kill(store(3));
+    cluster.spawn_with(store(3), |command| _ = command.env("TZ", "JST-9"));
+    cluster.wait_until_settled().await;
     cluster.write(TABLE).await;
     for (request, error) in [
         ("ALTER TABLE t ADD at DATETIME(6) DEFAULT NOW(6)", None),
