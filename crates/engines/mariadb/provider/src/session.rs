@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
-use wsrep::{Event, Refusal, Thread};
+use wsrep::{Cork, Event, Refusal, Thread};
 
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
@@ -122,6 +122,8 @@ pub struct Local {
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
     slot: Option<Slot<'static>>,
+    /// Holds back the answers to a one-shot request's statements, until the last.
+    cork: Option<Cork>,
     request: Request,
 }
 
@@ -181,6 +183,7 @@ impl Local {
             has_pinned_table: false,
             unconfirmed: None,
             slot: None,
+            cork: None,
             request,
         }
     }
@@ -206,7 +209,7 @@ impl Local {
         }
         self.freshness.end_statement(thread, failed || ends_request);
         if ends_request {
-            (self.slot, self.request.is_open_text) = (None, false);
+            (self.slot, self.cork, self.request.is_open_text) = (None, None, false);
             match failed {
                 true => self.request.failed_at = Some(thread.statement()),
                 false => self.request = Request::default(),
@@ -313,6 +316,10 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 local.request.is_open_text = thread.is_in_text_request();
                 local.session.is_busy.store(true, SeqCst);
                 local.request.is_one_shot = is_one_shot;
+                let has_many_answers = || thread.with_query(|query| query.contains(&b';'));
+                if is_one_shot && thread.is_before_first_statement() && has_many_answers() {
+                    local.cork = thread.cork();
+                }
             });
             let is_refused = !is_one_shot
                 && thread.with_query(create_select::would_replace_table)

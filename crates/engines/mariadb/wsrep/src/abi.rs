@@ -1,7 +1,7 @@
 //! The memory layout of what the server and a provider pass to each other, in version 26 of the interface.
 //! A field that Synod does not use has a name that starts with an underscore, and only keeps its place.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_ulong, c_void};
 
 pub type Opaque = *mut c_void;
 
@@ -205,4 +205,30 @@ impl StorageEngine {
             && self.checkpoints_and_cursors == [0; 4]
             && !self.drop_and_stop.contains(&0)
     }
+}
+
+/// One entry in a list of status variables.
+#[repr(C)]
+pub struct StatusVariable {
+    pub name: *const c_char,
+    pub value: Opaque,
+    pub kind: c_int,
+}
+
+impl StatusVariable {
+    /// The kind whose `value` is a function that fills in another entry.
+    pub const COMPUTED: c_int = 13;
+}
+
+/// The beginning of a session's network state, which the server's client library has too.
+#[repr(C)]
+pub struct Connection {
+    _transport_and_buffers: [usize; 5],
+    pub socket: c_int,
+    _lengths: [c_ulong; 6],
+    _counts_and_timeouts: [c_int; 6],
+    _status: usize,
+    _flags: [u8; 4],
+    pub is_compressed: u8,
+    pub thread: Opaque,
 }

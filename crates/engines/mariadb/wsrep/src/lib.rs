@@ -23,10 +23,13 @@
 //!   storage, and not by the kernel's IDs for them. A [`Loan`] relies on that.
 //! - InnoDB's description of itself begins as `abi` says, which is checked as far as it can be, and its tables are C++
 //!   objects whose methods have the same places as Aria's. `snapshot` relies on that.
+//! - The status variable `Compression` points into a session's network state, which begins as `abi` says. A [`Cork`]
+//!   relies on that, and checks it.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
 mod audit;
+mod cork;
 mod entry;
 mod function;
 mod loan;
@@ -40,6 +43,7 @@ mod variable;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use cork::Cork;
 #[doc(hidden)]
 pub use entry::load;
 pub use function::{Argument, Value};

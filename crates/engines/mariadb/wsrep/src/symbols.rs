@@ -67,6 +67,8 @@ symbols! {
     read_only: &'static AtomicU8,
     // The first byte of a C string, which never changes once plugins are loaded.
     server_version: &'static AtomicU8,
+    // The first byte of an array of `StatusVariable`.
+    status_vars: &'static AtomicU8,
     abort_loop: &'static AtomicU8,
     mysqld_server_started: &'static AtomicI32,
 }

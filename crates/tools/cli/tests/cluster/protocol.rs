@@ -1,6 +1,6 @@
 //! The MySQL protocol at its edges: strangers, bad packets, large ones, and clients that vanish.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use synod_mysql_protocol::client::{Connection, Error, Options, Tls};
@@ -335,4 +335,21 @@ async fn a_primary_without_a_quorum_sends_none_of_the_rows_that_a_request_has_lo
         assert!(matches!(answer.unwrap_err().code(), Some(1180 | 1205 | 1290)), "{sql}");
     };
     tokio::task::JoinSet::from_iter(requests.into_iter().map(ask)).join_all().await;
+}
+
+/// The kernel sends by itself what has been held back for 200 ms, so an attempt counts only if it is quicker than that.
+#[tokio::test]
+async fn mariadb_sends_the_answers_to_a_whole_transaction_together_as_soon_as_it_ends() {
+    let (cluster, _) = with_table(Cluster::of(1).options(&["--engine", "mariadb"])).await;
+    for (statement, answers) in [("DELETE FROM t WHERE id = 2", 4), ("INSERT INTO t VALUES (1, '')", 3)] {
+        let sql = format!("BEGIN; UPDATE t SET v = CONCAT(v, SLEEP(0.01)); {statement}; COMMIT");
+        wait_until("the answers come together", async || {
+            let mut raw = Raw::logged_in(&cluster.options(1)).await;
+            let began = Instant::now();
+            raw.request(&[&[command::QUERY], sql.as_bytes()].concat()).await.unwrap();
+            let received = 1 + std::iter::from_fn(|| raw.inbox.next_packet().unwrap().map(drop)).count();
+            received == answers && began.elapsed() < Duration::from_millis(200)
+        })
+        .await;
+    }
 }
