@@ -158,6 +158,8 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
 
     // The rest are defaults. The log makes a commit durable, so InnoDB need not wait for its own disk.
     set("innodb_flush_log_at_trx_commit", &0);
+    // A larger buffer collects a whole second of redo, and writing that at once holds up the log's syncs on the same disk.
+    set("innodb_log_buffer_size", &(2 << 20));
     set("innodb_buffer_pool_size", &store.memory.max(32 << 20));
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
     set("wsrep_slave_threads", &store.thread_count().min(4));
