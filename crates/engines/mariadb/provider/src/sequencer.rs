@@ -120,6 +120,8 @@ impl Sequencer {
         let (session, mut reservation, slot) = session::with(thread, |local| {
             (local.session.clone(), local.reservation.take(), local.take_slot())
         });
+        // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
+        drop(slot);
         if reservation.as_ref().is_some_and(|it| it.id.epoch != self.epoch) {
             return Err(self.member.not_primary());
         }
@@ -153,7 +155,6 @@ impl Sequencer {
         let lending = self.member.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
         let (lender, loan) = lending.map(Lending::lend).unzip();
         let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, None);
-        drop(slot);
         if let Some(lender) = lender {
             lender.sleep();
         }

@@ -304,6 +304,8 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             let session = LOCAL.with_borrow_mut(|local| local.insert(Local::new(thread)).session.clone());
             member.sessions.0.lock().insert(session.connection, session.clone());
             if session.is_remote {
+                // The thread that it would displace may hold a latch, or be the one that commits for all.
+                wsrep::never_preempt();
                 member.wait_for_promotion();
                 // While the member recovers this fails, and the session takes its role at its first use.
                 let _ = session.admission(member);

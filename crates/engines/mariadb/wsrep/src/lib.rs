@@ -51,7 +51,7 @@ pub use function::{Argument, Value};
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
 pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
-pub use server::{Applier, Server, exit, replace_process};
+pub use server::{Applier, Server, exit, never_preempt, replace_process};
 pub use sql::{Sql, SqlError};
 pub use thread::Thread;
 pub use variable::Variable;

@@ -143,6 +143,13 @@ pub fn exit(status: i32) -> ! {
     unsafe { libc::_exit(status) }
 }
 
+/// Has the current thread, whenever it wakes, wait for a core instead of taking one from a running thread. Its share of
+/// the processor stays the same. If the kernel refuses, that only costs time.
+pub fn never_preempt() {
+    // SAFETY: the parameters are plain data, which the kernel only reads.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+}
+
 /// The signal that the process is to get when its parent ends, or 0. Only the first thread has it.
 static PARENT_DEATH_SIGNAL: AtomicI32 = AtomicI32::new(0);
 
