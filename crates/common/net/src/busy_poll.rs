@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 /// Rounds count as back to back if they are at most this far apart, and a thread polls for this long after
 /// each. Slower rounds have little to gain, since their time goes to the disk or the network.
-const WINDOW: Duration = Duration::from_millis(1);
+const WINDOW: Duration = Duration::from_micros(1500);
 
-/// The lead that back-to-back rounds must have over the others before polling starts. Commits that arrive
-/// independently of each other seldom get this far, whatever their rate.
+/// The lead that back-to-back rounds must have over the others, which count double, before polling starts. Commits
+/// that arrive independently of each other seldom get this far, whatever their rate.
 const THRESHOLD: u8 = 16;
 
 /// A primary's machine polls on three cores. Under a smaller CPU quota than that and one core for the work,
@@ -48,7 +48,7 @@ impl BusyPoll {
         self.lead = if is_quick && !overlaps {
             (self.lead + 1).min(2 * THRESHOLD)
         } else {
-            self.lead.saturating_sub(1)
+            self.lead.saturating_sub(2)
         };
     }
 
