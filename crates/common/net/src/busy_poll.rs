@@ -6,6 +6,7 @@
 //! quickly *and* one at a time. Under heavy load they overlap, and an idle member has none.
 
 use std::sync::LazyLock;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 /// Rounds count as back to back if they are at most this far apart, and a thread polls for this long after
@@ -67,12 +68,23 @@ pub struct Polling {
 
 impl Polling {
     /// Whether to poll once more. It first lets any other thread that wants this core have it.
-    pub fn goes_on(self) -> bool {
+    fn goes_on(self) -> bool {
         let goes_on = self.until.is_some_and(|until| Instant::now() < until);
         if goes_on {
             std::thread::yield_now();
         }
         goes_on
+    }
+
+    /// Waits for the next message, or gives `None` once all senders are gone.
+    pub fn receive<T>(self, queue: &Receiver<T>) -> Option<T> {
+        loop {
+            match queue.try_recv() {
+                Ok(message) => return Some(message),
+                Err(_) if self.goes_on() => {}
+                Err(_) => return queue.recv().ok(),
+            }
+        }
     }
 
     /// Keeps a single-threaded runtime polling its sockets. It never resolves, so race it with the real wait.

@@ -150,6 +150,12 @@ pub trait Term: Send + Sync + 'static {
     /// It is called at each renewal with the time since the last, and returns whether any were held back.
     fn throttle(&self, headroom: u64, elapsed: Duration) -> bool;
 
+    /// Whether many recent transactions wrote a row that stayed locked for an earlier one's round. The time of a round
+    /// then limits the rate, so the runtime keeps rounds as short as it can.
+    fn has_hot_rows(&self) -> bool {
+        false
+    }
+
     /// Gives the clock from which to read commit times. It is called before any session has the writer, and
     /// again at each renewal.
     fn set_clock(&self, clock: CommitClock);

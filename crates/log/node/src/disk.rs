@@ -39,7 +39,7 @@ impl Disk {
         let (tell, synced) = unbounded_channel();
         thread::Builder::new().name("log-disk".into()).spawn(move || {
             let mut polling = Polling::default();
-            while let Some(first) = next_job(&queue, polling) {
+            while let Some(first) = polling.receive(&queue) {
                 polling = first.polling;
                 // The jobs are collected first, so that a steady stream of them cannot put the sync
                 // off.
@@ -60,17 +60,6 @@ impl Disk {
             self.chosen = chosen;
             // If the thread has ended, its error is on the way.
             let _ = self.jobs.send(Job { writes, chosen, polling });
-        }
-    }
-}
-
-/// Waits for a job, or gives `None` once the [`Disk`] is dropped.
-fn next_job(queue: &mpsc::Receiver<Job>, polling: Polling) -> Option<Job> {
-    loop {
-        match queue.try_recv() {
-            Ok(job) => return Some(job),
-            Err(_) if polling.goes_on() => {}
-            Err(_) => return queue.recv().ok(),
         }
     }
 }

@@ -5,8 +5,10 @@
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread::Builder;
+use std::thread::{Builder, available_parallelism};
+use std::time::Instant;
 
+use synod_net::BusyPoll;
 use wsrep::{Finished, Lending, Loan};
 
 /// The server's releases in whose source we have checked that a commit does not depend on its kernel thread.
@@ -23,7 +25,15 @@ pub fn lending(setting: Option<bool>, release: &str) -> Result<Lending, &'static
     }
 }
 
-pub struct Committer(Sender<Vec<Loan>>);
+/// The log polls on three cores already, so the committer does so only in a process that may use this many.
+const CORES_TO_POLL: usize = 8;
+
+pub struct Committer(Sender<Chosen>);
+
+struct Chosen {
+    sessions: Vec<Loan>,
+    has_hot_rows: bool,
+}
 
 impl Committer {
     pub fn start() -> io::Result<Self> {
@@ -33,16 +43,22 @@ impl Committer {
         Ok(Self(chosen))
     }
 
-    /// Takes sessions whose transactions are chosen, in the order of the log.
-    pub fn add(&self, sessions: Vec<Loan>) {
+    /// Takes sessions whose transactions are chosen, in the order of the log. While rows are hot, the next writer
+    /// waits for each commit, so the committer polls for more instead of sleeping.
+    pub fn add(&self, sessions: Vec<Loan>, has_hot_rows: bool) {
         if !sessions.is_empty() {
-            self.0.send(sessions).expect("the committer never ends");
+            self.0.send(Chosen { sessions, has_hot_rows }).expect("the committer never ends");
         }
     }
 }
 
-fn commit(chosen: Receiver<Vec<Loan>>, committed: Sender<Finished>) {
-    for sessions in chosen {
+fn commit(chosen: Receiver<Chosen>, committed: Sender<Finished>) {
+    let may_poll = available_parallelism().is_ok_and(|cores| cores.get() >= CORES_TO_POLL);
+    let mut busy_poll = BusyPoll::default();
+    while let Some(Chosen { sessions, has_hot_rows }) = busy_poll.window().receive(&chosen) {
+        if may_poll && has_hot_rows {
+            busy_poll.note_round(Instant::now(), false);
+        }
         // Waking a session costs a good part of a commit, so another thread does that while there is more to do.
         let is_alone = sessions.len() == 1;
         for finished in sessions.into_iter().map(Loan::run) {

@@ -16,6 +16,11 @@ const SLOTS: usize = 1 << 20;
 /// A transaction with more keys is applied alone. That bounds the time that it holds the commit lock.
 const MAX_KEYS: usize = 4096;
 
+/// A row is hot if it is written twice within this many transactions.
+const HOT_DISTANCE: u64 = 16;
+/// Rows count as hot while this many of the last 128 transactions have written one.
+const HOT_TRANSACTIONS: u32 = 8;
+
 /// The rows and tables that a transaction has touched.
 #[derive(Default)]
 pub struct Keys {
@@ -31,6 +36,12 @@ struct Key {
     is_write: bool,
     /// It stands for the table of a row, and not for the row.
     is_of_table: bool,
+}
+
+impl Key {
+    fn slot(&self) -> usize {
+        (self.hash % SLOTS as u64) as usize
+    }
 }
 
 fn hash<'a>(seed: u64, parts: impl Iterator<Item = &'a [u8]>) -> u64 {
@@ -65,12 +76,14 @@ pub struct Conflicts {
     catalog: Position,
     /// The hashes of the tables with exact keys, if they have been read since then.
     exact: Option<BTreeSet<u64>>,
+    /// A bit for each recent transaction, which is set if it wrote a hot row.
+    hot: u128,
 }
 
 impl Conflicts {
     /// Nothing is known about the keys up to `start`.
     pub fn new(start: Position) -> Self {
-        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, exact: None }
+        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, exact: None, hot: 0 }
     }
 
     /// A schema change has ended at `position`.
@@ -91,16 +104,24 @@ impl Conflicts {
         }
     }
 
+    pub fn has_hot_rows(&self) -> bool {
+        self.hot.count_ones() >= HOT_TRANSACTIONS
+    }
+
     /// Records the transaction at `position`, and returns the last earlier one that it conflicts with.
     pub fn add(&mut self, position: Position, keys: &Keys) -> Position {
         if keys.is_serial {
             self.barrier = position;
             return position.previous();
         }
+        let is_recent = |written| written > 0 && position.0 - written <= HOT_DISTANCE;
+        let is_hot = |key: &Key| key.is_write && !key.is_of_table && is_recent(self.slots[key.slot()][0]);
+        self.hot = self.hot << 1 | u128::from(keys.keys.iter().any(is_hot));
         let is_exact = |table| self.exact.as_ref().is_some_and(|exact| exact.contains(table));
-        let uses = keys.keys.iter().map(|key| {
-            ((key.hash % SLOTS as u64) as usize, key.is_write && !(key.is_of_table && is_exact(&key.hash)))
-        });
+        let uses = keys
+            .keys
+            .iter()
+            .map(|key| (key.slot(), key.is_write && !(key.is_of_table && is_exact(&key.hash))));
         let conflict = |(slot, is_write): (usize, bool)| self.slots[slot][usize::from(is_write)];
         let depends_on = uses.clone().map(conflict).fold(self.barrier.0, u64::max);
         for (slot, is_write) in uses {
@@ -145,5 +166,21 @@ mod tests {
         assert_eq!(add(&[("text.b", true)]), 18);
         assert_eq!(add(&[("exact.", true)]), 17);
         assert_eq!(add(&[("f", true)]), 20);
+    }
+
+    #[test]
+    fn rows_are_hot_while_many_transactions_write_the_same_one() {
+        let (mut conflicts, mut position) = (Conflicts::new(Position(0)), Position(0));
+        let mut is_hot_if_one_in = |count: u64| {
+            for _ in 0..200 {
+                position = position.next();
+                let row = if position.0 % count == 0 { 0 } else { position.0 };
+                let mut keys = Keys::default();
+                keys.add([b"bank", b"rows", &row.to_le_bytes()[..]].into_iter(), true);
+                conflicts.add(position, &keys);
+            }
+            conflicts.has_hot_rows()
+        };
+        assert_eq!([1000, 1, 10, 20].map(&mut is_hot_if_one_in), [false, true, true, false]);
     }
 }

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,6 +66,8 @@ pub struct Sequencer {
     /// Signalled when sessions that were kept waiting may try again.
     gate: Condvar,
     has_batch: Notify,
+    /// What the conflict table last said, for those who should not wait for the commit lock.
+    has_hot_rows: AtomicBool,
 }
 
 struct State {
@@ -106,7 +110,14 @@ impl Sequencer {
             is_deposed: false,
         });
         member.server.set_read_only(false);
-        Arc::new(Self { member, epoch, state, gate: Condvar::new(), has_batch: Notify::new() })
+        Arc::new(Self {
+            member,
+            epoch,
+            state,
+            gate: Condvar::new(),
+            has_batch: Notify::new(),
+            has_hot_rows: false.into(),
+        })
     }
 
     pub fn reserve(self: &Arc<Self>, session: Arc<Session>) -> Reservation {
@@ -276,7 +287,8 @@ impl Sequencer {
                 None => wakers.push((pending.tip.position.previous(), waker)),
             }
         }
-        self.member.committer.add(loans);
+        self.has_hot_rows.store(state.conflicts.has_hot_rows(), Relaxed);
+        self.member.committer.add(loans, state.conflicts.has_hot_rows());
         drop(state);
         self.member.order.wake_at(wakers);
     }
@@ -333,6 +345,10 @@ impl Term for MariaDbTerm {
         let is_fenced = id.epoch == self.0.epoch && state.ids.fence(id.number, user);
         self.0.member.keeper.wake();
         is_fenced.then(|| state.batches.tip().position)
+    }
+
+    fn has_hot_rows(&self) -> bool {
+        self.0.has_hot_rows.load(Relaxed)
     }
 
     fn set_clock(&self, clock: CommitClock) {

@@ -27,6 +27,10 @@ use crate::{Binlog, Engine, Term};
 const PIPELINE_DEPTHS: [u128; 2] = [4, 16];
 const BATCH_SPACING: Duration = Duration::from_micros(150);
 
+/// While rows are hot and rounds can be this quick, one batch is in flight at a time. The log's threads then poll instead
+/// of sleeping, which saves more than the pipeline would.
+const QUICK_ROUND: Duration = Duration::from_millis(1);
+
 /// No further batch is sent while this much is sent and not yet chosen. Commits then queue in the engine,
 /// which refuses them once its own queue is full.
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
@@ -175,6 +179,9 @@ impl<'a, E: Engine> Pipeline<'a, E> {
     }
 
     fn depth(&self) -> usize {
+        if self.quickest_round <= QUICK_ROUND && self.term.has_hot_rows() {
+            return 1;
+        }
         let [least, most] = PIPELINE_DEPTHS;
         (self.quickest_round.as_micros() / BATCH_SPACING.as_micros()).clamp(least, most) as usize
     }
