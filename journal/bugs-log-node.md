@@ -45,4 +45,5 @@ but by our reading its rows serve nothing until they are checked against the log
 | 1048164 | After `force`, seven gaps in the outcomes were given up one at a time, and votes waited for the last. Our change for seed 243651 had caused this | [They go together](outcomes.md#gaps) |
 | 1145103 | A folder that had lost its state files kept a `.patch` of its old log. After `force` the new log grew over those slots, and the patch's positions hid entries that the member held | Opening a folder removes patches beyond the end of the log |
 | 2006586 | `force` counted on a log file whose damage nobody had read yet, and the cluster could never serve | [The command has the files read first](force.md#what-is-left) |
+| 6024450 | After `force`, four members stayed away. Waiting for each of them three times over held a vote up for 30 s | [They are waited for once](outcomes.md#gaps) |
 | 4016503 | Member 1 came back on an older disk that no peer could tell from a current one. It surveyed, adopted the highest log and voted, and so the simulator let member 3 lose its disk. Then an `Ack` from before the loss arrived, a fifth of a second later. It showed that the disk was old, member 1 gave up its vote, and one voter of three was left | [A finished survey excuses such testimony](old-disks.md#testimony-that-comes-too-late). No answer was wrong, but only `force` got the cluster going again |

@@ -67,6 +67,9 @@ The first version gave up one gap for each round of questions, and a round waits
 seven gaps, and no vote could be given for over half a minute. They now go together, less whatever a peer's files still hold. Before, only a gap's first entry was
 looked for, so the rest could be given up while a peer had it.
 
+A round still dialled each absent member three times, one after another. With four of them a vote took over half a minute to come back (seed 6024450).
+A member that is silent at a round's first question is now left out of the rest, so it costs two seconds.
+
 In seed 33347 a member got its vote back, and only then reported a gap. At a start it had called its outcomes safe because it knew of no hole,
 but damage is found only by reading. It now reports nothing until it has read the entries whose outcomes it had not saved.
 

@@ -110,8 +110,10 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
     if gap.after.key == gap.through.key {
         return give_up(shared, &Spans::from_iter([gap])).await;
     }
-    let Some(asked) = import_from_peers(shared, &gaps).await? else { return Ok(true) };
-    let is_nowhere = match reader.fetch(Seek::Index(gap.after.index + 1)).await {
+    let Some(asked) = import_from_peers(shared, &gaps, &[]).await? else { return Ok(true) };
+    // Each of these has just cost seconds of waiting, and would again at each further step.
+    let silent = Vec::from_iter(shared.silent.lock().iter().copied());
+    let is_nowhere = match reader.fetch(Seek::Index(gap.after.index + 1), &silent).await {
         Fetched::Entries(entries) => return Ok(record(shared, &entries)),
         Fetched::Nowhere => true,
         Fetched::Unlikely => false,
@@ -121,7 +123,7 @@ async fn advance<H: Host>(shared: &Arc<Shared<H>>, reader: &mut Reader<H>) -> io
         // A peer trims no entry before it has its outcomes. So what it does not hold now, and has no outcomes
         // for afterwards, it never had.
         let Some(held) = held_by(shared, &asked.members).await else { return Ok(false) };
-        let Some(asked) = import_from_peers(shared, &gaps).await? else { return Ok(true) };
+        let Some(asked) = import_from_peers(shared, &gaps, &silent).await? else { return Ok(true) };
         return give_up(shared, &lost_part(shared, &gaps.without(&held), &asked, is_nowhere)).await;
     }
     if !is_nowhere {
@@ -145,9 +147,14 @@ struct Asked {
 }
 
 /// Imports the outcomes of `gaps` from the first peer that has any. If none has, returns which members said so.
-async fn import_from_peers(shared: &Arc<Shared<impl Host>>, gaps: &Spans) -> io::Result<Option<Asked>> {
+/// The `silent` ones are not asked.
+async fn import_from_peers(
+    shared: &Arc<Shared<impl Host>>,
+    gaps: &Spans,
+    silent: &[MemberId],
+) -> io::Result<Option<Asked>> {
     let (knows_all, peers, mut answered) = (shared.knows_every_peer(), shared.peers(), Vec::new());
-    for address in &peers {
+    for address in peers.iter().filter(|(member, _)| !silent.contains(member)) {
         let Some(peer) = PeerConnection::dial(shared, address).await else { continue };
         match import_from(shared, peer, gaps).await? {
             Some(offered) if offered.is_empty() => answered.push(address.0),

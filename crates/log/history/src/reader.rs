@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use synod_segments::{Seek, Span};
 use synod_storage::{HistoryReader, Read};
-use synod_types::{Entry, Position, Slot};
+use synod_types::{Entry, MemberId, Position, Slot};
 
 use crate::host::blocking_with;
 use crate::peer::PeerConnection;
@@ -68,7 +68,7 @@ impl<H: Host> Reader<H> {
                 Ok(Read::Hole) => {}
                 Err(error) => tracing::warn!(%error, "cannot read the log"),
             }
-            let fetched = self.fetch(from).await;
+            let fetched = self.fetch(from, &[]).await;
             match (fetched, self.hole_at(from)) {
                 (Fetched::Entries(entries), _) => return Ok(entries),
                 (Fetched::Nowhere, Some(hole)) => return Err(Trimmed { oldest: Position(hole.through.key) }),
@@ -94,8 +94,8 @@ impl<H: Host> Reader<H> {
         Ok(read)
     }
 
-    /// Asks the peer that last had entries, and then each in turn.
-    pub(crate) async fn fetch(&mut self, from: Seek) -> Fetched {
+    /// Asks the peer that last had entries, and then each in turn but the `silent` ones.
+    pub(crate) async fn fetch(&mut self, from: Seek, silent: &[MemberId]) -> Fetched {
         if let Some(peer) = self.peer.take()
             && let Read::Entries(entries) = self.ask(peer, from).await
         {
@@ -103,7 +103,7 @@ impl<H: Host> Reader<H> {
         }
         let (is_everyone, peers, mut lacking) =
             (self.shared.knows_every_peer(), self.shared.peers(), Vec::new());
-        for address in &peers {
+        for address in peers.iter().filter(|(member, _)| !silent.contains(member)) {
             let Some(peer) = PeerConnection::dial(&self.shared, address).await else { continue };
             match self.ask(peer, from).await {
                 Read::Entries(entries) => return Fetched::Entries(entries),

@@ -106,6 +106,17 @@ fn the_gaps_that_a_forced_recovery_left_are_given_up_together() {
     assert_eq!((a.outcome(forced, 99, 40), a.covers_after()), (Aborted, Some(20)));
 }
 
+/// Each dial waits two seconds. A forced recovery may leave six such members, and votes wait for the gap.
+#[test]
+fn a_member_that_is_gone_is_waited_for_only_once_before_a_gap_is_given_up() {
+    let forced = FIRST.forced_for(A, Duration::ZERO);
+    let mut cluster = Cluster::new(Log::of(1).then(forced, 10).with_learner(B));
+    cluster.world.lock().frozen.push(B);
+    let a = cluster.start(A, &[(0, 3), (20, 40)]);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(a.outcome(forced, 99, 40), Aborted);
+}
+
 #[test]
 fn what_a_peer_s_log_still_holds_of_a_gap_is_not_given_up_with_the_rest() {
     let mut cluster = Cluster::new(Log::of(2));
