@@ -11,6 +11,9 @@
 //! The rules for the mode follow InnoDB's. If they were to miss a plain read, InnoDB would take that snapshot
 //! unguarded. If they took a locking read for a plain one, the transaction's snapshot would be older than usual.
 //! They do so for a `SELECT` that reads the row of a sequence, which looks like any other table from here.
+//!
+//! The same methods are the only place that hears of every statement which writes, so they also call
+//! [`Thread::track_statement`].
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_uint};
@@ -258,6 +261,9 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         let (error, thread) =
             unsafe { ((subclass().own.external_lock)(table, thread, lock), Thread::new(thread)) };
         HAS_SNAPSHOT.set(false);
+        if error == 0 && lock == libc::F_WRLCK {
+            thread.track_statement();
+        }
         let is_reading = error == 0 && lock == libc::F_RDLCK;
         if is_reading && thread.is_reading_handler() {
             // `HANDLER ... READ` may go on with a scan that an earlier statement started.
@@ -283,6 +289,7 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
             if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own) } else { own() };
         HAS_SNAPSHOT.set(false);
         if table.mode() != Mode::Plain {
+            thread.track_statement();
             let is_plain =
                 thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
             table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::Locking });

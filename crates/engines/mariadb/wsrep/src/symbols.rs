@@ -4,9 +4,9 @@
 //! They are looked up at run time, so that a missing one gives a clear message, and so that tests can link this
 //! crate without a server.
 
-use std::ffi::{CString, c_char, c_int, c_uint, c_ulong};
+use std::ffi::{CString, c_char, c_int, c_uint, c_ulong, c_void};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, AtomicU8};
+use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU8};
 
 use crate::abi::{Buffer, Opaque, StorageEngine};
 use crate::sql::Service;
@@ -49,9 +49,14 @@ symbols! {
     wsrep_thd_client_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
+    wsrep_on: unsafe extern "C" fn(Opaque) -> c_char,
+    wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
     begin_snapshot = "_Z28ha_start_consistent_snapshotP3THD": unsafe extern "C" fn(Opaque) -> c_int,
+    mark_statement_start = "_ZN3THD27binlog_start_trans_and_stmtEv": unsafe extern "C" fn(Opaque),
+    enlist_engine = "_Z17trans_register_haP3THDbP10handlertony": unsafe extern "C" fn(Opaque, bool, Opaque, u64),
+    binlog_hton: &'static AtomicPtr<c_void>,
     find_engine = "_Z25ha_resolve_by_legacy_typeP3THD14legacy_db_type": unsafe extern "C" fn(Opaque, c_int) -> *mut StorageEngine,
     find_variable = "_Z12find_sys_varP3THDPKcmb": unsafe extern "C" fn(Opaque, *const u8, usize, bool) -> Opaque,
     variable_value = "_ZNK7sys_var9value_ptrEP3THD13enum_var_typePK25st_mysql_const_lex_string":

@@ -1,6 +1,7 @@
 //! The server's state for one connection.
 
 use std::ffi::{CStr, CString, c_char};
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::abi::Opaque;
 use crate::symbols::symbols;
@@ -185,6 +186,20 @@ impl Thread {
     /// Has InnoDB take the snapshot of the open transaction now, unless it has one.
     pub fn begin_snapshot(&self) {
         ask!(self, begin_snapshot);
+    }
+
+    /// Has the server take the current statement's rows out of the write set again, should the statement fail.
+    ///
+    /// The server collects those rows with the code of its binlog. But unless it also keeps a binlog, it does not tell
+    /// that code when a statement is rolled back. A later `COMMIT` would then give the replicas rows that InnoDB has
+    /// undone. So this enlists the binlog in the statement, as the server otherwise does. It is left out of the
+    /// transaction, whose commit would then take two phases. A second call in one statement changes nothing.
+    pub(crate) fn track_statement(&self) {
+        let is_replicated = || ask!(self, wsrep_on) != 0 && ask!(self, wsrep_thd_is_local) != 0;
+        if !self.is_autocommitting() && is_replicated() {
+            ask!(self, mark_statement_start);
+            ask!(self, enlist_engine, false, symbols().binlog_hton.load(Relaxed), 0);
+        }
     }
 
     /// Whether a transaction that `BEGIN` opened is still open.

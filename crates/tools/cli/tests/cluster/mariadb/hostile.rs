@@ -99,6 +99,32 @@ async fn a_write_set_holds_just_what_the_primary_committed() {
     assert_members_agree(&cluster).await;
 }
 
+/// The server adds a statement's rows to the write set as they fill an event, or when it turns to another table.
+#[tokio::test]
+async fn a_failed_statement_leaves_nothing_in_its_transactions_write_set() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE audit (id SERIAL PRIMARY KEY);
+        CREATE TABLE u (id INT PRIMARY KEY); INSERT INTO u VALUES (0);
+        CREATE TRIGGER g AFTER INSERT ON u FOR EACH ROW INSERT INTO audit VALUES ();
+        CREATE FUNCTION f(n INT) RETURNS INT BEGIN INSERT INTO t VALUES (n); RETURN n; END";
+    session.query(schema).await.unwrap();
+    let many = "INSERT INTO t SELECT IF(seq < 5000, seq, 1) FROM seq_1_to_5000";
+    let handled = format!("BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1062 DO 0; {many}; END");
+    let locked = "SET autocommit = 0; LOCK TABLES t WRITE, u WRITE, seq_1_to_5000 READ";
+    for (round, begin) in (1..).zip(["BEGIN", "BEGIN; SAVEPOINT s", "SET autocommit = 0", locked]) {
+        session.query(format!("{begin}; INSERT INTO t VALUES (-{round})")).await.unwrap();
+        // The last of these fails before its first row.
+        for failing in [many, "INSERT INTO u VALUES (1), (2), (0)", "INSERT INTO u VALUES (0)"] {
+            assert_eq!(error_of(&mut session, failing).await, Some(1062), "{failing}");
+        }
+        session.query(format!("SELECT f(-10 - {round}); {handled}; COMMIT")).await.unwrap();
+    }
+    session.query("UNLOCK TABLES").await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "8");
+    assert_members_agree(&cluster).await;
+}
+
 /// The rows are too large to be merged, and the replicas find them all waiting, so they go to different appliers.
 #[tokio::test]
 async fn rows_that_collide_with_different_bytes_are_applied_in_order() {
