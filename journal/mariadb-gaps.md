@@ -21,6 +21,10 @@ writes each following a schema change. Rows alone can still outrun a budget that
 
 A store that restarts on its checkpoint is silent, so the leader's last report of it counts: it needed the log from beyond its own rows.
 
+That first version made every migration crawl during a rebuild, and for ever after a member had died in one. But only a stream without end keeps a
+member from catching up. So the gap now applies once a token bucket of 250 is empty, and a silent member counts for two minutes. The bucket is drawn on even
+while nobody lags: otherwise each rebuild would start with 250 changes to work off, at one a second. In one run of `shrink` with that, on four cores, the removal took 106 s.
+
 ## One power cut, every copy
 
 [Waiting for a replica](mariadb-faults.md#one-blow-during-a-migration) was turned down once, because schema changes would stop while replicas

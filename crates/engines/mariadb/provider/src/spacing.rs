@@ -1,7 +1,8 @@
 //! Makes a schema change wait for the replicas. Writes of rows never wait here.
 //!
 //! - A replica merges transactions, but pays several fsyncs for each schema change. A member with a slow disk would never
-//!   catch up with a stream of them, and would be rebuilt again and again. So while one lags, they are spaced out.
+//!   catch up with a stream of them, and would be rebuilt again and again. So while one lags, such a stream is slowed.
+//!   A migration is not: it ends, and any member works off a few hundred changes.
 //! - A crash can split some statements, which costs that member its rows. The primary runs one while the replicas run
 //!   the one before, so a power cut could cost every copy. So such a statement waits until a replica is past the last.
 
@@ -19,11 +20,38 @@ use crate::session;
 
 /// The time between schema changes while a member lags. It lets a disk keep up that takes 200 ms for an fsync.
 const GAP: Duration = Duration::from_secs(5);
+/// How many may come faster than that, one after another. Each [`GAP`] gives one back.
+const BURST: u32 = 250;
+/// A member is silent while it starts on a checkpoint. After this long it counts as dead.
+const LONGEST_START: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(5);
 
-/// When the last schema change was let through. Its lock is held until that has begun, so they pass one at a time.
+/// Its lock is held until a schema change has begun, so they pass one at a time.
 #[derive(Default)]
-pub struct Spacing(Mutex<Option<Instant>>);
+pub struct Spacing(Mutex<Pace>);
+
+/// A token bucket, which every schema change draws on, whether or not a member lags.
+#[derive(Default)]
+pub struct Pace {
+    full_at: Option<Instant>,
+    /// Since when a store that was being rebuilt has been silent.
+    silent_since: Option<Instant>,
+}
+
+impl Pace {
+    /// Whether the next change must wait for a store that has yet to run the one at `last`.
+    fn is_too_fast(&mut self, now: Instant, stores: &[PeerStore], last: Position) -> bool {
+        let is_starting = stores.iter().any(|it| it.is_rebuilding() && !it.is_live);
+        self.silent_since = is_starting.then(|| self.silent_since.unwrap_or(now));
+        let may_return = self.silent_since.is_some_and(|since| now - since < LONGEST_START);
+        let is_empty = self.full_at.is_some_and(|full_at| full_at > now + GAP * (BURST - 1));
+        is_empty && stores.iter().any(|it| (it.is_live || may_return) && lags(it, last))
+    }
+
+    fn pass(&mut self, now: Instant) {
+        self.full_at = Some((self.full_at.unwrap_or(now) + GAP).clamp(now + GAP, now + GAP * BURST));
+    }
+}
 
 impl Spacing {
     /// Waits until the thread's statement may be logged. No other may until the result is dropped.
@@ -32,15 +60,15 @@ impl Spacing {
         member: &Member,
         thread: &Thread,
         is_atomic: bool,
-    ) -> Result<MutexGuard<'_, Option<Instant>>, Failure> {
+    ) -> Result<MutexGuard<'_, Pace>, Failure> {
         let give_up = || {
             (member.sequencer_for(thread).err())
                 .or_else(|| session::with(thread, |local| local.session.is_evicted()).then(Failure::aborted))
                 .or_else(|| thread.is_interrupted().then(Failure::interrupted))
         };
-        let mut last = loop {
+        let mut pace = loop {
             match self.0.try_lock_for(PATIENCE) {
-                Some(last) => break last,
+                Some(pace) => break pace,
                 None => give_up().map_or(Ok(()), Err)?,
             }
         };
@@ -51,21 +79,20 @@ impl Spacing {
             let mut stores = block_on_unless(asking, give_up)?.expect("asking does not panic");
             // Waiting does not help a store whose disk is full.
             stores.retain(|store| !store.report.is_full);
-            let is_early =
-                last.is_some_and(|at| at.elapsed() < GAP) && lags(&stores, member.schema.last_begun());
+            let is_early = pace.is_too_fast(Instant::now(), &stores, member.schema.last_begun());
             if !is_early && (is_atomic || !are_all_before(&stores, member.schema.last_non_atomic())) {
-                *last = Some(Instant::now());
-                return Ok(last);
+                pace.pass(Instant::now());
+                return Ok(pace);
             }
             std::thread::sleep(POLL);
         }
     }
 }
 
-/// Whether a store that is catching up, or being rebuilt, has yet to run the schema change at `change`.
-fn lags(stores: &[PeerStore], change: Position) -> bool {
-    let mut laggards = stores.iter().filter(|it| it.is_rebuilding() || (it.is_live && !it.stands));
-    laggards.any(|it| it.report.applied.max(it.report.needed) < change)
+/// Whether the store is catching up, or being rebuilt, and has yet to run the schema change at `change`.
+fn lags(store: &PeerStore, change: Position) -> bool {
+    let is_behind = store.is_rebuilding() || (store.is_live && !store.stands);
+    is_behind && store.report.applied.max(store.report.needed) < change
 }
 
 /// Whether there are running stores with rows, and none has finished the schema change at `change`.
@@ -78,14 +105,30 @@ fn are_all_before(stores: &[PeerStore], change: Position) -> bool {
 mod tests {
     use super::*;
 
+    fn store(applied: u64, needed: u64, is_live: bool, stands: bool) -> [PeerStore; 1] {
+        let mut store = PeerStore { report: Default::default(), is_live, stands };
+        let report = &mut store.report;
+        [report.applied, report.flushed, report.needed] = [applied, applied, needed].map(Position);
+        [store]
+    }
+
+    #[test]
+    fn only_a_stream_is_slowed_and_not_for_ever_by_a_store_that_died_in_its_rebuild() {
+        let (mut pace, start, silent) = (Pace::default(), Instant::now(), store(0, 5, false, false));
+        let mut let_through = |now| {
+            let passes = |_: &u32| {
+                !pace.is_too_fast(now, &silent, Position(9)) && {
+                    pace.pass(now);
+                    true
+                }
+            };
+            (0..1000).take_while(passes).count() as u32
+        };
+        assert_eq!([start, start + GAP, start + LONGEST_START].map(&mut let_through), [BURST, 1, 1000]);
+    }
+
     #[test]
     fn a_store_that_restarts_on_a_checkpoint_is_waited_for_and_a_dead_one_is_not() {
-        let store = |applied, needed, is_live, stands| {
-            let mut store = PeerStore { report: Default::default(), is_live, stands };
-            let report = &mut store.report;
-            [report.applied, report.flushed, report.needed] = [applied, applied, needed].map(Position);
-            [store]
-        };
         for (stores, is_laggard, is_before) in [
             (store(5, 5, true, true), false, true),
             (store(5, 5, true, false), true, true),
@@ -94,7 +137,7 @@ mod tests {
             (store(0, 9, true, false), false, false),
             (store(5, 5, false, false), false, false),
         ] {
-            let found = (lags(&stores, Position(9)), are_all_before(&stores, Position(9)));
+            let found = (lags(&stores[0], Position(9)), are_all_before(&stores, Position(9)));
             assert_eq!(found, (is_laggard, is_before), "{stores:?}");
         }
     }
