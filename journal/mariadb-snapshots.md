@@ -38,6 +38,11 @@ That needs a hook on both sides of the walk, which is deep inside a transaction'
 [`snapshot.rs`](../crates/engines/mariadb/wsrep/src/snapshot.rs) hard-codes no place in a method table. InnoDB's methods are not exported, but
 Aria's are, and so is its table, in which they are looked up by name. If anything is not as expected, the server does not start.
 
+The check of the structure's layout looks only at which fields are null, so one more function in the wrong place would pass it, and the first read would
+then call the function that shuts InnoDB down. So that field is never called until the server has been seen to call it for
+`START TRANSACTION WITH CONSISTENT SNAPSHOT`. Each start tries that, two plain reads and a locking one. Refusing every release that we have not read
+would be simpler, and would stop a cluster for each security update.
+
 To check the rules, 58 statements ran at three isolation levels, with a debugger noting each walk and whether it was guarded. They
 covered joins, index merges, partitions, cursors, triggers, `HANDLER` and `LOCK TABLES`. At `REPEATABLE READ` each was also followed by another
 session's commit and a read, on the old library and the new, to see whether it had fixed the snapshot. That found three things:

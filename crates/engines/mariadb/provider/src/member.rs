@@ -14,7 +14,7 @@ use synod_runtime::{Admission, Fault, Role, Runtime};
 use synod_telemetry::{Counter, Histogram, Metrics, logging};
 use synod_types::Tip;
 use tokio::sync::SetOnce;
-use wsrep::{Lending, Server, Thread};
+use wsrep::{Lending, Server, Sql, Thread};
 
 use crate::audit::{self, Audits};
 use crate::committer::{self, Committer};
@@ -180,6 +180,12 @@ impl Member {
                 return drop(self.runtime.set(None));
             }
             tokio::time::sleep(POLL).await;
+        }
+        let proving = Sql::spawn(&self.server, "synod-probe", wsrep::prove_snapshots);
+        if let Err(why) =
+            proving.unwrap_or_else(|error| exit(&error)).join().expect("a panic ends the process")
+        {
+            exit(&format!("Synod cannot start in MariaDB {}: {why}", self.server.release()));
         }
         let feed = self.feed.lock().take();
         if let Some(feed) = feed {

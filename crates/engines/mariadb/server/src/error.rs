@@ -24,6 +24,9 @@ pub enum Error {
         /// What it would break.
         why: &'static str,
     },
+    /// The server, which describes itself so, is not of the series that Synod knows.
+    #[error("Synod needs MariaDB 10.11, and found `{0}`; install that series, or set `mariadb.server`")]
+    OtherSeries(String),
     /// The folder has the other engine's rows.
     #[error("{} is not a MariaDB data directory; correct `engine` in the configuration", .0.display())]
     NotMariaDb(PathBuf),

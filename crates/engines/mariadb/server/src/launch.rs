@@ -64,6 +64,7 @@ impl Launcher<'_> {
 
     fn take_folder(&self) -> Result<(Programs, Folder), Error> {
         let programs = Programs::find(self.config, self.binary)?;
+        self.check_series(&programs)?;
         self.check_options(&programs)?;
         let folder = Folder::take(&self.config.store.dir, self.config.cluster)?;
         self.write_files(&programs)?;
@@ -79,6 +80,15 @@ impl Launcher<'_> {
         }
         server.env(CONFIG_VARIABLE, self.config_file).env(BINARY_VARIABLE, self.binary);
         server
+    }
+
+    /// A later series would convert the files as it recovered them, and the library does not know its insides.
+    fn check_series(&self, programs: &Programs) -> Result<(), Error> {
+        let mut print = Command::new(&programs.server);
+        print.args(["--no-defaults", "--version"]);
+        let printed = succeed("tell its release", self.run(print)?)?.stdout;
+        let printed = String::from_utf8_lossy(&printed);
+        if printed.contains(" Ver 10.11.") { Ok(()) } else { Err(Error::OtherSeries(printed.trim().into())) }
     }
 
     /// Has the server read the operator's file, so that its groups and includes count as they will later.

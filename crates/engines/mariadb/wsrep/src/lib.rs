@@ -21,7 +21,7 @@
 //!   server that lacks one is refused.
 //! - Between `certify` and the end of the commit order, the server tells threads apart only by their thread-local
 //!   storage, and not by the kernel's IDs for them. A [`Loan`] relies on that.
-//! - InnoDB's description of itself begins as `abi` says, which is checked as far as it can be, and its tables are C++
+//! - InnoDB's description of itself begins as `abi` says, which is checked and then tried out, and its tables are C++
 //!   objects whose methods have the same places as Aria's. `snapshot` relies on that.
 //! - The status variable `Compression` points into a session's network state, which begins as `abi` says. A [`Cork`]
 //!   relies on that, and checks it.
@@ -52,6 +52,7 @@ pub use function::{Arguments, Description, call_integer, call_text, prepare_call
 pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, never_preempt, replace_process};
+pub use snapshot::prove_snapshots;
 pub use sql::{Sql, SqlError};
 pub use thread::Thread;
 pub use variable::Variable;

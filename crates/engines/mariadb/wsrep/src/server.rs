@@ -64,7 +64,7 @@ impl Server {
 
     /// Lets clients read tables, which until now they could not. Call it after [`Applier::join`].
     pub fn set_ready(&self) {
-        assert!(crate::snapshot::is_installed(), "the server has not started Synod's audit plugin");
+        assert!(crate::snapshot::is_proven(), "snapshots must be guarded before anybody reads");
         // SAFETY: the callback gets the context that came with it.
         assert_eq!(unsafe { (self.0.synced)(self.0.context) }, 0, "the server refused to become ready");
     }

@@ -20,13 +20,13 @@ use std::ffi::{c_char, c_int, c_uint};
 use std::mem::{transmute, zeroed};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::symbols::{address, symbols};
 use crate::thread::Isolation;
-use crate::{Thread, guarded};
+use crate::{Sql, Thread, guarded};
 
 const INNODB: c_int = 12;
 
@@ -105,15 +105,38 @@ struct Subclass {
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 /// Made from the first table that is opened.
 static SUBCLASS: OnceLock<Subclass> = OnceLock::new();
+/// Whether the server has shown that the function which we take for InnoDB's way to a snapshot is that. Until then we
+/// never call it.
+static IS_PROVEN: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// Whether the thread has asked for a snapshot since it last locked or unlocked a table, or began a statement.
     /// InnoDB drops one at no other time.
     static HAS_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
+    /// Whether the thread has come through [`take_snapshot`].
+    static HAS_TAKEN: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(crate) fn is_installed() -> bool {
-    HOOKS.get().is_some()
+pub(crate) fn is_proven() -> bool {
+    IS_PROVEN.load(Relaxed)
+}
+
+/// Tries the guard on snapshots, which rests on things that a release of the server may change without notice. Call it
+/// before the server is [ready](crate::Server::set_ready).
+pub fn prove_snapshots(sql: &mut Sql) -> Result<(), String> {
+    let mut expect = |statement: &str, takes_one: bool| {
+        HAS_TAKEN.set(false);
+        sql.query(statement).map_err(|error| error.to_string())?;
+        let why = || format!("it runs `{statement}` otherwise than the releases that Synod knows");
+        (HAS_TAKEN.get() == takes_one).then_some(()).ok_or_else(why)
+    };
+    expect("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ", false)?;
+    expect("START TRANSACTION WITH CONSISTENT SNAPSHOT", true)?;
+    IS_PROVEN.store(true, Relaxed);
+    expect("COMMIT", false)?;
+    expect("SELECT * FROM mysql.wsrep_cluster", true)?;
+    expect("SELECT * FROM mysql.wsrep_cluster WHERE cluster_uuid = ''", true)?;
+    expect("SELECT * FROM mysql.wsrep_cluster LOCK IN SHARE MODE", false)
 }
 
 /// # Safety
@@ -196,7 +219,7 @@ fn under_guard<T>(call: impl Fn() -> T) -> T {
 }
 
 fn ensure_snapshot(thread: &Thread) {
-    if !HAS_SNAPSHOT.replace(true) && thread.isolation() != Isolation::ReadUncommitted {
+    if is_proven() && !HAS_SNAPSHOT.replace(true) && thread.isolation() != Isolation::ReadUncommitted {
         // SAFETY: InnoDB gets its own description, and the current thread.
         unsafe { take_snapshot(hooks().engine.load(Relaxed), thread.0) };
     }
@@ -209,6 +232,7 @@ fn ensure_snapshot(thread: &Thread) {
 unsafe extern "C" fn take_snapshot(engine: *mut StorageEngine, thread: Opaque) -> c_int {
     // SAFETY: see above.
     let own = || unsafe { hooks().innodb.take_snapshot.expect("it was checked")(engine, thread) };
+    HAS_TAKEN.set(true);
     guarded(|| under_guard(own))
 }
 

@@ -4,7 +4,7 @@ use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options, Tls};
 
 use super::{as_owner, ask, error_of, mariadb};
-use crate::support::{store, wait_until};
+use crate::support::{run, store, wait_until};
 
 #[tokio::test]
 async fn an_operators_settings_count_unless_they_would_break_a_promise() {
@@ -30,6 +30,22 @@ async fn an_operators_settings_count_unless_they_would_break_a_promise() {
     wait_until("strong reads", async || ask(&mut session, "SELECT @@global.wsrep_sync_wait").await == "15")
         .await;
     assert_eq!(restored().await, 2.0);
+}
+
+#[tokio::test]
+async fn a_server_of_another_series_is_never_run_on_the_rows() {
+    let cluster = mariadb(1).start().await;
+    let server = cluster.folder.path().join("mariadbd");
+    let script = format!(
+        "printf '#!/bin/sh\\necho mariadbd  Ver 11.8.2-MariaDB' > {0}; chmod +x {0}",
+        server.display()
+    );
+    run("sh", &["-c", &script]).await.ok();
+    cluster.stop(store(1)).await;
+    cluster.edit(1, |config| config.mariadb.server = Some(server.clone()));
+    cluster.spawn(store(1));
+    assert!(!cluster.exit_status(store(1)).await.success());
+    assert!(cluster.output(store(1)).contains("needs MariaDB 10.11"));
 }
 
 #[tokio::test]
