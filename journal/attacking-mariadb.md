@@ -58,6 +58,32 @@ Savepoints, also across temporary tables; triggers and functions that write; cas
 `LOAD DATA`; events; sequences in transactions; XA; and every way tried to switch `wsrep_on` or the binlog off. `KILL`, a timeout
 and a shutdown during a commit gave no false answer.
 
+## A second round
+
+About 160 more scripts went where those had not, and found that some of what had held did so only because the first scripts were small.
+
+**A failed statement's rows reached the replicas.** Insert 1,000 rows, of which the last is a duplicate, and commit the transaction: the replicas had most of
+them, and the primary none. The server builds write sets with its binlog's code, and unless it keeps a binlog it does not tell that code of a statement's
+rollback. It only drops the event that it is filling, so it takes 8 KiB of rows, or a trigger, to show.
+
+| option | against |
+|---|---|
+| Refuse to commit after any failed statement | Programs rightly go on after a duplicate key |
+| Cut events without an end-of-statement mark out of the write set | A statement can fail after that mark is written |
+| Enlist the binlog in the transaction, as `SAVEPOINT` does | Every commit would take two phases |
+| **Enlist it in each statement that locks a table for writing** | Two more of the server's C++ functions. A savepoint in a trigger moves the statement's start, so those are refused |
+
+| what else | harm | now |
+|---|---|---|
+| `ALTER TABLE` or `TRUNCATE` that times out on a lock before it is logged | The client got 1205, and the primary alone ran it | It is stopped |
+| `ALTER TABLE ... NOWAIT`, while a replica has a reader | That replica rebuilt | Refused |
+| A foreign key to a `UUID` | The child overtook its parent, and a replica rebuilt | Such keys are not trusted |
+| Statements that the server rewrites for the log | They lost `IF EXISTS`, a view's options, or their character set | Refused where the logged words differ in those ways |
+| `SET STATEMENT sql_mode`; moving `AUTO_INCREMENT` to a new column | Members differed, in silence | Refused |
+| Cascades into a versioned table, or history partitioned by `LIMIT` | Histories differed, and `DELETE HISTORY` rebuilt the replicas | Refused, if one statement shows it |
+
+Cascades, and foreign keys to composite, partial and non-unique integer keys, held in races between appliers. So did periods, exchanged partitions and large savepoints.
+
 ## Left
 
 Three gaps were left then, and [were taken up later](mariadb-gaps.md).

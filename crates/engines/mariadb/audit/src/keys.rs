@@ -7,12 +7,12 @@ use crate::session::{NOT_THE_SERVERS, Session, texts};
 
 /// The databases and names of the tables whose unique keys are *exact*: two values collide only if their bytes are
 /// the same. That is not so for text, where `'a'` may equal `'a '`, nor for a period `WITHOUT OVERLAPS`, nor for a
-/// long value that is indexed by its hash.
+/// long value that is indexed by its hash. And a foreign key gives a `UUID` other bytes than its parent does.
 pub fn tables_with_exact_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
     let columns = format!(
         "SELECT table_schema, table_name, column_name FROM information_schema.columns
          WHERE table_schema {NOT_THE_SERVERS} AND is_generated = 'NEVER'
-         AND data_type IN ('tinyint', 'smallint', 'mediumint', 'int', 'bigint', 'binary', 'uuid')"
+         AND data_type IN ('tinyint', 'smallint', 'mediumint', 'int', 'bigint', 'binary')"
     );
     let exact: HashSet<[String; 3]> = texts(sql, &columns)?.into_iter().collect();
     let parts = format!(

@@ -18,12 +18,17 @@ const UNREPEATABLE: &str = "connection_id database des_encrypt encrypt lastval n
 const UNREPEATABLE_WORDS: [&str; 7] =
     ["?", "@", ".currval", ".nextval", "current_role", "current_user", "sysdate"];
 
-/// Checks the schema change that the thread is about to log.
-pub fn check(thread: &Thread) -> Result<(), Failure> {
+/// The fewest seconds for which a statement's text may have it wait for a lock. A replica frees any well within that.
+const SHORTEST_WAIT: u64 = 60;
+
+/// Checks the schema change that the thread is about to log as `events`.
+pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     let words = words_of(thread);
     let words: Vec<&str> = words.iter().map(String::as_str).collect();
     let is_about_table = thread.is_creating_table() || thread.is_altering_table();
     let objection = objection_to_quotes(thread)
+        .or_else(|| objection_to_statement(&words))
+        .or_else(|| objection_to_rewriting(thread, &words, events))
         .or_else(|| is_about_table.then(|| objection_to_table(&words))?)
         .or_else(|| thread.is_defining_event().then(|| objection_to_event(&words))?)
         .map(String::from)
@@ -50,14 +55,69 @@ pub fn check_routine(thread: &Thread) {
     }
 }
 
+/// Before it logs an `ALTER TABLE` or a `TRUNCATE`, the server opens the table to list its foreign keys. If that times
+/// out, it does not log the statement, and yet runs it.
+pub fn check_error(thread: &Thread, code: u32) {
+    let goes_on = || thread.is_altering_table() || thread.is_truncating_table();
+    if code == failure::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
+        thread.interrupt();
+    }
+}
+
 fn refusal(why: &str) -> Failure {
     Failure::new(failure::NOT_SUPPORTED, format!("this cannot be replicated: {why}"))
 }
 
 fn words_of(thread: &Thread) -> Vec<String> {
-    thread.with_query(|query| {
-        tokens(query).map(|token| String::from_utf8_lossy(token).to_lowercase()).collect()
-    })
+    thread.with_query(words_in)
+}
+
+fn words_in(text: &[u8]) -> Vec<String> {
+    tokens(text).map(|token| String::from_utf8_lossy(token).to_lowercase()).collect()
+}
+
+fn objection_to_statement(words: &[&str]) -> Option<&'static str> {
+    let has_settings = words.starts_with(&["set", "statement"]);
+    let settings = &words[..words.iter().position(|word| has_settings && *word == "for").unwrap_or(0)];
+    let kind =
+        words.iter().find(|word| ["event", "function", "procedure", "table", "trigger"].contains(word));
+    let is_brief = |seconds: &str| seconds.parse::<u64>().is_ok_and(|seconds| seconds < SHORTEST_WAIT);
+    let may_time_out = words.contains(&"nowait")
+        || words.windows(2).any(|it| it[0] == "wait" && is_brief(it[1]))
+        || settings.windows(3).any(|it| it[0] == "lock_wait_timeout" && is_brief(it[2]));
+    if may_time_out {
+        Some("a reader on a replica would make it fail there; SET lock_wait_timeout in the session instead")
+    } else if ["@", "?", "sql_mode"].iter().any(|it| settings.contains(it)) {
+        Some(
+            "replicas would read this SET STATEMENT otherwise; give it constants, and SET sql_mode in the session",
+        )
+    } else {
+        // The server takes a savepoint for the start of the statement, whose earlier rows would then outlive a failure.
+        (matches!(kind, Some(&"function" | &"trigger")) && words.contains(&"savepoint"))
+            .then_some("a function or a trigger must not set a savepoint")
+    }
+}
+
+/// The server logs some statements in words of its own, which do not always mean the same.
+fn objection_to_rewriting(thread: &Thread, words: &[&str], events: &[u8]) -> Option<&'static str> {
+    let statements = synod_mariadb_record::statements(events);
+    let logged: Vec<String> = statements.iter().flat_map(|(_, text)| words_in(text)).collect();
+    let logged: Vec<&str> = logged.iter().map(String::as_str).collect();
+    // It writes those words in UTF-8, and replicas read them in the client's character set.
+    let is_misread = |word: &&str| !word.is_ascii() && !words.contains(word);
+    match logged[..] {
+        ["alter", ..] if logged.windows(3).any(|it| matches!(it, ["security", _, "view"])) => {
+            Some("replicas would not keep the view's options; use CREATE OR REPLACE VIEW")
+        }
+        ["create", "algorithm", ..] if has(words, &["view", "if", "not", "exists"]) => {
+            Some("replicas would not get IF NOT EXISTS; use CREATE OR REPLACE VIEW")
+        }
+        ["drop", "table", next, ..] if next != "if" && has(words, &["if", "exists"]) => {
+            Some("replicas would not get IF EXISTS; drop the temporary tables by themselves")
+        }
+        _ => (logged.iter().any(is_misread) && !thread.speaks_utf8())
+            .then_some("replicas would misread what is not ASCII; first SET NAMES utf8mb4"),
+    }
 }
 
 fn objection_to_session(thread: &Thread, words: &[&str], is_about_table: bool) -> Option<String> {
@@ -99,6 +159,17 @@ fn objection_to_table(words: &[&str]) -> Option<&'static str> {
     if has(words, &["data", "directory"]) {
         return Some("it names a folder of one member");
     }
+    let changes_rows = has(words, &["on", "update", "cascade"])
+        || ["cascade", "set"].iter().any(|action| has(words, &["on", "delete", action]))
+        || has(words, &["on", "update", "set"]);
+    if (changes_rows && has(words, &["system", "versioning"])) || has(words, &["system_time", "limit"]) {
+        return Some(
+            "each member would keep another history; version it without cascades, and partition it by INTERVAL",
+        );
+    }
+    if numbers_rows_from_old_counter(words) {
+        return Some("each member would number the rows from its own counter; add AUTO_INCREMENT = 1");
+    }
     clauses(words)
         .find_map(|clause| {
             let mut is_default = false;
@@ -118,6 +189,18 @@ fn objection_to_table(words: &[&str]) -> Option<&'static str> {
                 columns.any(|column| column.contains(&"bigint") && has(column, &["as", "row", "start"]));
             is_by_id.then_some("transaction IDs differ between members; version the table by timestamps")
         })
+}
+
+/// Whether it adds an `AUTO_INCREMENT` column, and may take away the one that the table had.
+fn numbers_rows_from_old_counter(words: &[&str]) -> bool {
+    let adds = |clause: &[&str]| {
+        clause.contains(&"add") && (clause.contains(&"auto_increment") || clause.contains(&"serial"))
+    };
+    let takes_away = |clause: &[&str]| {
+        ["change", "drop", "modify"].iter().any(|it| clause.contains(it))
+            && !has(clause, &["drop", "primary"])
+    };
+    clauses(words).any(adds) && clauses(words).any(takes_away) && !has(words, &["auto_increment", "="])
 }
 
 /// Whether `words` start with something that differs between members. A function's name may be quoted too.

@@ -132,7 +132,7 @@ pub fn begin(
     sequencer: Arc<Sequencer>,
     events: &[u8],
 ) -> Result<Tip, Failure> {
-    determinism::check(thread)?;
+    determinism::check(thread, events)?;
     let _turn =
         member.schema.spacing.wait_for_turn(member, thread, Footprint::covers(&statement_of(events)))?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());

@@ -350,6 +350,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         }
         Event::Failing(code) => {
             member.audits.note_error(code);
+            determinism::check_error(thread, code);
             with(thread, |local| local.end_unreported_request(thread, false));
             with(thread, |local| local.unchecked.note_error(thread));
             let correction = with(thread, |local| local.correct(member, thread, code));

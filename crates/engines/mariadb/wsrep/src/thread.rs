@@ -12,6 +12,7 @@ const CREATE_INDEX: i32 = 2;
 const ALTER_TABLE: i32 = 3;
 /// `UPDATE`, `INSERT`, `INSERT ... SELECT` and `DELETE`.
 const WRITES: std::ops::RangeInclusive<i32> = 4..=7;
+const TRUNCATE: i32 = 8;
 const DROP_TABLE: i32 = 9;
 const SHOW_VARIABLES: i32 = 15;
 const SHOW_STATUS: i32 = 16;
@@ -115,6 +116,11 @@ impl Thread {
     /// Whether the current statement is an `ALTER TABLE` or a `CREATE INDEX`. Those take effect wholly or not at all.
     pub fn is_altering_table(&self) -> bool {
         [CREATE_INDEX, ALTER_TABLE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `TRUNCATE`.
+    pub fn is_truncating_table(&self) -> bool {
+        ask!(self, thd_sql_command) == TRUNCATE
     }
 
     /// Whether the current statement is a plain `SELECT`, `INSERT`, `UPDATE` or `DELETE`.

@@ -36,8 +36,9 @@ impl Variable {
 
     const SYNC_WAIT: Self = Self { name: "wsrep_sync_wait", storage: Storage::Bytes(4) };
     const SQL_MODE: Self = Self { name: "sql_mode", storage: Storage::Text };
-    const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
     const TIME_ZONE: Self = Self { name: "time_zone", storage: Storage::Text };
+    const CHARACTER_SET: Self = Self { name: "character_set_client", storage: Storage::Text };
+    const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
 
     /// Its name in SQL.
     pub fn name(self) -> &'static str {
@@ -85,6 +86,11 @@ impl Thread {
     /// The name of the session's time zone.
     pub fn time_zone(&self) -> Vec<u8> {
         Variable::TIME_ZONE.read(self, SESSION)
+    }
+
+    /// Whether the client sends its statements in UTF-8.
+    pub fn speaks_utf8(&self) -> bool {
+        Variable::CHARACTER_SET.read(self, SESSION).starts_with(b"utf8")
     }
 
     /// Whether the current statement has a `max_statement_time`.

@@ -1,8 +1,10 @@
 //! What an ordinary user may try, that once made members differ, cost them their rows, or held up the log.
 
+use std::time::Duration;
+
 use super::schema::assert_no_rows_were_replaced;
 use super::{ask, error_of, mariadb};
-use crate::support::{Cluster, log, store, wait_until};
+use crate::support::{Cluster, log, run, store, wait_until};
 
 const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 1), (2, 2)";
 
@@ -38,6 +40,29 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("CREATE PROCEDURE p() SELECT event, schedule, user FROM t", None),
         ("ALTER PROCEDURE p SQL SECURITY INVOKER", Some(1235)),
         ("CREATE FUNCTION f() RETURNS INT RETURN 1; EXECUTE IMMEDIATE 'ALTER FUNCTION f NO SQL'", Some(1235)),
+        ("SET NAMES latin1; CREATE PROCEDURE body() SELECT 'é'", None),
+        ("SET NAMES latin1; CREATE PROCEDURE `é`() DO 1", Some(1235)),
+        ("CREATE SQL SECURITY INVOKER VIEW `é` AS SELECT 1; ALTER VIEW `é` AS SELECT 2", Some(1235)),
+        ("CREATE VIEW IF NOT EXISTS `é` AS SELECT 3", Some(1235)),
+        ("CREATE TEMPORARY TABLE w (id INT); DROP TABLE IF EXISTS w, missing", Some(1235)),
+        ("SET @on = 1; SET STATEMENT foreign_key_checks = @on FOR ALTER TABLE t FORCE", Some(1235)),
+        ("SET STATEMENT sql_mode = REAL_AS_FLOAT FOR ALTER TABLE t ADD u REAL", Some(1235)),
+        ("ALTER TABLE t NOWAIT FORCE", Some(1235)),
+        ("TRUNCATE t WAIT 1", Some(1235)),
+        ("SET STATEMENT lock_wait_timeout = 0 FOR ALTER TABLE t FORCE", Some(1235)),
+        ("CREATE PROCEDURE careful() BEGIN SAVEPOINT s; END", None),
+        ("CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW SAVEPOINT s", Some(1235)),
+        (
+            "CREATE TABLE n (id SERIAL KEY); INSERT INTO n VALUES (); BEGIN; INSERT INTO n VALUES (); ROLLBACK",
+            None,
+        ),
+        ("ALTER TABLE n MODIFY id INT, ADD k SERIAL", Some(1235)),
+        ("ALTER TABLE n MODIFY id INT, ADD k SERIAL, AUTO_INCREMENT = 1", None),
+        (
+            "CREATE TABLE w (id INT KEY REFERENCES t (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING",
+            Some(1235),
+        ),
+        ("CREATE TABLE w (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME LIMIT 2", Some(1235)),
         ("CREATE SEQUENCE s NOCACHE; ALTER TABLE t ADD u INT DEFAULT NEXTVAL(s)", Some(1235)),
         ("EXECUTE IMMEDIATE 'ALTER TABLE t ADD u INT DEFAULT ?' USING 5", Some(1235)),
         ("SET @n = 3; CREATE EVENT e ON SCHEDULE EVERY @n DAY DO DO 1", Some(1235)),
@@ -77,6 +102,30 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         let _ = session.query(format!("SET max_statement_time = {step} / 4000; {create}")).await;
     }
     assert_members_agree(&cluster).await;
+}
+
+/// The `RENAME` holds the lock of `t` while it waits at a named pipe for the triggers of `u`.
+#[tokio::test]
+async fn a_schema_change_that_times_out_before_it_is_logged_does_not_run() {
+    let cluster = mariadb(1).start().await;
+    cluster.write(&format!("{TABLE}; CREATE TABLE u LIKE t")).await;
+    let (mut renamer, mut session) = (cluster.connect_primary().await, cluster.connect_primary().await);
+    let pipe = cluster.data(store(1)).join("engine/synod/u.TRG");
+    run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    renamer.send("RENAME TABLE t TO swap, u TO w");
+    renamer.flush().await.unwrap();
+    wait_until("the rename to begin", async || pipe.with_file_name("swap.frm").exists()).await;
+    session.send("SET lock_wait_timeout = 1; TRUNCATE t");
+    session.flush().await.unwrap();
+    // The server would wait a second time, and get the lock then, when the rename fails and is undone.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let writer = std::fs::File::create(&pipe).unwrap();
+    std::fs::remove_file(pipe).unwrap();
+    drop(writer);
+    // On a slow machine it may have got the lock at its first try.
+    let left = if session.receive().await.unwrap().error.is_some() { "2" } else { "0" };
+    assert!(renamer.receive().await.unwrap().error.is_some());
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, left);
 }
 
 #[tokio::test]
@@ -147,6 +196,15 @@ async fn rows_that_collide_with_different_bytes_are_applied_in_order() {
         cluster.wake(store(replica));
         cluster.wait_until_settled().await;
     }
+    // A foreign key names its parent by other bytes than the parent's own key has.
+    let family = "CREATE TABLE parent (id UUID PRIMARY KEY, pad LONGBLOB);
+        CREATE TABLE child (id UUID PRIMARY KEY REFERENCES parent (id)); DO SLEEP(1);
+        FOR i IN 1..10 DO
+            SET @id = UUID();
+            INSERT INTO parent VALUES (UUID(), REPEAT('x', 2000000)), (@id, '');
+            INSERT INTO child VALUES (@id);
+        END FOR";
+    session.query(family).await.unwrap();
     let bulk = "SET STATEMENT unique_checks = 0, foreign_key_checks = 0 FOR INSERT INTO u SELECT seq, 0 FROM seq_1_to_40000";
     for _ in 0..3 {
         session.query("CREATE OR REPLACE TABLE u (id INT PRIMARY KEY, v INT)").await.unwrap();
