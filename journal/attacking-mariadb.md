@@ -77,12 +77,14 @@ rollback. It only drops the event that it is filling, so it takes 8 KiB of rows,
 |---|---|---|
 | `ALTER TABLE` or `TRUNCATE` that times out on a lock before it is logged | The client got 1205, and the primary alone ran it | It is stopped |
 | `ALTER TABLE ... NOWAIT`, while a replica has a reader | That replica rebuilt | Refused |
+| `CREATE TABLE` in a transaction that has written rows | Its implicit commit was taken for `CREATE TABLE ... SELECT`, and refused | It commits |
 | A foreign key to a `UUID` | The child overtook its parent, and a replica rebuilt | Such keys are not trusted |
 | Statements that the server rewrites for the log | They lost `IF EXISTS`, a view's options, or their character set | Refused where the logged words differ in those ways |
 | `SET STATEMENT sql_mode`; moving `AUTO_INCREMENT` to a new column | Members differed, in silence | Refused |
 | Cascades into a versioned table, or history partitioned by `LIMIT` | Histories differed, and `DELETE HISTORY` rebuilt the replicas | Refused, if one statement shows it |
 
-Cascades, and foreign keys to composite, partial and non-unique integer keys, held in races between appliers. So did periods, exchanged partitions and large savepoints.
+Cascades, and foreign keys to composite, partial and non-unique integer keys, held in races between appliers. So did periods, exchanged partitions and large savepoints;
+bulk statements that fail halfway; a refused commit, in thirteen statements that commit implicitly; and a scrub every second beside changes of partitions and large rollbacks.
 
 ## Left
 

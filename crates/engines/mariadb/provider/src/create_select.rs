@@ -12,7 +12,7 @@ use wsrep::Thread;
 
 use crate::failure::{self, Failure};
 use crate::member::Member;
-use crate::session;
+use crate::session::{self, Local};
 
 pub fn refusal() -> Failure {
     let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
@@ -62,7 +62,11 @@ fn is_unlogged_creation(thread: &Thread) -> bool {
 
 /// The thread has created a table. If that is not InnoDB's, the server would never ask before it commits.
 pub fn check_creation(thread: &Thread) {
-    if is_unlogged_creation(thread) && thread.is_remote() {
+    if !is_unlogged_creation(thread) {
+        return;
+    }
+    session::with(thread, Local::note_made_table);
+    if thread.is_remote() {
         session::refuse(thread, refusal());
         thread.interrupt();
     }

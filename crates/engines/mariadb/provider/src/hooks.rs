@@ -46,7 +46,8 @@ impl Hooks {
                 "XA and streamed transactions cannot be replicated",
             ));
         }
-        if thread.is_creating_table() {
+        // Any `CREATE TABLE` first commits the open transaction, and that is allowed.
+        if thread.is_creating_table() && session::with(thread, |local| local.has_made_table()) {
             return Err(create_select::refusal());
         }
         if session::with(thread, |local| local.unchecked.must_be_serial(thread))? || flags.must_be_serial() {

@@ -132,6 +132,8 @@ struct Request {
     /// It came as text, and its end has not been reported.
     is_open_text: bool,
     is_one_shot: bool,
+    /// It has made a table that is not in the log, as `CREATE TABLE ... SELECT` does.
+    has_made_table: bool,
     /// The last transaction that it has committed.
     committed: Option<TxnId>,
     /// The error that the client must get, whichever the server puts in its place.
@@ -191,6 +193,14 @@ impl Local {
     pub fn note_commit(&mut self, tip: Tip) {
         (self.last_commit, self.request.committed, self.request.refusal) = (tip.position, Some(tip.id), None);
         self.unconfirmed = None;
+    }
+
+    pub fn note_made_table(&mut self) {
+        self.request.has_made_table = true;
+    }
+
+    pub fn has_made_table(&self) -> bool {
+        self.request.has_made_table
     }
 
     pub fn take_slot(&mut self) -> Option<Slot<'static>> {
