@@ -71,8 +71,9 @@ const SOURCES: [(&str, &str, &str); 14] = [
     ("server", "server_name", "host, port, db, username, LEFT(SHA2(password, 256), 8) FROM mysql.servers"),
 ];
 
-/// Errors that say that a table's rows or a view's tables are missing. They are shown as its definition.
-const UNUSABLE: [u32; 3] = [1146, 1356, 1932];
+/// Errors that say that a table's rows or a view's tables are missing, or that a view calls a function which writes. They
+/// are shown as its definition.
+const UNUSABLE: [u32; 4] = [1146, 1356, 1792, 1932];
 
 pub(super) struct Catalog(BTreeMap<Vec<u8>, String>);
 

@@ -51,6 +51,8 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("TRUNCATE t WAIT 1", Some(1235)),
         ("SET STATEMENT lock_wait_timeout = 0 FOR ALTER TABLE t FORCE", Some(1235)),
         ("BEGIN; INSERT INTO t (id) VALUES (3); CREATE TABLE later (id INT KEY)", None),
+        ("CREATE FUNCTION clear() RETURNS INT BEGIN DELETE FROM t; RETURN 1; END", None),
+        ("CREATE VIEW clearing AS SELECT clear()", None),
         ("CREATE PROCEDURE careful() BEGIN SAVEPOINT s; END", None),
         ("CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW SAVEPOINT s", Some(1235)),
         (
