@@ -22,6 +22,7 @@
 //! In this crate *the engine* is the storage engine, RocksDB. To the runtime, the whole row store is an
 //! engine.
 
+mod brief_mutex;
 mod chosen;
 mod data;
 mod engine;

@@ -10,14 +10,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, Waker};
 
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
 use synod_types::Position;
+
+use crate::brief_mutex::BriefMutex;
 
 pub(crate) struct Watermark {
     level: AtomicU64,
     closed: AtomicBool,
     /// Every commit locks this, and every row lock reads `closed`, so they do not share a cache line.
-    waiters: CachePadded<Mutex<Waiters>>,
+    waiters: CachePadded<BriefMutex<Waiters>>,
 }
 
 #[derive(Default)]

@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use synod_types::{Epoch, Position, TxnId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -37,6 +37,7 @@ pub(crate) use shard::ReleasedRow;
 pub use term::PrimaryTerm;
 pub(crate) use waits::{Owner, Waiter};
 
+use crate::brief_mutex::BriefMutex;
 use crate::chosen::Layer;
 use crate::data::Version;
 use crate::read_mostly::ReadMostly;
@@ -58,7 +59,7 @@ struct Shared {
     /// The bytes that large open transactions hold.
     open_bytes: AtomicUsize,
 
-    sequencer: CachePadded<Mutex<Sequencer>>,
+    sequencer: CachePadded<BriefMutex<Sequencer>>,
     /// Wakes the holder of the [`PrimaryTerm`] when there is a batch to take.
     sequenced: CachePadded<Notify>,
     /// Copies of the sequencer's catalog and its position, so that locking a row does not need the

@@ -21,6 +21,7 @@ use synod_types::Position;
 
 use super::shard::{ReleasedRow, RowSlot, Shard};
 use super::waits::{Owner, Sleeper, Ticket, Waiter, Waits, Wakeup};
+use crate::brief_mutex::BriefMutex;
 use crate::data::Version;
 use crate::{Error, Key, Result};
 
@@ -42,7 +43,7 @@ const VAIN_WAITS: u8 = 16;
 pub(crate) struct RowTable {
     stripes: Box<[Stripe]>,
     /// To avoid deadlock, this is locked after a shard and never before.
-    waits: Mutex<Waits>,
+    waits: BriefMutex<Waits>,
     /// The stripes that their last sweep left overfull. This too is locked after a shard and never
     /// before.
     overfull: Mutex<BTreeSet<usize>>,
@@ -54,11 +55,11 @@ pub(crate) struct RowTable {
 #[derive(Default)]
 #[repr(align(128))]
 struct Stripe {
-    shard: Mutex<Shard>,
+    shard: BriefMutex<Shard>,
     /// Counts releases, so that spinning need not take the shard from the holder.
     releases: AtomicU32,
     /// Lets the sharers of a row commit one at a time. It is locked before any shard, and the sequencer.
-    latch: Mutex<()>,
+    latch: BriefMutex<()>,
 }
 
 /// A lock that is held, or wanted. Dropping it gives up either, so no cancelled wait leaks a lock.
@@ -97,7 +98,7 @@ impl RowTable {
     pub fn new(budget_bytes: usize, meetings_until_hot: u16) -> Self {
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
-            waits: Mutex::default(),
+            waits: BriefMutex::default(),
             overfull: Mutex::default(),
             hasher: DefaultHashBuilder::default(),
             shard_budget: budget_bytes / STRIPES,

@@ -10,11 +10,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use synod_types::{Batch, CommitClock, Epoch, Position};
 use tokio::sync::Notify;
 
 use super::{Primary, RowTable, Sequencer, Shared};
+use crate::brief_mutex::BriefMutex;
 use crate::chosen::Layer;
 use crate::read_mostly::ReadMostly;
 use crate::watermark::Watermark;
@@ -37,7 +37,7 @@ impl Store {
             rows: RowTable::new(self.options().hot_row_bytes(), self.options().meetings_until_hot),
             owners: AtomicU64::new(0).into(),
             open_bytes: AtomicUsize::new(0),
-            sequencer: Mutex::new(Sequencer::new(epoch, tip, catalog.clone())).into(),
+            sequencer: BriefMutex::new(Sequencer::new(epoch, tip, catalog.clone())).into(),
             sequenced: Notify::new().into(),
             catalog_position: AtomicU64::new(catalog.position().0),
             catalog: ReadMostly::new(catalog),
