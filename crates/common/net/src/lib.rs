@@ -25,6 +25,7 @@ pub mod revocation_list;
 mod sender;
 mod socket;
 mod syn_filter;
+mod timer;
 mod tls;
 
 pub use authority::{Authority, Certificate, CertificateOptions};
@@ -40,3 +41,4 @@ pub use receiver::Receiver;
 pub use sender::Sender;
 pub use syn_filter::{Call, SynFilter};
 pub use synod_types::Identity;
+pub use timer::Timer;

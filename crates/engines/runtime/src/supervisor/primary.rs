@@ -1,8 +1,8 @@
 //! One term as primary: the pipeline that carries sequenced transactions to the log, and their outcomes back.
 //!
-//! A batch is taken whenever the pipeline has room, so batches are as small as one transaction when the log
-//! keeps up, and grow by themselves when it does not. The same loop renews the lease, so no renewal goes out
-//! while it is stuck on the engine.
+//! Under a light load each transaction is sent at once. Under a heavy one, batches leave at even intervals, each
+//! with all that was sequenced meanwhile. The same loop renews the lease, so no renewal goes out while it is
+//! stuck on the engine.
 //!
 //! However the term ends, [`serve`] deposes the engine, learns where the log closed the epoch, and
 //! settles the commits in flight by that. It never guesses: if it cannot learn it, their clients are told
@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease};
+use synod_net::Timer;
 use synod_types::{Batch, Epoch, Headroom, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
@@ -20,12 +21,18 @@ use super::watchdog::{Observation, Stall, Watchdog};
 use super::{Carryover, Interruption, Supervisor, rejoin};
 use crate::{Binlog, Engine, Term};
 
-/// The least and the most batches in flight at once. Between these limits there is one for each
-/// `BATCH_SPACING` of the quickest consensus round seen, so a commit waits about that long to be sent. A
-/// deeper pipeline gains little when members are near each other, and every batch costs system calls on all
-/// of them.
-const PIPELINE_DEPTHS: [u128; 2] = [4, 16];
-const BATCH_SPACING: Duration = Duration::from_micros(150);
+/// While a batch is in flight, the next follows it no sooner than this. Each batch costs system calls on all
+/// members, and a commit waits half of this on average.
+///
+/// A limit on the number in flight would bunch them instead: a sync answers several at once, their
+/// successors leave together, and whatever is sequenced just after that waits out a whole sync unsent.
+const BATCH_SPACING: Duration = Duration::from_micros(300);
+
+/// While fewer transactions than this are in flight, there is too little to gather to be worth any wait.
+const FEW_TRANSACTIONS: u64 = 4;
+
+/// This covers a round of 20 ms. A log that takes longer is better served by fewer and larger batches.
+const MAX_IN_FLIGHT_BATCHES: usize = 64;
 
 /// While rows are hot and rounds can be this quick, one batch is in flight at a time. The log's threads then poll instead
 /// of sleeping, which saves more than the pipeline would.
@@ -152,9 +159,12 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (stop, failed) = (supervisor.state.stop_requested(), engine.failed());
         tokio::pin!(stop, failed);
+        // If there is no timer to be had, batches leave when the log answers, which is only slower.
+        let mut timer = Timer::new().ok();
         let mut chosen_at_tick = Position(0);
         loop {
             let has_room = self.in_flight.len() < self.depth() && self.may_send();
+            let not_before = self.next_batch_due();
             let ending = tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -167,7 +177,8 @@ impl<'a, E: Engine> Pipeline<'a, E> {
                 fault = &mut failed => return Err(Interruption::Fault(fault)),
                 () = &mut stop => Some(Ending::Planned(Interruption::Stop, "the process is stopping")),
                 event = self.attachment.next() => self.handle(event?)?,
-                Some(batch) = term.next_batch(), if has_room => {
+                Some(()) = async { timer.as_mut()?.sleep_until(not_before?).await.ok() }, if has_room => None,
+                Some(batch) = term.next_batch(), if has_room && not_before.is_none() => {
                     self.send(batch);
                     None
                 }
@@ -178,12 +189,16 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         }
     }
 
+    /// The most batches that may be in flight.
     fn depth(&self) -> usize {
-        if self.quickest_round <= QUICK_ROUND && self.term.has_hot_rows() {
-            return 1;
-        }
-        let [least, most] = PIPELINE_DEPTHS;
-        (self.quickest_round.as_micros() / BATCH_SPACING.as_micros()).clamp(least, most) as usize
+        if self.quickest_round <= QUICK_ROUND && self.term.has_hot_rows() { 1 } else { MAX_IN_FLIGHT_BATCHES }
+    }
+
+    /// When the next batch may be sent, unless that is now.
+    fn next_batch_due(&self) -> Option<Instant> {
+        let last =
+            self.in_flight.back().filter(|last| last.through.since(self.chosen) >= FEW_TRANSACTIONS)?;
+        Some(last.at + BATCH_SPACING).filter(|&due| due > Instant::now())
     }
 
     fn may_send(&self) -> bool {
@@ -221,7 +236,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         // This call takes the engine's commit lock, so an engine whose commit path is stuck renews nothing.
         self.term.sequenced();
         self.lease.renew();
-        // Send what has queued up even if that exceeds the pipeline's depth, so that every sequenced
+        // Send what has queued up however many batches are in flight, so that every sequenced
         // transaction reaches the binlog while the log is stalled.
         while let Some(batch) = self.may_send().then(|| self.term.take_batch()).flatten() {
             self.send(batch);

@@ -1,17 +1,6 @@
-//! Works out when each payment is due, and wakes up then.
-//!
-//! Tokio's timers tick in milliseconds. Pacing by them would send bursts, and add half a
-//! millisecond of our own to every latency; a kernel timer is good to some tens of microseconds.
+//! Works out when each payment is due.
 
-use std::io;
-use std::os::fd::OwnedFd;
 use std::time::Duration;
-
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
-};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
 const NANOSECONDS: u128 = 1_000_000_000;
 
@@ -36,30 +25,6 @@ impl Share {
     pub fn due_by(self, now: Duration, rate: u64) -> u64 {
         let of_all_threads = (now.as_nanos() * u128::from(rate) / NANOSECONDS) as u64 + 1;
         of_all_threads.saturating_sub(self.thread).div_ceil(self.threads)
-    }
-}
-
-pub struct Timer(AsyncFd<OwnedFd>);
-
-impl Timer {
-    pub fn new() -> io::Result<Self> {
-        let timer =
-            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        // SAFETY: the descriptor is owned by the `AsyncFd`, and is never replaced or closed before it.
-        Ok(Self(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
-    }
-
-    /// `span` must not be zero, which would switch the timer off.
-    pub async fn sleep(&self, span: Duration) -> io::Result<()> {
-        let it_value = Timespec::try_from(span).map_err(io::Error::other)?;
-        timerfd_settime(
-            &self.0,
-            TimerfdTimerFlags::empty(),
-            &Itimerspec { it_value, it_interval: Timespec::default() },
-        )?;
-        // Setting the timer again forgets this expiry, so it need not be read.
-        self.0.readable().await?.clear_ready();
-        Ok(())
     }
 }
 

@@ -9,11 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
+use synod_net::Timer;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
-use super::pace::{Share, Timer};
+use super::pace::Share;
 use super::payer::Payer;
 use super::{POLL_EVERY, Run};
 use crate::tally::{PaymentState, PaymentStates, Tally};
@@ -61,7 +62,7 @@ pub struct DuePayment {
 
 /// Returns the outcomes of this thread's payments, and how many were due but never sent.
 pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(PaymentStates, u64)> {
-    let timer = Timer::new()?;
+    let mut timer = Timer::new()?;
     let worker = Rc::new(Worker {
         server: watch::Sender::new(run.servers.first),
         run,
@@ -82,7 +83,7 @@ pub async fn work(run: Arc<Run>, share: Share) -> io::Result<(PaymentStates, u64
     }
 
     let unsent = match worker.run.args.rate.per_second() {
-        Some(rate) => worker.release_on_schedule(rate, &timer).await?,
+        Some(rate) => worker.release_on_schedule(rate, &mut timer).await?,
         None => worker.release_freely().await,
     };
     // Whatever is still in flight after this stays unknown in the ledger.
@@ -140,9 +141,9 @@ impl Worker {
         tally.record_latency(self.run.now().saturating_sub(due.at), 1);
     }
 
-    async fn release_on_schedule(&self, rate: u64, timer: &Timer) -> io::Result<u64> {
+    async fn release_on_schedule(&self, rate: u64, timer: &mut Timer) -> io::Result<u64> {
         let start = *self.run.start.wait();
-        timer.sleep(start.saturating_duration_since(std::time::Instant::now()).max(SHORTEST_SLEEP)).await?;
+        timer.sleep_until(start).await?;
         let mut released = 0;
         loop {
             let (now, end) = (self.run.now(), self.run.end());
@@ -153,9 +154,8 @@ impl Worker {
             if now >= end {
                 break;
             }
-            timer
-                .sleep(self.share.due(released, rate).saturating_sub(now).clamp(SHORTEST_SLEEP, POLL_EVERY))
-                .await?;
+            let next = self.share.due(released, rate).clamp(now + SHORTEST_SLEEP, now + POLL_EVERY);
+            timer.sleep_until(start + next).await?;
         }
         while self.taken.get() < released && self.run.now() < self.run.end() + BACKLOG_GRACE {
             sleep(POLL_EVERY).await;
