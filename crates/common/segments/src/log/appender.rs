@@ -14,12 +14,12 @@ use crate::{File, Point, Span};
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// The most zeros that are written ahead at once, to allocate blocks. Only one sync in many has to write
-/// them, which takes about a millisecond.
-const MAX_ZEROS_BYTES: u64 = 1 << 20;
+/// them, but all members do so at the same position, so no majority is spared the delay.
+const MAX_ZEROS_BYTES: u64 = 256 << 10;
 
 /// Zeros are written ahead only for syncs up to this size. Larger ones are limited by bandwidth, which
 /// writing everything twice would halve.
-const MAX_SMALL_SYNC_BYTES: u64 = MAX_ZEROS_BYTES / 4;
+const MAX_SMALL_SYNC_BYTES: u64 = MAX_ZEROS_BYTES;
 
 const BLOCK_BYTES: u64 = 4096;
 

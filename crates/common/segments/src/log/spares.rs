@@ -25,7 +25,7 @@ pub const PREFIX: &str = "spare-";
 const MAX_SPARES: usize = 4;
 
 /// Writing this much delays another file's sync by a fraction of a millisecond.
-const STEP_BYTES: u64 = 1 << 20;
+const STEP_BYTES: u64 = 256 << 10;
 
 /// Small files take several steps too, so that tests meet a spare that is partly zeroed.
 const MIN_STEPS: u64 = 3;

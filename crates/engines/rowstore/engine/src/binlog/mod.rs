@@ -32,7 +32,7 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 /// Syncing after this many bytes keeps each fsync too small to hold up the log node's, on a disk that they
 /// share.
-const SYNC_BYTES: usize = 1 << 20;
+const SYNC_BYTES: usize = 256 << 10;
 
 /// The longest that anything stays unsynced.
 const SYNC_EVERY: Duration = Duration::from_millis(100);

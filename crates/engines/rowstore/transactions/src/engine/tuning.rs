@@ -27,9 +27,10 @@ pub(super) const COMPACTION_BYTES: u64 = (BACKGROUND_JOBS as u64 - 1) * 11 * FIL
 const COMPACTION_NICENESS: i32 = 15;
 
 /// The log node may share the disk, and its fsync waits for all that is queued there. So a flush or a
-/// compaction hands over `bytes_per_sync` at a time, once the disk has taken the last. It allocates nothing
+/// compaction hands over a step at a time, once the disk has taken the last. It allocates nothing
 /// ahead, because what it did not use would be discarded all at once. The Rust crate has no setters for these.
 const GENTLE_WRITES: &str = "strict_bytes_per_sync=true;allow_fallocate=false";
+const WRITE_STEP_BYTES: u64 = 256 << 10;
 
 /// A long row starts a block of its own, or else reading a short row before it would read that too. RocksDB
 /// also shrinks the partitions of its filters by that deviation, to a hundredth of `metadata_block_size`. At the
@@ -61,7 +62,8 @@ pub(super) fn buffer_filter_bytes(options: &Options) -> u64 {
 pub(super) fn for_store(options: &Options) -> rocksdb::Options {
     start_compaction_threads();
     let mut db = common(options.open_files).get_options_from_string(GENTLE_WRITES).expect("valid options");
-    db.set_bytes_per_sync(1 << 20);
+    db.set_bytes_per_sync(WRITE_STEP_BYTES);
+    db.set_writable_file_max_buffer_size(WRITE_STEP_BYTES);
     db.create_if_missing(true);
     db.set_atomic_flush(true);
     db.set_block_based_table_factory(&tables(options.block_cache_bytes()));
