@@ -351,10 +351,10 @@ impl LogConfig {
 }
 
 impl StoreConfig {
-    /// `threads`, or if that is 0, one for each core up to 12. More than that made every answer slower.
+    /// `threads`, or if that is 0, one for each core up to 14. More than that made the slowest answers slower.
     pub fn thread_count(&self) -> usize {
         match self.threads {
-            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(12)),
+            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(14)),
             threads => threads,
         }
     }
