@@ -12,7 +12,7 @@ async fn a_replica_gets_the_effect_of_each_schema_change() {
     let mut session = cluster.connect_primary().await;
 
     // A replica would run each of these as `CREATE OR REPLACE`.
-    for start in ["/* step 7 */", "-- step 7\n", "SET STATEMENT lock_wait_timeout = 5 FOR"] {
+    for start in ["/* step 7 */", "-- step 7\n", "SET STATEMENT lock_wait_timeout = 600 FOR"] {
         assert_eq!(error_of(&mut session, &format!("{start} CREATE TABLE t (k INT KEY)")).await, Some(1050));
     }
     let copies = "CREATE TEMPORARY TABLE t (k INT PRIMARY KEY, memo TEXT);
