@@ -49,6 +49,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [The fault harness on MariaDB](mariadb-faults.md): placing a read by its rows, a crash during a migration, and snapshots that never were
 - [mariadb-snapshots](mariadb-snapshots.md): making each of InnoDB's snapshots a prefix of the log, without making readers wait
 - [mariadb-speed](mariadb-speed.md): one thread commits for all sessions, writes skip the read's round, and only 32 run at once
+- [mariadb-tail](mariadb-tail.md): five packets, preemption and a second of redo made the tail; hot rows get polled rounds, and keep their locks
 - [mariadb-gaps](mariadb-gaps.md): a rebuild that never ended, spacing schema changes, and damage without a checksum
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them

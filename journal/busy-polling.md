@@ -66,7 +66,8 @@ before and after. An idle member has no rounds, so it never polls.
 The floor is that of threads that sleep, which is why a round can come so close to it.
 
 **What it does not help.** A hot row among unrelated commits: their rounds overlap, so nobody polls. Nor members that are
-milliseconds apart, where there is little to gain.
+milliseconds apart, where there is little to gain. [For MariaDB](mariadb-tail.md#hot-rows) the primary now keeps such rounds from overlapping.
+The window then grew to 1.5 ms, and a round against polling now counts double, so that random commits are still not polled for.
 
 **Under a CPU quota it did harm.** Yielding helps only when another thread wants the core. Under a quota the poller uses the
 quota up, and the kernel stops the whole member for the rest of its 100 ms. We gave each member one core's quota, and ran one SQL

@@ -1,7 +1,8 @@
 # Making MariaDB's commits fast
 
 The aim was 30,000 uniform transfers a second at a p99 of 10 ms, over 1,000 connections. The first measurement gave 6,700 in a closed
-loop. **The rate is now reached, and the latency is not**: 30,000 a second had a p99 of 76 ms.
+loop. **This reached the rate, and not the latency**: 30,000 a second had a p99 of 76 ms. [Later work](mariadb-tail.md) took up
+what is left below.
 
 Unless it says otherwise, a figure is one run of 3 to 12 s on a quiet virtual machine of 32 cores, which also ran the replicas, the
 log nodes and the client. They are rough: the settings that made 21,387 in a closed loop made 31,093 when offered 40,000.
@@ -63,7 +64,7 @@ it was the reverse, because a thread that sleeps on a latch is slow to come back
 and 0 made none. With 96 slots and 5 loops it collapsed to 2,172, so expiring slots do not save a server that is already that slow. The
 default stays. More loops were not tried there.
 
-## What is left
+## What was left
 
 | on 32 cores | Synod | semi-sync | Galera |
 |---|--:|--:|--:|
