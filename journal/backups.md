@@ -18,6 +18,11 @@ the core gained one line: the archived positions join that minimum. The budget, 
 by themselves. The price is a membership record for each segment, about one a second, and one every 30 s on an idle cluster. The second
 kind is there because the lag in seconds is measured from the last time at which the archive was known to be current.
 
+Those records compete with real changes, since only one may be under way. So seeds from 10^13 on give the simulator an archiver that reports every
+10 ms, 100 ms or second, and goes on while the cluster heals and is forced. Each run checks that no node may trim what is not archived, and also removes a member
+and adds it back. Of 35,656 such seeds none was starved, and one failed. In 10000000008655 one of three voters was rolled back without a trace, and 94 ms
+later the last act emptied the disk of another, which was the only witness. That is a majority of disks, so the simulator had gone beyond the promises, and the archiver had no part in it.
+
 ## What is in the place
 
 **A catalog, and not just a listing.** A listing cannot show that the last segment is gone, or tell a backup that lost its last file from

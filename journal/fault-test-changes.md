@@ -76,3 +76,4 @@ file lists those changes.
 | the payers of the cluster tests | A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not have committed. Only the new tests that drop the table of payments do | As strict: the flag is off unless a test sets it, and only `backup::restoring` does. A refused payment must still be absent |
 | `filling_disks::a_replica_waits_for_room_before_it_has_used_up_the_reserve` | It failed once, and the system was mended. It had been passing although the replica did use up the reserve, since a store that has filled its disk also says that it waits for room. One assertion is added, that the disk never became full; the old code fails it four times in four | Only an added assertion |
 | `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` | Cases were added: a session's time zone, `ALTER` of a routine, and a copy of a temporary table. None was removed | Stricter: cases were only added |
+| the simulator | New seeds, from 10^13 on, have an archiver. `everyone_votes` no longer compares the archives of two memberships, which no other seed has. Every other seed draws and does what it did | pending |

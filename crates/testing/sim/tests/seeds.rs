@@ -1,7 +1,7 @@
 //! The simulator and the model checker, at a size that every change can afford.
 
 use synod_sim::model::{self, Bounds};
-use synod_sim::simulation::{self, Counts, INHERITING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS};
+use synod_sim::simulation::{self, ARCHIVING_SEEDS, Counts, INHERITING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS};
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -40,6 +40,14 @@ fn three_hundred_seeds_with_short_lived_leaders_are_safe_and_make_progress() {
     let counts = simulation::run_many(TURBULENT_SEEDS.start..TURBULENT_SEEDS.start + 300, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     assert!(counts.cuts >= 300, "unchosen entries are hardly ever replaced any more: {counts:?}");
+}
+
+#[test]
+fn five_hundred_seeds_with_an_archiver_are_safe_and_make_progress() {
+    let counts = simulation::run_many(ARCHIVING_SEEDS..ARCHIVING_SEEDS + 500, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    let reached = [counts.members_changed, counts.votes_given, counts.forces, counts.trims];
+    assert!(reached.iter().all(|&times| times >= 10), "some path is hardly reached any more: {counts:?}");
 }
 
 #[test]

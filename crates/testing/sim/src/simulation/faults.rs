@@ -212,12 +212,13 @@ impl World {
     /// Ends all faults among `members`, for good, and cuts the others off.
     pub fn heal(&mut self, members: &[MemberId]) {
         self.note(|| format!("healing {members:?}"));
-        let Plan { seed, loses_majority_of_disks, history, .. } = self.plan;
+        let Plan { seed, loses_majority_of_disks, history, archive_every, .. } = self.plan;
         self.plan = Plan {
             config: self.plan.config.clone(),
             seed,
             loses_majority_of_disks,
             history,
+            archive_every,
             ..Plan::calm(0)
         };
         let (now, everyone) = (self.now, self.members());

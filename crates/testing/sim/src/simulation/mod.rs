@@ -13,6 +13,7 @@
 //! The Paxos core, the files under it, and all that trims them, fills them and keeps outcomes are
 //! the real code. The disk, the network, the clocks and the database are simulated.
 
+mod archiver;
 mod copies;
 mod database;
 mod faults;
@@ -38,7 +39,7 @@ use rand::seq::SliceRandom;
 use synod_types::MemberId;
 
 pub use self::faults::{DiskFault, Fault};
-pub use self::plan::{INHERITING_SEEDS, LEASE, Plan, TURBULENT_SEEDS};
+pub use self::plan::{ARCHIVING_SEEDS, INHERITING_SEEDS, LEASE, Plan, TURBULENT_SEEDS};
 pub use self::sickness::Sickness;
 pub use self::world::{Counts, World};
 use crate::Verdict;
@@ -98,6 +99,10 @@ fn play(world: &mut World) -> Verdict {
         demand_progress(world, &majority, deadline)?;
     }
     heal_and_audit(world)?;
+    if fault_plan.archive_every.is_some() {
+        world.demand_member_changes()?;
+        heal_and_audit(world)?;
+    }
     if fault_plan.forces() && world.lose_majority_and_force(fault_plan)? {
         heal_and_audit(world)?;
     }

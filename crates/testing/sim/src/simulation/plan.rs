@@ -23,6 +23,9 @@ pub const TURBULENT_SEEDS: Range<u64> = 500_000_000_000..INHERITING_SEEDS;
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
 
+/// Seed `ARCHIVING_SEEDS + n` has the plan of seed `n`, and an archiver too.
+pub const ARCHIVING_SEEDS: u64 = 10_000_000_000_000;
+
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A kind of fault; the details are drawn when it strikes. A seed draws the kinds in this order, so adding
@@ -85,6 +88,8 @@ pub struct Plan {
     pub(super) drift: f64,
     /// The mean time between a primary's batches.
     pub(super) think: Duration,
+    /// The mean time between an archiver's reports, if there is one.
+    pub(super) archive_every: Option<Duration>,
 }
 
 impl Plan {
@@ -120,6 +125,7 @@ impl Plan {
             fsync: Duration::from_millis(1),
             drift: 0.0,
             think: Duration::from_millis(20),
+            archive_every: None,
         }
     }
 
@@ -137,6 +143,10 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         use FaultKind::{ChangeMembers, LoseDisk};
         let random = &mut SmallRng::seed_from_u64(!seed);
+        if let Some(plain) = seed.checked_sub(ARCHIVING_SEEDS) {
+            let archive_every = Some(pick(random, &[LEASE / 100, LEASE / 10, LEASE]));
+            return Self { archive_every, ..Self::draw(plain % ARCHIVING_SEEDS) };
+        }
         let kinds: Vec<_> = FaultKind::iter().filter(|_| random.random_bool(0.45)).collect();
         let millis = Duration::from_millis;
         let only_rollbacks = random.random_bool(0.15);
@@ -179,6 +189,7 @@ impl Plan {
             },
             flush_every: millis(pick(random, &[50, 400, 2000])),
             rebuild: millis(pick(random, &[50, 1000, 3000])),
+            archive_every: None,
         };
         // A sick primary has to last for a period or two before it is found out.
         if seed >= super::SICK_SEEDS {

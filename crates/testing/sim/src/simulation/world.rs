@@ -8,8 +8,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use synod_paxos::{Core, Envelope, Event, Message, Output, WriteId};
 use synod_storage::Storage;
-use synod_types::{Base, Batch, Epoch, MemberId, Membership};
+use synod_types::{Base, Batch, Epoch, MemberId, Membership, Position};
 
+use super::archiver::with_archive;
 use super::host::Call;
 use super::machine::{Machine, Process};
 use super::network::{Network, delays};
@@ -45,6 +46,7 @@ pub struct Counts {
     pub rollbacks: u64,
     pub candidacies: u64,
     pub handovers: u64,
+    pub members_changed: u64,
 }
 
 impl Counts {
@@ -72,6 +74,7 @@ impl Counts {
         self.rollbacks += other.rollbacks;
         self.candidacies += other.candidacies;
         self.handovers += other.handovers;
+        self.members_changed += other.members_changed;
     }
 }
 
@@ -99,6 +102,7 @@ pub(super) enum Step {
     /// The end of a short term as leader.
     CutOff(MemberId),
     Sicken,
+    Archive,
     Starve(MemberId),
     RollBack(MemberId),
     /// A loss that had to wait until the last one was repaired.
@@ -122,6 +126,8 @@ pub struct World {
     pub(super) random: SmallRng,
     pub(super) network: Network,
     pub(super) machines: Vec<Machine>,
+    /// How far the archiver has got.
+    pub(super) archived: Position,
     queue: BTreeMap<(Duration, u64), Step>,
     scheduled: u64,
 }
@@ -132,6 +138,7 @@ impl World {
         let mut random = SmallRng::seed_from_u64(plan.seed);
         let founders =
             Membership::founding((1..=plan.founders).map(|n| (MemberId::new(n), Default::default())));
+        let founders = with_archive(&founders, plan.archive_every.map(|_| Position(0)));
         let numbers = 1..=plan.founders + plan.spares;
         let mut machines: Vec<_> =
             numbers.map(|n| Machine::new(MemberId::new(n), &plan, &mut random)).collect();
@@ -143,7 +150,7 @@ impl World {
             machine.store.flushed = base.tip.position;
             machine.restart_store();
         }
-        let (now, counts, ignores_handovers, trace, network, queue, scheduled) = Default::default();
+        let (now, counts, ignores_handovers, trace, network, archived, queue, scheduled) = Default::default();
         let mut world = Self {
             now,
             oracle,
@@ -154,12 +161,16 @@ impl World {
             random,
             network,
             machines,
+            archived,
             queue,
             scheduled,
         };
         world.members().into_iter().for_each(|member| world.schedule(now, Step::Start(member)));
         world.schedule(LEASE / 4, Step::Strike);
         world.schedule(LEASE / 4, Step::Sicken);
+        if world.plan.archive_every.is_some() {
+            world.schedule(now, Step::Archive);
+        }
         world
     }
 
@@ -187,7 +198,8 @@ impl World {
         self.core(member).is_some_and(|core| {
             let status = core.status(Duration::ZERO);
             status.voter
-                && status.membership == self.oracle.base().membership
+                && with_archive(&status.membership, None)
+                    == with_archive(&self.oracle.base().membership, None)
                 && core.waiting_removal().is_none()
                 && status.leader.is_some()
         })
@@ -253,6 +265,7 @@ impl World {
             Step::Strike => self.strike_at_random(),
             Step::CutOff(leader) => self.cut_off(leader),
             Step::Sicken => self.sicken_at_random(),
+            Step::Archive => self.archive(),
             Step::Starve(member) => self.starve(member),
             Step::Start(member) => self.start(member),
             Step::Call(call) => self.carry_call(call),
