@@ -70,6 +70,13 @@ impl Job<'_> {
             None => self.begin().await?,
         };
         self.copy(&backup, &mut download).await?;
+        // The copy may have taken hours. If the cluster is out of reach by now, the backup is wanted all the more.
+        let poll = self.remote.poll(ANSWER_WITHIN).await;
+        if let Err(Error::Forked(_)) = cluster::check_history(&poll, [backup.witness].into_iter()).await {
+            download.finish().await;
+            self.due = None;
+            return Err(Error::unreachable("a forced recovery has given up the rows that were being copied"));
+        }
         let mark_whole = |catalog: &mut Catalog| {
             catalog.backups.iter_mut().for_each(|it| it.is_whole |= it.name() == backup.name());
         };
@@ -107,11 +114,13 @@ impl Job<'_> {
             }
         };
         tracing::warn!("starting over, since backup {} cannot be finished: {why}", backup.name());
-        self.archive
-            .update(|catalog| catalog.backups.retain(|it| it.is_whole || it.name() != backup.name()))
-            .await?;
+        let forget = |it: &mut Catalog| it.backups.retain(|it| it.is_whole || it.name() != backup.name());
+        let catalog = self.archive.update(forget).await?;
         self.advanced = Instant::now();
-        self.archive.place.delete(self.archive.place.list(&backup.folder()).await?).await?;
+        // The checkpoint is also gone if another command has finished this backup meanwhile.
+        if catalog.whole_backups().all(|it| it.name() != backup.name()) {
+            self.archive.place.delete(self.archive.place.list(&backup.folder()).await?).await?;
+        }
         Ok(None)
     }
 

@@ -169,6 +169,51 @@ async fn an_archive_keeps_the_commits_that_a_forced_recovery_gave_up_and_takes_n
 }
 
 #[tokio::test]
+async fn a_backup_whose_rows_are_given_up_while_it_is_copied_starts_over() {
+    let (cluster, place) = (Cluster::start().await, Place::folder());
+    add_ballast(&cluster, 0..1).await;
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    add_ballast(&cluster, 1..3).await;
+    let backup = place.spawn(&format!("backup create --dir {} --to PLACE --rate 1MiB", cluster.folder));
+    backup.wait_for_output("copying member").await;
+    backup.signal(Signal::STOP);
+    // The stores stay up, so the checkpoint can still be read.
+    [1, 2].into_iter().for_each(|member| cluster.kill(log(member)));
+    cluster.restart_member(3).await;
+    let force = format!("member force --yes --config {}", cluster.folder.admin_file().display());
+    wait_until("the recovery", async || synod(&force).await.code == Some(0)).await;
+    backup.signal(Signal::CONT);
+    let is_copied =
+        async || backup.output().contains("given up") || place.list().await["backups"][0]["whole"] == true;
+    wait_until("the end of the copy", is_copied).await;
+    for lost in [1, 2] {
+        cluster.synod(&format!("member remove {lost}")).await.ok();
+    }
+    backup.finish().await.ok();
+    assert_eq!(scalar(&place.restore(1, "").await, "SELECT COUNT(*) FROM ballast").await, "1");
+}
+
+#[tokio::test]
+async fn a_backup_that_one_command_finishes_is_not_deleted_by_another_that_waited_to_resume_it() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    add_ballast(&cluster, 0..12).await;
+    let create = format!("backup create --dir {} --to PLACE", cluster.folder);
+    let slow = place.spawn(&format!("{create} --rate 1MiB"));
+    slow.wait_for_output("copying member").await;
+    slow.kill().await;
+    cluster.kill(store(1));
+    let late = place.spawn(&create);
+    late.wait_for_output("no checkpoint from member 1").await;
+    late.signal(Signal::STOP);
+    cluster.restart(store(1)).await;
+    place.back_up(&cluster).await;
+    late.signal(Signal::CONT);
+    late.finish().await.ok();
+    place.synod("backup verify --from PLACE").await.ok();
+}
+
+#[tokio::test]
 async fn an_archiver_takes_up_a_renewed_certificate() {
     let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
     let _archiver = place.follow(&cluster).await;
