@@ -155,6 +155,10 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
     match node.update(|node, now| node.core.change_membership(now, change.clone())) {
         Ok(()) => {}
         Err(ChangeRefused::NotLeader { .. } | ChangeRefused::Busy) => return Ok(Answer::NotYet),
+        // An archiver would take a refusal for final, and nobody is there to run it again.
+        Err(ChangeRefused::NoMajority) if matches!(change, Change::Archive(_, Some(_))) => {
+            return Ok(Answer::NotYet);
+        }
         Err(ChangeRefused::TooFewCopies) => return Ok(Answer::TooFewCopies),
         Err(refused) => return Err(refused.to_string()),
     }

@@ -214,6 +214,29 @@ async fn a_backup_that_one_command_finishes_is_not_deleted_by_another_that_waite
 }
 
 #[tokio::test]
+async fn an_archiver_outlasts_a_leader_that_has_lost_its_followers() {
+    let (cluster, place) = (Cluster::start().await, Place::folder());
+    let archiver = place.follow(&cluster).await;
+    // The archiver has something to report as soon as it can change the catalog.
+    let lock = File::open(Path::new(&place.name).join(".lock")).unwrap();
+    lock.lock().unwrap();
+    add_ballast(&cluster, 0..1).await;
+    wait_until("a segment", async || Path::new(&place.name).join("log").exists()).await;
+    let leader = cluster.primary().await;
+    let followers = Vec::from_iter(cluster.members().into_iter().filter(|&member| member != leader));
+    followers.iter().for_each(|&member| cluster.kill(log(member)));
+    let knows_it = async || cluster.client(leader).status().await.is_ok_and(|it| it.followers.len() <= 1);
+    wait_until("the leader to miss them", knows_it).await;
+    drop(lock);
+    archiver.wait_for_output("archived the log up to").await;
+    for &member in &followers {
+        cluster.restart(log(member)).await;
+    }
+    add_ballast(&cluster, 1..2).await;
+    archiver.stop().await;
+}
+
+#[tokio::test]
 async fn an_archiver_takes_up_a_renewed_certificate() {
     let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
     let _archiver = place.follow(&cluster).await;
