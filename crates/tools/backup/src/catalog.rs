@@ -34,7 +34,7 @@ pub struct Backup {
     pub checkpoint: u64,
     /// What that member had applied soon after the checkpoint. It tells which history the rows belong to.
     pub witness: Tip,
-    /// When the checkpoint was made.
+    /// When the checkpoint was begun.
     pub taken_at: Timestamp,
     /// The size of its files, before they are compressed.
     pub bytes: u64,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use synod_types::{Batch, Position, Timestamp, Txn, TxnId};
+use synod_types::{Batch, Position, Timestamp, Tip, Txn, TxnId};
 
 use crate::archive::LOG;
 use crate::segment::{Link, Segment, link};
@@ -119,10 +119,19 @@ impl Inventory {
             None => Vec::new(),
         };
         // If the transaction before the segment is later too, the time lies in what is not there.
-        let is_within = batches.first().is_some_and(|first| first.after().time <= time);
+        let is_within = batches.first().is_some_and(|first| self.is_known_by(first.after(), time));
         match batches.iter().flat_map(Batch::txns).find(|txn| txn.time > time) {
             Some(first_later) if is_within => Ok(first_later.position.previous()),
             _ => self.require_log(Position(0), Position(u64::MAX)).and(Err(Error::TimeNotArchived(time))),
+        }
+    }
+
+    /// Whether `tip` is sure to have been committed by `time`. The rows that a cluster was founded with have no
+    /// commit time, so only a backup of them can tell.
+    fn is_known_by(&self, tip: Tip, time: Timestamp) -> bool {
+        match tip.time == Timestamp::default() && tip.position > Position(0) {
+            true => self.catalog.whole_backups().any(|it| it.position == tip.position && it.taken_at <= time),
+            false => tip.time <= time,
         }
     }
 

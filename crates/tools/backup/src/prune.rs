@@ -67,7 +67,8 @@ fn oldest_kept(catalog: &Catalog, keep: Keep) -> Option<&Backup> {
     let index = match keep {
         Keep::Backups(count) => backups.len().saturating_sub(count.max(1)),
         Keep::Window(window) => {
-            let is_before = |backup: &&Backup| Timestamp::now().since(backup.taken_at) >= window;
+            // A checkpoint that takes long to make has commits from after it was begun.
+            let is_before = |it: &&Backup| Timestamp::now().since(it.taken_at.max(it.witness.time)) >= window;
             backups.iter().rposition(is_before).unwrap_or(0)
         }
     };

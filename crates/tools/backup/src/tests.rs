@@ -37,17 +37,21 @@ fn fork(after: Tip, epoch: Epoch, through: u64) -> Batch {
 impl Fixture {
     /// Backups at 10 and 25, and the log from 1 to 40 in four segments.
     async fn new() -> Self {
-        let dir = TempDir::new().unwrap();
-        let place = Place::open(dir.path().to_str().unwrap()).unwrap();
-        let archive =
-            Archive::open_or_begin(place, ClusterId(7), async || Ok(Catalog::default())).await.unwrap();
-        let this = Self { dir, archive };
+        let this = Self::empty().await;
         for first in [1, 11, 21, 31] {
             this.add(history(first..=first + 9)).await;
         }
         this.back_up(10).await;
         this.back_up(25).await;
         this
+    }
+
+    async fn empty() -> Self {
+        let dir = TempDir::new().unwrap();
+        let place = Place::open(dir.path().to_str().unwrap()).unwrap();
+        let archive =
+            Archive::open_or_begin(place, ClusterId(7), async || Ok(Catalog::default())).await.unwrap();
+        Self { dir, archive }
     }
 
     async fn add(&self, batch: Batch) {
@@ -156,6 +160,16 @@ async fn a_point_that_is_not_held_is_refused_and_never_rounded() {
     assert!(matches!(refusal(before(33)).await, Error::UnknownTransaction(_)));
 }
 
+/// Such rows were adopted or restored, and nothing says when they were committed.
+#[tokio::test]
+async fn the_rows_that_a_cluster_was_founded_with_are_not_taken_for_those_of_an_earlier_time() {
+    let fixture = Fixture::empty().await;
+    fixture.back_up(10).await;
+    fixture.add(fork(Tip::inherited(ClusterId(7), Epoch::INHERITED, Position(10)), Epoch(11), 20)).await;
+    assert!(matches!(fixture.restore(Point::Time(Timestamp(99))).await, Err(Error::TimeNotArchived(_))));
+    assert_eq!(fixture.reached(Point::Time(Timestamp(100))).await, 10);
+}
+
 #[tokio::test]
 async fn each_missing_cut_altered_or_swapped_file_is_found_and_never_restored() {
     let fixture = Fixture::new().await;
@@ -258,6 +272,14 @@ async fn pruning_keeps_every_point_that_it_lists_and_the_files_of_others() {
     }
     fixture.add(history(61..=80)).await;
     assert_eq!(fixture.reached(Point::Latest).await, 80, "the archiver goes on where it was");
+}
+
+/// MariaDB's copy may take hours, and has the rows as they are at its end.
+#[tokio::test]
+async fn a_backup_that_was_begun_before_the_window_and_ended_in_it_does_not_cover_it() {
+    let fixture = Fixture::new().await;
+    fixture.archive.update(|catalog| catalog.backups[1].witness.time = Timestamp::now()).await.unwrap();
+    assert_eq!(prune(&fixture.archive, Keep::Window(Duration::from_secs(3600))).await.unwrap().backups, 0);
 }
 
 #[tokio::test]

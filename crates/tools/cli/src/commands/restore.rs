@@ -126,14 +126,16 @@ async fn plan_restore(inventory: &Inventory, engine: EngineKind, args: &Args) ->
     let is_schema_change =
         |txn: Txn<'_>| matches!(Record::decode(txn.payload), Ok(Record::SchemaChange { .. }));
     if engine != EngineKind::MariaDb
-        || position == plan.backup.position
+        || (position == plan.backup.position && args.before.is_none())
         || inventory.look_at(position, is_schema_change).await? != Some(true)
     {
         return Ok(plan);
     }
     // MariaDB logs a schema change before it runs, and its result next. Only that tells whether to run it: it may
-    // have been denied. So the result is included, and a change whose result is not archived is left out.
-    let has_result = inventory.catalog.reach_of(&plan.backup).contains(&position.next());
+    // have been denied. So the result is included, or else the change is left out too: if its result is not
+    // archived, or is just what `--before` names.
+    let has_result =
+        args.before.is_none() && inventory.catalog.reach_of(&plan.backup).contains(&position.next());
     Ok(inventory.plan(if has_result { position.next() } else { position.previous() }, backup)?)
 }
 

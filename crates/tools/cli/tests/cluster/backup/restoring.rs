@@ -109,6 +109,21 @@ async fn a_restore_that_ends_at_a_denied_statement_does_not_run_it_on_mariadb() 
     assert_eq!(["t.frm", "r.TRN"].map(|file| database.join(file).exists()), [true, false]);
 }
 
+/// `synod tail` has two lines for a schema change, and an operator may take the ID from either.
+#[tokio::test]
+async fn a_restore_to_before_the_result_of_a_drop_keeps_the_table_on_mariadb() {
+    let (cluster, place) = (Cluster::of(1).options(&["--engine", "mariadb"]).start().await, Place::folder());
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    place.back_up(&cluster).await;
+    let position = end_of_log(&cluster).await.next();
+    cluster.write("DROP TABLE IF EXISTS t").await;
+    place.follow(&cluster).await.stop().await;
+    let result = tail(&cluster, position).await.remove(1);
+    let (restored, run) = place.try_restore(1, &format!("--before {}", result["id"].as_str().unwrap())).await;
+    run.ok();
+    assert!(restored.data(store(1)).join("engine/synod/t.frm").exists());
+}
+
 #[tokio::test]
 async fn a_restore_that_fails_says_why_and_leaves_nothing_to_start() {
     let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
