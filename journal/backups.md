@@ -51,7 +51,7 @@ do the work unchanged.
 Three things would have given wrong answers, and were found by reading before they ran:
 
 - **A restored cluster began again at epoch 11.** A client that asked it about `21-4711` would have heard of the new cluster's own epoch 21:
-  `aborted`, for a payment that was restored. It is now founded 10,000 elections above the archive's last epoch, and says `forgotten`.
+  `aborted`, for a payment that was restored. It is now founded above the archive's last epoch, and says `forgotten`.
 - **MariaDB logs a schema change before it knows that it may run it.** A replay that stops between the statement and its result runs, with every
   privilege, what the primary denied. A restore now never ends there. Two guesses at such a statement for the test were wrong: `DROP DATABASE mysql`
   and a `DROP` under `LOCK TABLES` are refused before they are logged. A trigger with another's `DEFINER` is not.
@@ -62,6 +62,22 @@ A fourth was found by its test. `humantime` reads `03:00:01.5+02:00` as three o'
 much, the mistake included. It now uses `chrono`, which `object_store` had brought in anyway.
 
 A fifth showed in a run by hand: the archiver read its certificate once, so after a renewal and a revocation it was refused for good.
+
+## What a hostile review found
+
+Each of these was reproduced, and has a test.
+
+| what happened | now |
+|---|---|
+| Two restores of one archive were founded in the same epoch, 10,000 elections above its last. The second called an ID of the first `committed` | The epoch comes from the time of day, as that of `synod member force` does. The price is long IDs |
+| `--before` the *result* of a `DROP` on MariaDB ran the `DROP`, since a restore that would end at a statement was moved forward | `--before` only moves back |
+| In a restored or adopted cluster, `--time` with any time before its founding gave the founding rows, whose commit time is zero | It is refused, unless a backup of those rows is older |
+| A `create` that waited to resume a backup found the checkpoint gone, because another had finished it, and deleted the whole backup's files | It deletes only what the catalog no longer counts |
+| A backup that was read from a lost member during `synod member force` was called whole, with rows that had been given up | The history is checked again after the copy |
+| The archiver exited for good if it reported to a leader that had just lost its followers | The report waits |
+| `prune --keep-for` dated a backup by its beginning, which on MariaDB may be hours before its rows | It goes by the rows |
+
+Backups that were taken during a storm of schema changes on MariaDB had the same tables as a replay to their position, even one between a statement and its result.
 
 ## What it costs
 

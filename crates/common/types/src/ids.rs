@@ -84,7 +84,7 @@ impl Incarnation {
 
 impl Epoch {
     /// Epochs fall into eras of this many. An election moves on by one round, so it stays in its era
-    /// or crosses into the next. Only a forced recovery skips an era.
+    /// or crosses into the next. Only a forced recovery or a restore skips an era.
     const ERA: u64 = 1_000_000;
 
     /// The highest era that is taken from the time of day begins here, in the year 2152.
@@ -108,14 +108,22 @@ impl Epoch {
     /// twice. They cannot be asked, and may have been forced themselves. So the era is at least the number of
     /// seconds since 2026, which no cluster can have reached by elections.
     pub fn forced_for(self, proposer: MemberId, since_1970: Duration) -> Self {
+        self.restored_at(since_1970).next_for(proposer)
+    }
+
+    /// The epoch to inherit for a cluster that is restored from an archive which has reached this epoch.
+    ///
+    /// It begins a new era, for the same reason: the old cluster may have gone on, and so may any that was restored
+    /// from that archive before. Their IDs are then all below it, so the new cluster calls them forgotten.
+    pub fn restored_at(self, since_1970: Duration) -> Self {
         let second = since_1970
             .as_secs()
             .saturating_sub(Self::FIRST_ERA_BEGAN)
             .min(Self::LAST_FROM_CLOCK.0 / Self::ERA);
-        Self(second.max(self.0 / Self::ERA + 2).saturating_mul(Self::ERA)).next_for(proposer)
+        Self(second.max(self.0 / Self::ERA + 2).saturating_mul(Self::ERA))
     }
 
-    /// The epoch to inherit for a cluster that is restored from one which had reached this epoch.
+    /// The epoch to inherit for a cluster that takes the place of one which had reached this epoch.
     ///
     /// The IDs of the old cluster are then all below it, so the new one calls them forgotten instead of taking
     /// them for its own. It leaves room for 10,000 elections that the old cluster may have held since.

@@ -5,7 +5,7 @@
 //! files are written last, so a restore that fails leaves nothing that could be started.
 
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use chrono::DateTime;
@@ -83,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
     let restore = plan_restore(&inventory, engine, &args).await?;
     let last_epoch = inventory.catalog.witnesses().map(|tip| tip.id.epoch).max().unwrap_or_default();
     draft.template.founded_at = Some(restore.position.max(Position(1)));
-    draft.template.founding_epoch = Some(last_epoch.inherited_after());
+    draft.template.founding_epoch = Some(last_epoch.restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
     let rows = make_rows(&folder, &draft.template, &restore).await?;
     folder.write_cluster(&plan, draft, Some(rows))?;
 

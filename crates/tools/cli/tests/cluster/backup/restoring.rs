@@ -124,6 +124,24 @@ async fn a_restore_to_before_the_result_of_a_drop_keeps_the_table_on_mariadb() {
     assert!(restored.data(store(1)).join("engine/synod/t.frm").exists());
 }
 
+/// The first restore turns out to be of the wrong point, after clients have used it.
+#[tokio::test]
+async fn a_second_restore_does_not_take_the_ids_of_the_first_for_its_own() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    add_ballast(&cluster, 0..1).await;
+    place.back_up(&cluster).await;
+    let delete = async |restored: &Cluster| {
+        restored.write("DELETE FROM ballast").await;
+        tail(restored, end_of_log(restored).await).await[0]["id"].as_str().unwrap().to_owned()
+    };
+    let id = delete(&place.restore(1, "").await).await;
+    // Epochs are taken from the time of day, to the second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let second = place.restore(1, "").await;
+    delete(&second).await;
+    assert_eq!(scalar(&second, &format!("SELECT synod_txn_status('{id}')")).await, "forgotten");
+}
+
 #[tokio::test]
 async fn a_restore_that_fails_says_why_and_leaves_nothing_to_start() {
     let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
