@@ -5,6 +5,22 @@ use std::io;
 
 use crate::session::{NOT_THE_SERVERS, Session, texts};
 
+/// The tables in which each row stands alone, so that only its last version matters: their one unique key is exact,
+/// no foreign key leads from or to them, and they keep no history.
+pub fn tables_of_independent_rows(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
+    let others = format!(
+        "SELECT table_schema, table_name FROM information_schema.statistics
+         WHERE table_schema {NOT_THE_SERVERS} AND non_unique = 0 AND index_name <> 'PRIMARY'
+         UNION ALL SELECT table_schema, table_name FROM information_schema.tables
+         WHERE table_schema {NOT_THE_SERVERS} AND table_type <> 'BASE TABLE'
+         UNION ALL SELECT constraint_schema, table_name FROM information_schema.referential_constraints
+         UNION ALL SELECT unique_constraint_schema, referenced_table_name
+         FROM information_schema.referential_constraints"
+    );
+    let others: HashSet<[String; 2]> = texts(sql, &others)?.into_iter().collect();
+    Ok(tables_with_exact_keys(sql)?.into_iter().filter(|table| !others.contains(table)).collect())
+}
+
 /// The databases and names of the tables whose unique keys are *exact*: two values collide only if their bytes are
 /// the same. That is not so for text, where `'a'` may equal `'a '`, nor for a period `WITHOUT OVERLAPS`, nor for a
 /// long value that is indexed by its hash. And a foreign key gives a `UUID` other bytes than its parent does.

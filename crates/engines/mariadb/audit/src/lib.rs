@@ -2,7 +2,8 @@
 //!
 //! - [`serve_snapshot`] gives `synod verify` the rows, definitions and accounts at one position.
 //! - [`find_missing_file`] and [`find_damaged_page`] are the scrub.
-//! - [`tables_with_exact_keys`] says where replicas may apply transactions side by side.
+//! - [`tables_with_exact_keys`] says where replicas may apply transactions side by side, and
+//!   [`tables_of_independent_rows`] where a restore may skip all but the last version of a row.
 //! - [`check_tables`] names what cannot be replicated, before a database is adopted.
 //!
 //! All SQL goes through a [`Session`], so the same code runs inside the server and in the `synod` command.
@@ -19,6 +20,6 @@ mod session;
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file, write_pages};
-pub use keys::tables_with_exact_keys;
+pub use keys::{tables_of_independent_rows, tables_with_exact_keys};
 pub use rows::{Rows, begin_snapshot, serve_snapshot};
 pub use session::{QueryError, Row, Session};

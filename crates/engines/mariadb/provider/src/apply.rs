@@ -97,7 +97,7 @@ pub fn run(member: &Member, applier: &Applier) {
 }
 
 fn apply_write_sets(member: &Member, applier: &Applier, entries: &[Entry], flags: Flags) {
-    let (previous, tip) = (entries[0].tip.position.previous(), entries[entries.len() - 1].tip);
+    let (previous, tip) = (entries[0].after, entries[entries.len() - 1].tip);
     let (mut merged, mut needed) = (Cow::Borrowed(&[][..]), Position(0));
     for entry in entries {
         let Record::WriteSet { depends_on, events, .. } = entry.record() else {

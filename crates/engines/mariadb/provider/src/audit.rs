@@ -59,7 +59,7 @@ impl Session for Local<'_> {
     }
 }
 
-fn in_session<T: Send + 'static>(
+pub fn in_session<T: Send + 'static>(
     member: &'static Member,
     name: &str,
     work: impl FnOnce(&mut dyn Session) -> T + Send + 'static,

@@ -24,17 +24,49 @@ const MAX_MERGED: usize = 64;
 const MAX_MERGED_BYTES: usize = 256 << 10;
 
 /// A record that has been checked.
+#[derive(Clone)]
 pub struct Entry {
+    /// The position before it. Only in a replay may one entry stand for several.
+    pub after: Position,
     pub tip: Tip,
-    payload: Bytes,
+    pub payload: Bytes,
 }
 
 impl Entry {
+    /// The transactions of `batch` that follow `known`.
+    pub fn all_after(known: Tip, batch: &Batch) -> Result<Vec<Self>, Fault> {
+        let (old, new) = batch.split(known.position);
+        let meets_at = old.map_or(batch.after(), |old| old.through());
+        if meets_at.position >= known.position && !meets_at.is_same_chain(known) {
+            return Err(Fault::Diverged(format!(
+                "the log does not continue them at position {}",
+                known.position
+            )));
+        }
+        let Some(new) = new else { return Ok(Vec::new()) };
+        let (mut entries, mut tip) = (Vec::new(), new.after());
+        for txn in new.txns() {
+            Record::decode(txn.payload).map_err(|error| match error {
+                record::Error::Foreign => {
+                    Fault::Incompatible(format!("{error}: is `engine` the same everywhere?"))
+                }
+                _ => Fault::Incompatible(error.to_string()),
+            })?;
+            tip = tip.then(txn.id, txn.time, txn.payload);
+            entries.push(Self::new(tip, new.body().slice_ref(txn.payload)));
+        }
+        Ok(entries)
+    }
+
+    fn new(tip: Tip, payload: Bytes) -> Self {
+        Self { after: tip.position.previous(), tip, payload }
+    }
+
     pub fn record(&self) -> Record<'_> {
         Record::decode(&self.payload).expect("it was checked before it was queued")
     }
 
-    fn is_plain(&self) -> bool {
+    pub fn is_plain(&self) -> bool {
         matches!(self.record(), Record::WriteSet { flags, .. } if flags == Flags::PLAIN.0)
     }
 
@@ -83,31 +115,17 @@ impl Queue {
     /// Queues what is new in `batch`. Returns the position of its last transaction, if that is a schema change.
     pub fn add(&self, batch: &Batch) -> Result<Option<Position>, Fault> {
         let known = self.state.lock().tip;
-        let (old, new) = batch.split(known.position);
-        let meets_at = old.map_or(batch.after(), |old| old.through());
-        if meets_at.position >= known.position && !meets_at.is_same_chain(known) {
-            return Err(Fault::Diverged(format!(
-                "the log does not continue them at position {}",
-                known.position
-            )));
-        }
-        let Some(new) = new else { return Ok(None) };
-        let (mut entries, mut tip) = (Vec::new(), new.after());
-        for txn in new.txns() {
-            Record::decode(txn.payload).map_err(|error| match error {
-                record::Error::Foreign => {
-                    Fault::Incompatible(format!("{error}: is `engine` the same everywhere?"))
-                }
-                _ => Fault::Incompatible(error.to_string()),
-            })?;
-            tip = tip.then(txn.id, txn.time, txn.payload);
-            entries.push(Entry { tip, payload: new.body().slice_ref(txn.payload) });
-        }
-        let schema_change = entries.last().is_some_and(Entry::is_schema_change).then_some(tip.position);
+        let entries = Entry::all_after(known, batch)?;
+        let schema_change = entries.last().filter(|it| it.is_schema_change()).map(|it| it.tip.position);
+        self.push(entries);
+        Ok(schema_change)
+    }
+
+    /// Queues entries that continue it.
+    pub fn push(&self, entries: impl IntoIterator<Item = Entry>) {
         let mut state = self.state.lock();
         entries.into_iter().for_each(|entry| state.push(entry));
         self.has_work.notify_one();
-        Ok(schema_change)
     }
 
     /// Notes chosen transactions of this member's own. Sessions commit those that have no payload here.
@@ -116,7 +134,7 @@ impl Queue {
         for (tip, payload) in chosen {
             state.tip = tip;
             if let Some(payload) = payload {
-                state.push(Entry { tip, payload });
+                state.push(Entry::new(tip, payload));
                 self.has_work.notify_one();
             }
         }
@@ -136,13 +154,14 @@ impl Queue {
                 self.has_work.wait(&mut state);
                 continue;
             };
-            let Tip { position, id, .. } = first.tip;
+            let (position, id) = (first.after.next(), first.tip.id);
             let is_early = first.is_schema_change() && state.entries.len() == 1 && is_in_force(id.epoch);
             let last = state.entries[state.mergeable() - 1].tip.position;
             match (!is_early).then(|| order.try_claim(position, last)).flatten() {
                 None => drop(self.has_work.wait_for(&mut state, PATIENCE)),
                 Some(last) => {
-                    let job = state.pop(last.since(position) as usize + 1);
+                    let count = state.entries.iter().take_while(|entry| entry.tip.position <= last).count();
+                    let job = state.pop(count);
                     if !state.entries.is_empty() {
                         self.has_work.notify_one();
                     }

@@ -1,5 +1,5 @@
-//! Reads the binlog events in a record, as far as `synod tail` and `synod binlog` need them. Replicas never come here: they
-//! give the events to the server.
+//! Reads the binlog events in a record, as far as `synod tail`, `synod binlog` and `synod restore` need them.
+//! Replicas never come here: they give the events to the server.
 //!
 //! The `mysql_common` crate reads MySQL's events, and gets some of MariaDB's wrong: see
 //! `journal/decoding-write-sets.md`. Nothing here trusts its input, so bad bytes give `None`.
@@ -7,6 +7,7 @@
 mod clock;
 mod cursor;
 mod decimal;
+mod net;
 mod table;
 mod temporal;
 mod text;
@@ -16,6 +17,7 @@ use serde_json::{Map, Value as Json};
 
 pub use self::clock::with_clock;
 use self::cursor::{Cursor, bit};
+pub use self::net::NetChanges;
 pub(crate) use self::table::Table;
 
 const HEADER_BYTES: usize = 19;

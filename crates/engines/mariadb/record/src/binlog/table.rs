@@ -22,7 +22,7 @@ pub(crate) struct Table<'a> {
     /// `database.table`.
     pub name: String,
     pub(super) columns: Vec<Column<'a>>,
-    key: Vec<usize>,
+    pub(super) key: Vec<usize>,
 }
 
 pub(super) struct Column<'a> {

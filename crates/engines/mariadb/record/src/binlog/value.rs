@@ -50,6 +50,23 @@ pub(super) fn decode(column: &Column<'_>, row: &mut Cursor<'_>) -> Option<Json> 
     })
 }
 
+/// Passes over a value, and returns its bytes.
+pub(super) fn skip<'a>(kind: Kind, row: &mut Cursor<'a>) -> Option<&'a [u8]> {
+    match kind {
+        Kind::Integer(bytes) | Kind::Bits(bytes) | Kind::Enum(bytes) | Kind::Set(bytes) => row.take(bytes),
+        Kind::Float => row.take(4),
+        Kind::Double => row.take(8),
+        Kind::Decimal { precision, scale } => row.take(decimal::bytes(precision, scale)?),
+        Kind::Year => row.take(1),
+        Kind::Date => row.take(3),
+        Kind::Time { digits } => row.take(3 + digits.div_ceil(2)),
+        Kind::DateTime { digits } => row.take(5 + digits.div_ceil(2)),
+        Kind::Timestamp { digits } => row.take(4 + digits.div_ceil(2)),
+        Kind::Fixed(size) => row.counted(if size > 255 { 2 } else { 1 }),
+        Kind::Varying { length_bytes, .. } => row.counted(length_bytes),
+    }
+}
+
 /// The value of a `COMPRESSED` column. Its first byte says whether it really is compressed, whether zlib's
 /// wrapper was left out, and how many bytes hold the original length.
 fn expand(stored: &[u8]) -> Option<Vec<u8>> {

@@ -2,6 +2,7 @@
 
 mod interruptions;
 mod restoring;
+mod summing;
 
 use std::fs::File;
 use std::path::PathBuf;

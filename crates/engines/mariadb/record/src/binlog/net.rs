@@ -1,0 +1,196 @@
+//! Sums up many write sets, so that each row is written once, with its last version.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::cursor::{Cursor, bit};
+use super::table::{Kind, Table};
+use super::{DELETE_ROWS, Event, HEADER_BYTES, REMARKS, TABLE_MAP, UPDATE_ROWS, WRITE_ROWS, events, value};
+
+const TABLE_ID_BYTES: usize = 6;
+
+/// The flags of a rows event. Any other says that a check was off, and must stay with its own statement.
+const ENDS_STATEMENT: u64 = 1;
+const HAS_WHOLE_ROWS: u64 = 8;
+
+/// The combined effect of write sets, between which no table's definition changes.
+pub struct NetChanges<'a> {
+    independent: &'a [[String; 2]],
+    tables: Vec<NetTable<'a>>,
+    /// Which of `tables` each table map describes, if any. The key leaves out the ID, which varies.
+    maps: HashMap<&'a [u8], Option<usize>>,
+}
+
+struct NetTable<'a> {
+    map: Event<'a>,
+    table: Table<'a>,
+    /// By primary key, roughly in InnoDB's order, in which it writes them fastest.
+    rows: BTreeMap<Vec<u8>, NetRow<'a>>,
+}
+
+struct NetRow<'a> {
+    /// The row before all the write sets, if it existed.
+    before: Option<&'a [u8]>,
+    /// The last version that they name.
+    last: &'a [u8],
+    is_deleted: bool,
+}
+
+/// A version of a row that appears or vanishes. An update is one of each, and so may change the key.
+struct Step<'a> {
+    table: usize,
+    key: Vec<u8>,
+    image: &'a [u8],
+    vanishes: bool,
+}
+
+impl<'a> NetChanges<'a> {
+    /// `independent` has the databases and names of the tables whose rows may be written in any order, and whose keys
+    /// are equal only if their bytes are.
+    pub fn new(independent: &'a [[String; 2]]) -> Self {
+        Self { independent, tables: Vec::new(), maps: HashMap::new() }
+    }
+
+    /// Adds the next write set. Returns false, and adds nothing, if it does more than change rows of those tables.
+    pub fn add(&mut self, write_set: &'a [u8]) -> bool {
+        let Some(steps) = self.steps(write_set) else { return false };
+        for Step { table, key, image, vanishes } in steps {
+            let first = NetRow { before: vanishes.then_some(image), last: image, is_deleted: vanishes };
+            let row = self.tables[table].rows.entry(key).or_insert(first);
+            (row.last, row.is_deleted) = (image, vanishes);
+        }
+        true
+    }
+
+    /// Write sets of about `bytes` each that have the same effect, and share no row.
+    pub fn take(&mut self, bytes: usize) -> Vec<Vec<u8>> {
+        let mut write_sets = Vec::new();
+        for table in &mut self.tables {
+            let mut rows = std::mem::take(&mut table.rows).into_values().peekable();
+            while rows.peek().is_some() {
+                let [mut written, mut updated, mut deleted] = [const { Vec::new() }; 3];
+                while written.len() + updated.len() + deleted.len() < bytes
+                    && let Some(NetRow { before, last, is_deleted }) = rows.next()
+                {
+                    match before {
+                        // Even a row that is deleted again is written, for it advances `AUTO_INCREMENT`.
+                        None => written.extend_from_slice(last),
+                        Some(before) if !is_deleted => updated.extend([before, last].into_iter().flatten()),
+                        Some(_) => {}
+                    }
+                    if is_deleted {
+                        deleted.extend_from_slice(before.unwrap_or(last));
+                    }
+                }
+                let kinds = [(WRITE_ROWS, written), (UPDATE_ROWS, updated), (DELETE_ROWS, deleted)];
+                let kinds = kinds.into_iter().filter(|(_, images)| !images.is_empty());
+                write_sets
+                    .push(kinds.map(|(kind, it)| table.statement(kind, &it)).collect::<Vec<_>>().concat());
+            }
+        }
+        write_sets
+    }
+
+    fn steps(&mut self, write_set: &'a [u8]) -> Option<Vec<Step<'a>>> {
+        let (mut steps, mut ids) = (Vec::new(), Vec::new());
+        for event in events(write_set) {
+            let event = event?;
+            let mut body = Cursor(event.body);
+            match event.kind {
+                TABLE_MAP => ids.push((body.take(TABLE_ID_BYTES)?, self.table_of(event)?)),
+                WRITE_ROWS | UPDATE_ROWS | DELETE_ROWS => {
+                    let id = body.take(TABLE_ID_BYTES)?;
+                    let table = ids.iter().rfind(|(other, _)| *other == id)?.1;
+                    self.tables[table].read_rows(event.kind, body, table, &mut steps)?;
+                }
+                kind if REMARKS.contains(&kind) => {}
+                _ => return None,
+            }
+        }
+        Some(steps)
+    }
+
+    fn table_of(&mut self, map: Event<'a>) -> Option<usize> {
+        *self.maps.entry(&map.body[TABLE_ID_BYTES..]).or_insert_with(|| {
+            let table = Table::decode(Cursor(map.body)).filter(|table| !table.key.is_empty())?;
+            // With a dot in either name, two tables could pass for one.
+            let names = table.name.split_once('.').filter(|(_, name)| !name.contains('.'))?;
+            self.independent.iter().find(|[database, name]| names == (database, name))?;
+            self.tables.iter().position(|known| known.table.name == table.name).or_else(|| {
+                self.tables.push(NetTable { map, table, rows: BTreeMap::new() });
+                Some(self.tables.len() - 1)
+            })
+        })
+    }
+}
+
+impl<'a> NetTable<'a> {
+    fn read_rows(
+        &self,
+        kind: u8,
+        mut body: Cursor<'a>,
+        table: usize,
+        steps: &mut Vec<Step<'a>>,
+    ) -> Option<()> {
+        let (flags, columns) = (body.little(2)?, body.packed()?);
+        if flags & !(ENDS_STATEMENT | HAS_WHOLE_ROWS) != 0 || columns != self.table.columns.len() {
+            return None;
+        }
+        for _ in images_in(kind) {
+            body.take(columns.div_ceil(8)).filter(|present| (0..columns).all(|it| bit(present, it)))?;
+        }
+        while !body.is_empty() {
+            for &vanishes in images_in(kind) {
+                let start = body.0;
+                let key = self.read_key(&mut body)?;
+                steps.push(Step { table, key, image: &start[..start.len() - body.0.len()], vanishes });
+            }
+        }
+        Some(())
+    }
+
+    /// Passes over one image of a row.
+    fn read_key(&self, body: &mut Cursor<'a>) -> Option<Vec<u8>> {
+        let (Table { columns, key, .. }, mut found) = (&self.table, Vec::new());
+        let nulls = body.take(columns.len().div_ceil(8))?;
+        for (index, column) in columns.iter().enumerate().filter(|(index, _)| !bit(nulls, *index)) {
+            let value = value::skip(column.kind, body)?;
+            match column.kind {
+                _ if !key.contains(&index) => {}
+                Kind::Integer(_) => found.extend(value.iter().rev()),
+                // The log drops a `BINARY` value's padding.
+                Kind::Fixed(size) => found.extend(value.iter().chain(std::iter::repeat(&0)).take(size)),
+                _ => return None,
+            }
+        }
+        Some(found)
+    }
+
+    /// The table's map, and one event with `images`.
+    fn statement(&self, kind: u8, images: &[u8]) -> Vec<u8> {
+        let columns = self.table.columns.len() as u16;
+        let count = match u8::try_from(columns) {
+            Ok(count @ ..251) => vec![count],
+            _ => [&[252][..], &columns.to_le_bytes()].concat(),
+        };
+        let present: Vec<u8> =
+            (0..columns).step_by(8).map(|done| 0xff >> (done + 8).saturating_sub(columns)).collect();
+        let (id, flags) = (&self.map.body[..TABLE_ID_BYTES], (ENDS_STATEMENT as u16).to_le_bytes());
+        let rows = [id, &flags, &count, &present.repeat(images_in(kind).len()), images].concat();
+        let mut bytes = Vec::new();
+        for (kind, body) in [(TABLE_MAP, self.map.body), (kind, &rows)] {
+            let size = ((HEADER_BYTES + body.len()) as u32).to_le_bytes();
+            let (time, server, end_and_flags) = (self.map.time.to_le_bytes(), [0; 4], [0; 6]);
+            bytes.append(&mut [&time[..], &[kind], &server, &size, &end_and_flags, body].concat());
+        }
+        bytes
+    }
+}
+
+/// For each image that a row has in such an event, whether that version vanishes.
+fn images_in(kind: u8) -> &'static [bool] {
+    match kind {
+        WRITE_ROWS => &[false],
+        UPDATE_ROWS => &[true, false],
+        _ => &[true],
+    }
+}
