@@ -69,7 +69,7 @@ Each of these was reproduced, and has a test.
 
 | what happened | now |
 |---|---|
-| Two restores of one archive were founded in the same epoch, 10,000 elections above its last. The second called an ID of the first `committed` | The epoch comes from the time of day, as that of `synod member force` does. The price is long IDs |
+| Two restores of one archive were founded in the same epoch, 10,000 elections above its last. The second called an ID of the first `committed` | The epoch comes from the time of day, as that of `synod member force` does. The price is long IDs. 2,000 simulated clusters that were founded in such an epoch passed |
 | `--before` the *result* of a `DROP` on MariaDB ran the `DROP`, since a restore that would end at a statement was moved forward | `--before` only moves back |
 | In a restored or adopted cluster, `--time` with any time before its founding gave the founding rows, whose commit time is zero | It is refused, unless a backup of those rows is older |
 | A `create` that waited to resume a backup found the checkpoint gone, because another had finished it, and deleted the whole backup's files | It deletes only what the catalog no longer counts |
@@ -96,11 +96,24 @@ At 30,000 payments a second on the stand-in, with the folders in memory, p99 was
 in a row. In three runs on the shared disk it was 25 ms to 5.5 s with them and 99 ms to 1.2 s without, and was never highest in the step with the backups.
 That is the machine's noise, so the aim of 20 ms still has to be shown on a quiet disk.
 
-**MariaDB has not been seen to replay 90,000 payments a second.** At 29 µs that takes three busy appliers, which uniform payments should allow on quiet cores.
-Under Zipf's law it cannot: nearly every job of 64 payments touches a hot account of the job before, so the appliers mostly take turns. The 52,000 above is from under a
-second of replay, and a run by hand gave about 28,000, which is one applier's worth. In a profile of that, finding, changing and inserting rows was 28 of the
-appliers' 50 parts, so opening the tables once a job instead of once a statement would gain less than a factor of two. What would do it is to write only the last version of each row in a
-long window, which also removes the conflicts. That needs to know each table's unique and foreign keys, and was not built.
+**That was short of 90,000 payments a second on MariaDB.** Under Zipf's law nearly every job of 64 payments touches a hot account of the job before, so the appliers
+mostly took turns. In a profile, finding, changing and inserting rows was 28 of the appliers' 50 parts, so opening the tables once a job instead of once a statement would
+have gained less than a factor of two. So a replay now sums up each 32 MiB of write sets, and writes only the last version of each row, in the order of the keys. The shares
+of a sum have no row in common, so the appliers run side by side.
+
+| on four shared cores, at a load average of 26 to 107 | before | after |
+|---|---|---|
+| one archive of 224,185 Zipf payments, payments a second in two runs | 32,000 and 38,000 | 94,000 and 222,000 |
+| the same, µs of CPU a payment | 23 | 9 to 10 |
+| `bench/backup`, Zipf, about 50,000 payments | 29,000 a second, 21 µs | 67,000 a second, 6.3 µs |
+| `bench/backup`, uniform, about 165,000 payments | 32,000 a second, 26 µs | 62,000 a second, 12 µs |
+
+The rates are mostly the machine's noise, and still have to be measured on quiet cores. By its CPU time, 90,000 a second now takes about one core.
+
+A sum is right only where the order of rows does not matter. A second unique key, a foreign key, a key of text or a table's history each make it matter, so a transaction
+that touches such a table ends the run and is applied as before. A workload in which most do gains nothing. A row that is inserted and deleted again is still written,
+or its `AUTO_INCREMENT` number would be given out twice. The test's first version passed with every table summed up: its rows were so large that the window was full before the
+run was long enough.
 
 Two more runs by hand, one on each engine, froze the primary, froze and killed each log node in turn, killed the archiver, added a member, switched over
 and removed a member, all under load. The 53,000 restored rows were the same as the cluster's, byte for byte.
