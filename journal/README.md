@@ -7,6 +7,8 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 - [own-paxos](own-paxos.md): why no existing library is used
 - [phxsql](phxsql.md): what we keep of PhxSQL, and where we depart from it
+- [two-processes](two-processes.md): why the log node is not inside the database
+- [transaction-ids](transaction-ids.md): an ID that is known before the commit, and whose absence can be final
 - [core-never-reads](core-never-reads.md): a core without a disk; followers skip ahead and fill in later
 - [elections](elections.md): who may win, and how the lease period is spent
 - [sick-primaries](sick-primaries.md): replacing a primary that is alive but slow, without becoming twitchy; preferred and barred members
@@ -37,6 +39,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 
 ## The store
 
+- [rocksdb](rocksdb.md): what the store needs of a storage engine, and what this one has cost
 - [store-locks](store-locks.md): locks, unchosen versions and being deposed
 - [store-snapshots](store-snapshots.md): layers over a frozen engine
 - [commit-clock](commit-clock.md): commit times that one wrong clock cannot hold still
@@ -66,6 +69,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 ## SQL and clients
 
 - [sql-parser](sql-parser.md): a hand-written parser
+- [decimal](decimal.md): MySQL's digits on a 256-bit integer
 - [sql-answers](sql-answers.md): when a session may answer, and what an ID names
 - [rollback-and-retry](rollback-and-retry.md): what an error does to a transaction, and what it may claim
 - [range-writes](range-writes.md): a hole in snapshot isolation, and the test that hid it
@@ -88,6 +92,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry
 - [dashboard](dashboard.md): where a failover's cause and gap come from, and what polling costs
 - [packaging](packaging.md): the Debian package
+- [postcard](postcard.md): the encoding that we began with, and what we overlooked
 - [upgrades](upgrades.md): five encodings that can gain fields, format levels, and where a second build comes from
 - [libraries](libraries.md): HTTP, metrics, logs and plots, by hand or not
 
@@ -96,6 +101,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [checking-the-core](checking-the-core.md): the simulator, the model checker and the planted bugs
 - [mutants](mutants.md): breaking the code on purpose, and the scripts that came of it
 - [fault-harness](fault-harness.md): checking the promises from outside, and one way to start and harm a cluster
+- [fault-test-changes](fault-test-changes.md): every change to a fault test, and what its check found
 - [sql-against-mariadb](sql-against-mariadb.md): random statements, compared with MariaDB
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
 - [walk-through](walk-through.md): where a first reader got lost, and what was changed
