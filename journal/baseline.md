@@ -1,6 +1,6 @@
 # The baseline
 
-`baseline` is commit `a32bc37`: the first version that does the main job, before any speed work.
+The baseline is commit `a32bc37`: the first version that does the main job, before any speed work.
 Later versions are measured against it.
 
 Three members and the client on one otherwise idle 32-core virtual machine (AMD EPYC; its host has

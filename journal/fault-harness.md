@@ -44,7 +44,8 @@ run, so that member counts as hurt until it is wiped, and later victims are swap
 Two controls on real processes, beside the checker's own tests. With every fsync made a no-op (`--lying-disks`, cd3c042),
 3 of the first 10 short seeds broke. I expected lost commits. Instead the nodes noticed the damage and gave up their
 votes, so the verdict that broke was `Recovers`. To see a real loss, I erased two disks of three behind a lagging third
-and ran `synod member force` under `record` (f29b1ba): 4,270 `Durable` checks failed, and six other promises with them.
+and ran `synod member force` under `record` (f29b1ba, which [cannot build the harness](../docs/promises.md#commits-that-cannot-build-the-harness)):
+4,270 `Durable` checks failed, and six other promises with them.
 
 ## One way to start and harm a cluster
 
@@ -94,6 +95,7 @@ No lost commit and no wrong row. Five lesser things; the results in docs/promise
   The first is now dated from the snapshot, and the second asks for `latest` (e8a6b57).
 - The timing scenarios copy no logs, and the checker took that for an empty log and called every commit lost. They are now
   judged by the stores' final rows (424c37e). The first 20-minute run's saved history was judged again, and passed.
+  Neither that commit nor the run's, f29b1ba, can build the harness.
 - The first `stale-primary` "passed" at 2,600 payments a second on a busy machine, after its load had ended. Scenarios now
   fail unless the log first grows at the full rate. 256 connections could not reach it on eight cores; 1,000 can.
 - In the first `returning-primary` the lagging member had caught up before the old primary returned. Its store now
