@@ -2,78 +2,900 @@
 
 When a fault test fails, the system is mended, not the test. Sometimes a test is itself wrong, or asserts behaviour that
 was changed on purpose. It is then replaced by one as strict, and someone who did not write the change checks that. This
-file lists those changes.
+file lists every change to a fault test's limits, timing, workload or seeds: what changed and why, and then what the
+check found. A new entry goes at the end of its section, with *Check: pending*.
 
-| test | what changed, and why | checked |
-|---|---|---|
-| `log::lease`: the two switchover tests | They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else differs | Checked by a reviewer who did not write it, against 5b3795b. Three lines differ, each only in whose certificate it shows. The same nodes are asked, a follower among them, and faults, timing and assertions are unchanged. The first test's watcher now has the administrator's certificate too, which takes the same path as a member's. As strict |
-| `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member` | It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its whole log and no vote | As strict: it tests the purpose of the old assertion, that neither old disk can vote, and also that both keep their logs. The rest is unchanged |
-| `outcomes::` in `crates/log/storage/tests` | Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they record. The size test counts only the outcomes' files. Seeds, faults and limits are the same | As strict: seeds, faults, byte limits and assertions are the same. The helper `transfer` now does nothing if the import is refused, but both logs hold the whole chain in the random test, so it never is |
-| simulator, every seed | It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently. New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not over while a removal still waits | It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after, and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter |
-| model checker | A removal may now wait for copies inside the leader, and every log counts as complete, as before | As strict: the properties and actions are the same. `--led --changes 2` has 4,672 states, against 6,146, since the core now refuses a removal before followers have reported; `--changes 1 --crashes 1` has 677 in both. Copies are not checked here |
-| the simulator's seeds | One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly the kept members, and a halt by a member that was given up | As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who does |
-| `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost` | Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up every failure | As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second recipe now takes 1290 on trust, and the new test beside it covers that |
-| `isolation::` in `crates/engines/rowstore/transactions/tests` | The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look at its locks, and one no longer commits it | Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks. `the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit fails. The stories in `sql::isolation` are unchanged; only their harness moved |
-| `small_models_are_safe`, `scripts/model` | Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members did not finish in any order, so there are now two members in any order, and three with connections that keep their order ([checking-the-core](checking-the-core.md)) | Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the two-member one passes (924,945 states at dd4f748); the other was not run to its end again. Both are narrower than what was dropped, as the row says. 761b054 dropped a second model too, an election with an append and a power cut, which `make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member form catches that bug |
-| the simulator's oracle and database | A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict | As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed forgot an epoch, until some drew a smaller table (below) |
-| `sim`, the plan of a seed | The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case without the reboot | Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)) |
-| `sim`, the bare majority | A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet, everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew strict rejoin skipped this act, and now have it. New check: a mere restart never waits | Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and catch up by itself again. 30,000 seeds pass. A second reviewer checked that mend (30fda4e). Votes, appends, filling and checkpoints are all cut; a survey may still fetch the minority's log, as it must. But the surveys had 30 periods of their own, which doubled the limit for the first commit. The two now share the old 30, and 10,000 seeds pass. In 2,000 seeds, 313 of 601 such acts need the minority's answers |
-| `without_strict_rejoin_that_one_case_loses_a_commit` | Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that nothing is lost | Stricter: the story now has all four kinds of old disk, each with and without a reboot |
-| `faults`, seeds that set `log.rejoin=strict` | The setting is gone. Those seeds delete the receipt at every stop, which has the same effect. A power cut deletes it too, and so does every other rollback | As strict for the stops that the harness orders, and the draw is the same. A log node that exits by itself now keeps its receipt, where it used to survey; that is the new default's behaviour |
-| `every_crash_leaves_a_prefix_of_the_writes_and_the_vote` | Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write | Stricter: the assertion that no crash costs the vote now covers receipts too. Seeds and faults are the same |
-| `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey | They set strict rejoin and restarted. Now they reboot, which starts the same survey | As strict: every restart that surveyed in the message being tested still does, and the assertions are the same, including the count of twenty kinds of message |
-| `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught` | Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd` | As strict without a reboot: a copy that is the same as what it replaces has forgotten nothing. Across a reboot the survey takes over, which `files_restored_in_place_before_a_reboot_cost_no_commit` tests on real processes. A second reviewer found that the real tools could be caught for either cause. They are now two tests, each with its exact cause, and new files must be caught after a reboot too |
-| `filling_disks`: the leader's disk, and the primary store's | They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands. These two first kill the other stores, so that nobody can take over; their assertions are the same | Slightly weaker as edited: no test let a primary's disk fill through its own writes while its peers were healthy. The handover test now does, for the log and for the store. The old assertions are all still made |
-| `sim`, the faults of a seed | Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may shrink to one voter, or to two if they end in a forced recovery; before, none went below three | Stricter. Shrinking takes a little from larger clusters: in 2,000 seeds, changes among three or more voters went from 1,868 to 1,809, and those with fewer from 323 to 549. A loss that is put off is dropped when the chaos ends, so it cannot reach the later acts |
-| `sim`, the size of the epoch table | One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same | Slightly weaker as edited: a primary took `Forgotten` on trust, and so skipped its verdicts. It now demands as many later epochs as the table keeps. In 2,000 seeds that ends 3 tenures, against 1,289 that get verdicts |
-| `a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote` | `force` now takes the time of day, and the script passes one in 2065 | Stricter: with a time of zero it missed that kept members ignored a real forced epoch as implausible. Its steps and assertions are the same |
-| the Python in `crates/testing/faults/stories` and `sql::lost_answers` | Only formatted, by ruff (8f29974). The syntax trees are the same, except that one `subprocess.run` spells out its default, `check=False` | As strict: parsed before and after, only `cluster.py` differs, in that argument |
-| `log/*` (the test engine, `mangled_batches`, `lease`, `strangers`), `advice` | They follow the client library and the new words: `send` is `append_unordered`, each append must now succeed, a second attachment is matched by type and not by text, the oversized frame is a plain string, and status says "sent" for "lent". Steps, timing and seeds are the same | Stricter: `append_unordered` posts just as `send` did, and an append that goes nowhere now fails the test. The frame is still a MiB. `rebuild` and `catch_up` changed only in names, a comment and the protocol's version |
-| `access::removal`: the store without its log node, the member that slept, and the new router | A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs | As strict: each file is deleted before its process starts, and `member remove` reloads no running process, so those too learn from the log alone. No assertion changed |
-| `access::crowds::handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments` | It read a thread's count of sleeps straight after a login, and failed once on a busy machine, where that low-priority thread had not slept again yet. It now waits for the count to rise | As strict: the count must still rise above the same reading, and the test holds no time limit |
-| `synod-faults`, and its stories | Only additions: four scenarios, and `--races`. What a seed or a story draws, does and checks is unchanged. The retry of a member change moved so that a scenario can use it, the preloaded library has one more knob, which seeds leave off, and plots no longer have the rate in their titles | As strict: the retry is the same line for line, with the same 60 s and 90 s. The knob has the same place in Rust and in C, and adds zero. Without `--races` the stories are drawn from the same list |
-| `forgotten_epochs::a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch` | It failed in about two runs of three, waiting for the returning store to be told that its epoch was forgotten. The store was told the true end of the epoch instead: the test had seen only one log node forget it, and had restarted both since. It now waits until both have. Its faults and assertions are the same | As strict: the test was wrong, since either answer is true. It only adds a wait for the case that it is named for, and that wait can fail |
-| `forgotten_epochs`, the script and the cluster test (320d9cd) | Rows now go only once a majority's stores have flushed. The cluster test allowed 2,047 switchovers where it had allowed 1,025, and flushes every 200 ms. The script sets its stores' flushes, runs longer, and compared the returning member with another where it had used the true log | Weaker as edited. The cluster test now stops at 1,025 epochs and waits for the flush, and the script compares both members with the end of the true log |
-| `scripts/planted` | The search for `CountInherited` starts at seed 106,000, not 44,000, because seeds play out differently. Three bugs were added | As strict: it must still find a seed that fails with the bug and passes without, and all nine are caught. Whether the simulator finds that bug as often as before is not known: it has been seen at 16666, 44922 and 106397, each time in another version |
-| `SimDisk` | It has no change times and no `sync_all`, which nothing uses any more. It has a memory, which a power cut clears | As strict: what a crash tears or loses is the same. Files overwritten in place leave no trace, as in the row on the plan of a seed |
-| simulator, `scripts/planted` | The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0 to 2999 give the same counts | As strict: the enum has the same 14 kinds in the order of the old list, and the same nine bugs, each searched for from the same seed. The commit that renamed things changes no number |
-| simulator: when the next disk may be lost | Seeds 260633 and 279403 lost a majority of the disks at once and then demanded progress, because a rolled-back disk that was about to be exposed counted as repaired ([checking-the-core](checking-the-core.md)). The old conditions stay, with one more: the disks that are still lost, with the next, must be a minority. A loss that is held back happens later, except for the rollback in `rollback.rs`, which is dropped as it is under the old conditions | As strict, within the promise: with and without the new condition, seeds 0 to 2999 lose 3,361 and 3,360 disks, 197 and 196 of them by rollback, and expose 158 and 159 old disks. Runs that lose a majority on purpose skip the condition, and no check changed |
-| `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle` | The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a base's position and left an entry after it, which is now reported because it does not follow; the entry is left out. `settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does | As strict: the story's steps are the same line for line, and each forged message still meets a copy of the cluster as it was on arrival. The position is still accepted at one year and refused at two, and now for no other reason. Without `has_liar`, the oracle and the limit of 10,000 messages are unchanged |
-| `synod-faults`, and the support of the cluster tests | Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by `synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes its ports from the tests' range, and signals a process by its pid file if it has no live child of that name | Slightly weaker as edited: damage to a folder that could not be listed had been an error, and became a fault that was silently left out. It is an error again. Settings, leases, the order of files to damage, waiting for a freeze or a kill, and the search of the output for panics are the same |
-| the stories and races | Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the `mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now breaks the claim about positions, where it used to end the watching thread | As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were over, but one run refunded 1,588. Old records of a seed cannot be replayed |
-| `filling_disks` | Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the same | As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for more room than is free is no longer an error, which can only leave a test less room than before |
-| simulator, seeds from 10^12 on | They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that epoch, and do exactly what they did | As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no member can lead, since an epoch's last digit names its leader |
-| simulator, and `seeds.rs` | Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans, faults and checks are the same. The test also requires that files are reused | As strict: the simulator gained a counter and nothing else. Damage to a spare is wasted, since a restart removes it, but in seeds 0 to 4999 only 6 of 721 damaged files were spares. The counter would also count a spare that was discarded at a roll, so it is the two planted bugs that prove reuse |
-| `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint` | The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's settings on MariaDB. Faults and limits are the same | As strict, from the diffs: the old test's body is now a function that both tests call, and the manifest only gained a field. `check_member` makes the same comparisons on both engines, and still asks the stand-in for strong reads |
-| `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap` | It goes on to a third failover, of a frozen store. The first two and their checks are the same | As strict: five lines were added and none changed. The cluster still settles after the second failover, and the check of the gap still looks at that one |
-| `a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full` | A leader with a stuck disk now hands over after about a period, on purpose. The followers' stores no longer stand in this script, so that it still shows what happens when nobody can take over. Steps, times and assertions are the same | As strict for what it still covers: one line of set-up differs. The case that it no longer has, with followers that can take over, is in the harness as a stuck log disk, and in `sickness.rs` as a slow one |
-| `every_message`, `absurd_numbers` | The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws from the same story, so its draws differ | Stricter: steps were only added at the story's end, and every earlier kind is still required |
-| the relay of `synod-cluster` | Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No limit changed. It also gained a delay line, which only the new condition uses | As strict: only the relay's own queue grew, and the relay is no part of the system. Connections that it passes on still meet the real backlogs of the router and the stores |
-| simulator, seeds from 2 x 10^12 on | They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before | As strict for lower seeds: the new step returns before it draws a number. Their runs do differ once a primary hands over, since the simulated primary then releases its lease. The new seeds have a tenth as many other faults, so they add to the old and replace none |
-| `synod-faults`, with `--engine mariadb` | New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though the checker was rearranged and a saved history has another shape | Both allowances were read, beside the server's source, and have rows of their own below. The rearrangement (9eb3d23) was checked later, line by line, by someone who did not write it. On the stand-in no read is a lower bound, so its earliest and latest positions are the reported one, and every comparison is the old one. `Doomed` and InnoDB's abort cannot arise there, and its SQL, random draws and limits are the same. **One small loss:** an update's after image no longer had to have its key. That is restored: see `Isolated` below |
-| `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows` | A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | As strict: one string differs, and the test still requires the rebuild. The plain statement has a new test of its own |
-| `protocol::hanging_logins_take_nobodys_place` | `store.max_connections` is 5 and was 4, because one connection is now kept for an administrator | As strict: there are still 400 hanging logins, exactly four ordinary sessions get in, and the fifth gets 1040 |
-| `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | Its time limit is now the session's, since one in the statement's text is refused. The hidden `CREATE OR REPLACE` is now inside a stored program, the only place where it still gets as far as a rebuild. Errors and checks are the same | As strict for the cases that it has: the six errors and the checks are unchanged. The row omits that the session is now reset after each statement, which clears the limit. The refused time limit has a case in `hostile.rs`. The plain `EXECUTE IMMEDIATE` of a hidden `CREATE OR REPLACE` is no longer tried with a count of the rows afterwards |
-| `files_in` of `synod-cluster` | It no longer follows links, which led the damage of a MariaDB store to the machine's installed plugins. The stand-in's folders have no links | As strict: the only links in a store's folder are its plugins, which each start makes anew. So copies and sizes lose nothing by leaving them out, and no damage is wasted on them |
-| `NoCrash`, on MariaDB | An abort is excused if it follows InnoDB's own report of a failed write or fsync | The test was wrong, and this is nearly as strict. InnoDB calls `abort()` there on purpose, which is the safe answer to a failed fsync, and a provider could only disguise it. It is excused only while an exit with 1 would be, and the member must still recover. Three small gaps: the error number is not looked at; an abort that prints nothing is judged by the previous abort's lines; and `ends_in_failed_io` has no test |
-| `Agreed` and `Atomic`, on MariaDB | A read's rows need no longer be those of one position | **Weaker, and the old check was right: it found wrong answers.** The cause is InnoDB's, whose `snapshot_ids` walks the open transactions while they commit, and no commit order prevents that. Stored rows still agree, and strong reads still see every acknowledged commit. But a read can show a payment's credit, inside a later payment's row, without its debit. `Atomic` passes that, since it looks only at each row's last writer. Any number of reads may use the allowance, and none is counted, so a fault of ours that showed concurrent commits out of order would pass too. **Taken back:** [the system is mended](mariadb-snapshots.md), and `check/reads.rs` is again what it was before b923271. With it, `returning-primary` fails on the old library and holds on the new |
-| `Isolated`, and the reading of `synod tail` | MariaDB now logs whole rows, so a before image with only the key is no longer accepted. `workload/tail.rs` and that comparison are again what they were before 9eb3d23 | Stricter. `tail.rs` is byte for byte what it was before 9eb3d23, and a before image must again equal the whole row |
-| `sickness::a_network_that_is_congested_for_everybody_causes_no_failover` | It failed before it was first committed, in 0bb177a, and was altered until it passed. The simulated thin link was made to deliver in order, and the congestion to set in by three steps. No row was written then | Delivery in order is fair, since the link stands for TCP. **The gradual onset was weaker, and hid a real bug:** sudden congestion for everybody caused a failover. A comment in the test admitted that, and [real processes then showed it](sick-primaries.md#a-link-that-is-suddenly-thin). 1c685c1 mended the system and added a story that drops to the lowest rate at once and allows no candidacy, for 10 periods. Both stories pass, and together they cover both onsets. The version that failed is in no commit, so it could not be compared |
-| simulator: when `force` may be refused | Seed 189921 demanded a forced recovery from a log whose last three transactions were never chosen, because the stores had applied three others and so were at the same position. Stores that are ahead of every log were exempt already, but by position alone. A store is now exempt too if that log holds another transaction where the store has its last, going by the true log. | The test was wrong, and the refusal right. The first version let any log of that length excuse a refusal; only the best one does now, as the checker asked |
-| simulator: a new check on choosing | `scripts/planted` stopped finding `CountInherited`: none of seeds 0 to 420,000 lost an entry to it. The script's seeds and limits are unchanged. The oracle now also fails whoever chooses an entry before a record of its own epoch, which seed 106022 shows | Sound, and no weaker on real code. But **`scripts/planted` proves less**: it catches the broken rule, and no longer shows that random schedules reach the loss. Why they do not is open. A scripted test still plays it |
-| the story `commits-interrupted` | It failed in CI, and then in three runs of six: "KILL QUERY interrupts" needs one of about 160 kills to find a request before its commit, and since statements became cheaper only zero to two do. The random kills, their seed and every check are unchanged. After them, twelve more requests are now held before their commits by a lock and killed there, and a new check demands that each is stopped | The test was wrong: it rested on luck, and no answer had been wrong. Every check on answers is as strict, and the new requests are held to them too. On the stand-in the old claim is now met by the held requests alone, so it says nothing about the random kills any more. On MariaDB all twelve got 1213 in each of three runs, which the new check accepts and the row omits, and the random kills still gave 143 to 175 interruptions |
-| simulator, seeds from 5 x 10^11 to 10^12, and `scripts/planted` | They cut most new leaders off at once. Other seeds draw the same plans and faults as before. The script looks for `CountInherited` in 2,000 of them, with the oracle's check of the rule switched off for that planted bug alone, and demands a lost entry. Its lucky start seed is gone. `seeds.rs` runs 300 of them | Stricter: the script demands the loss itself again. Other seeds draw nothing more, since the new draw is behind the flag. These seeds have a thirtieth as many other faults, so they add to the old and replace none. No planted bug exercises the oracle's check of the rule any more |
-| simulator: when `force` may be refused | The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now also fails a plan or a refusal that went by another | Stricter: the two conditions are the same, term for term, and the two new checks can only fail a run |
-| tests of `synod-history` and of the stored outcomes | Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The simulator's history sends other requests, so seeds play out differently | As strict, from the diffs of 5e80d11 and 2e6bcaa: each expected value is unchanged. One assertion now compares all the saved spans, where it compared one point |
-| simulator: the operator of `force` | Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed 2006586 had stalled after a plan that counted on a damaged file. The checks are the same | As strict: the system was mended, and the operator does what the command now does, in the same order. A refusal is still judged by the stretches that the history itself reports, so a check that threw good files away would excuse its own refusal. That was so before |
-| fault runs on MariaDB: a binlog reader | New: `mariadb-binlog` follows every run, and what it gets is held against the log (`Binlog`). The binlog server is killed and cut off whenever the router is. No draw, limit or existing check changes, but the reader adds load | As strict: only processes were added to two faults, and no draw changed. The new check has a gap. The reader skips ahead whenever it is told that the log is trimmed, and nothing checks that it was |
-| `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::copies::the_documented_command...` | A comment no longer hides what kind a statement is, so theirs now starts with `SET STATEMENT`, which keeps it on the path that rebuilds. Faults, timing and assertions are the same | As strict: one prefix differs, and both tests still require the path that cannot tell how far the statement got |
-| `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same` | The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more forms of it must get 1235 | Stricter: every member must now keep its rows, and all are counted. The last form no longer has to end in an error, but had it succeeded the count would be 1 |
-| `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...` | They share one body. Harms and assertions are the same | As strict: the same eight harms, in the same order, with the same three assertions |
-| `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...` | Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed | Stricter: the diff only adds cases. The write that the frozen replica misses now also creates a table |
-| `mariadb::commits::a_write_that_commits_nothing...` | Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed | Stricter: four cases were added, and the old ones expect the same errors |
-| `dashboard::a_browser_sees_a_primary_killed_and_replaced` | Before the kill it now also takes a backup, and waits for the page to show its age. No step or check was removed | As strict: three lines were added, and none changed |
-| the payers of the cluster tests | A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not have committed. Only the new tests that drop the table of payments do | As strict: the flag is off unless a test sets it, and only `backup::restoring` does. A refused payment must still be absent |
-| `filling_disks::a_replica_waits_for_room_before_it_has_used_up_the_reserve` | It failed once, and the system was mended. It had been passing although the replica did use up the reserve, since a store that has filled its disk also says that it waits for room. One assertion is added, that the disk never became full; the old code fails it four times in four | Only an added assertion |
-| `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` | Cases were added: a session's time zone, `ALTER` of a routine, and a copy of a temporary table. None was removed | Stricter: cases were only added |
-| the simulator | New seeds, from 10^13 on, have an archiver. `everyone_votes` no longer compares the archives of two memberships, which no other seed has. Every other seed draws and does what it did | pending |
+Up to 5b3795b no such list was kept, and nothing records who checked those changes at the time. Their entries were
+written afterwards from the diffs, by a reviewer who wrote none of them and did not run the old tests. The same reviewer
+searched the later history for changes that had no entry. In each section the changes up to 5b3795b come first.
+
+## What is still weaker
+
+Many changes were weaker as first made, and their entries say how that was put right. These were not, or only in part:
+
+- An append, a member change and a power cut are model-checked with two members, or with three whose connections keep
+  their order. Three in any order are not covered, as 761b054 left it.
+- The harness's seeds replace a member only once the newcomer is well (a42bb10). A removal before that is left to other tests.
+- Timing scenarios are judged by the stores' final rows, and not against the logs (424c37e).
+- The test of trimming has 24 times as long to make its payments (169af4c).
+- No cluster test lets the log pass a checkpoint that is being transferred (9e1e92c).
+- The Python binlog reader retries after any error but 1236 (0f591c9).
+- The simulator no longer overwrites a majority's files in place and then reboots, which the system cannot notice.
+- On MariaDB an abort is excused after InnoDB reports a failed write, and a binlog reader is believed when it is told
+  that the log has been trimmed.
+
+## The simulator and the scripted tests
+
+### `scripts/planted` (00df13f, 6749a98)
+
+The search for the rarest planted bug, `CountInherited`, began at seed 16,000. It was moved to 32,000 and then to
+44,000, each time to just before a seed that was known to find it, because changes to the core had changed what seeds
+do. dd6db55 corrected the comment from one seed in ten thousand to one in tens of thousands.
+
+*Check:* The demand was the same: a failure within 200,000 seeds. But a start that is chosen by its answer shows only
+that the simulator can find the bug, and would hide that it finds it less and less often. That did happen later. It is
+made up for: the script now searches a range of seeds in which the race is common, and has no chosen start (6f13023,
+below).
+
+### The simulator, every seed
+
+It now runs the real trimming, filling and outcomes beside stores that flush late, so each seed plays out differently.
+New checks: enough copies after every step, true outcomes, every store catches up. Stores can be lost too. The next disk
+is lost only once the last one's store has flushed what it lost, and not already when it votes, because two overlapping
+losses are more than three members promise to survive; runs that lose a majority's disks are as before. A run is not
+over while a removal still waits.
+
+*Check:* It was weaker. In seeds 0 to 999, runs that keep a majority lost 172 log disks at 5b3795b and only 96 after,
+and 10 runs lost two or more, against 34, because a loss that came too early was dropped. It now waits its turn: 167 log
+disks, 43 stores, and 25 such runs. The rest of that gap is overlap beyond the promise. Copies were counted only when a
+log's stretches or the chosen point moved; now it is every step. The other checks are the same or stricter.
+
+### The simulator's seeds
+
+One run in three gets a fourth act, which loses a majority and forces. The first three acts, and their checks, are
+unchanged. After a force the oracle accepts `forgotten` for IDs from before it, one change of several votes to exactly
+the kept members, and a halt by a member that was given up.
+
+*Check:* As strict: each allowance needs a recovery to have been forced first, so none reaches the first three acts. The
+new act checks only one kind of refusal, for want of a copy, and its operator never gives up; a script now has one who
+does.
+
+### The simulator's oracle and database
+
+A base may forget all but its last 1,024 epochs, so its table must now be the end of the true one, and at least that
+long. The oracle's own stays whole. A simulated primary whose epoch is forgotten gives its clients no verdict.
+
+*Check:* As strict: up to 1,024 epochs the comparison is the old one, and seeds open about six each. So no seed forgot
+an epoch, until some drew a smaller table (below).
+
+### `sim`, the plan of a seed
+
+The `rejoin` setting is gone. The seeds that drew strict rejoin still draw only rollbacks, now two at once with five
+members; all others draw them among the rest. New faults: a disk changed under a running machine, a disk moved between
+machines, and a rollback while all who know better are down. Runs that lose a *majority* of disks draw a copy where they
+drew files overwritten in place, since after a reboot those are a rollback that leaves no trace; a story has that case
+without the reboot.
+
+*Check:* Stricter for a minority of disks: rollbacks went from 15% of plans to all that lose disks. Weaker for a
+majority overwritten in place and rebooted, which the system really no longer notices. That is not restored: a change
+time is the only trace, and a `chown` leaves the same one ([old-disks](old-disks.md)).
+
+### `sim`, the bare majority
+
+A member that has lost power must hear from more than a bare majority, on purpose. If one in the majority has not yet,
+everyone is healed until it has; then the minority is cut off and progress is demanded as before. The seeds that drew
+strict rejoin skipped this act, and now have it. New check: a mere restart never waits.
+
+*Check:* Weaker as edited: while everyone was healed, the minority could lead and repair the others, and the majority
+then had only to keep going. Now nothing but the messages of a survey passes the cut, so the majority must elect and
+catch up by itself again. 30,000 seeds pass. A second reviewer checked that mend (30fda4e). Votes, appends, filling and
+checkpoints are all cut; a survey may still fetch the minority's log, as it must. But the surveys had 30 periods of
+their own, which doubled the limit for the first commit. The two now share the old 30, and 10,000 seeds pass. In 2,000
+seeds, 313 of 601 such acts need the minority's answers.
+
+### `without_strict_rejoin_that_one_case_loses_a_commit`
+
+Removed: it asserted the loss. `the_cluster_waits_for_the_last_copy_of_a_commit` has the same case, and demands that
+nothing is lost.
+
+*Check:* Stricter: the story now has all four kinds of old disk, each with and without a reboot.
+
+### `force_ends_the_wait_of_members_that_have_rebooted`, `no_number_in_any_message_stops_the_cluster`, and two scripts of a survey
+
+They set strict rejoin and restarted. Now they reboot, which starts the same survey.
+
+*Check:* As strict: every restart that surveyed in the message being tested still does, and the assertions are the same,
+including the count of twenty kinds of message.
+
+### `sim`, the faults of a seed
+
+Only additions. A disk loss that would be one too many is put off, where it was dropped. Seeds that lose no disks may
+shrink to one voter, or to two if they end in a forced recovery; before, none went below three.
+
+*Check:* Stricter. Shrinking takes a little from larger clusters: in 2,000 seeds, changes among three or more voters
+went from 1,868 to 1,809, and those with fewer from 323 to 549. A loss that is put off is dropped when the chaos ends,
+so it cannot reach the later acts.
+
+### `sim`, the size of the epoch table
+
+One seed in four keeps three rows. It is drawn last, so the rest of each plan is the same.
+
+*Check:* Slightly weaker as edited: a primary took `Forgotten` on trust, and so skipped its verdicts. It now demands as
+many later epochs as the table keeps. In 2,000 seeds that ends 3 tenures, against 1,289 that get verdicts.
+
+### `a_forced_epoch_waits_for_every_member_kept_and_leaves_only_them_a_vote`
+
+`force` now takes the time of day, and the script passes one in 2065.
+
+*Check:* Stricter: with a time of zero it missed that kept members ignored a real forced epoch as implausible. Its steps
+and assertions are the same.
+
+### `scripts/planted`
+
+The search for `CountInherited` starts at seed 106,000, not 44,000, because seeds play out differently. Three bugs were
+added.
+
+*Check:* As strict: it must still find a seed that fails with the bug and passes without, and all nine are caught.
+Whether the simulator finds that bug as often as before is not known: it has been seen at 16666, 44922 and 106397, each
+time in another version.
+
+### The simulator, `scripts/planted`
+
+The kinds of fault and the planted bugs are listed from their enums, so that a new one cannot be left out. The script
+tries the same nine bugs from the same seeds, in the enum's order. Several names in the simulator changed too. Seeds 0
+to 2999 give the same counts.
+
+*Check:* As strict: the enum has the same 14 kinds in the order of the old list, and the same nine bugs, each searched
+for from the same seed. The commit that renamed things changes no number.
+
+### The simulator: when the next disk may be lost
+
+Seeds 260633 and 279403 lost a majority of the disks at once and then demanded progress, because a rolled-back disk that
+was about to be exposed counted as repaired ([checking-the-core](checking-the-core.md)). The old conditions stay, with
+one more: the disks that are still lost, with the next, must be a minority. A loss that is held back happens later,
+except for the rollback in `rollback.rs`, which is dropped as it is under the old conditions.
+
+*Check:* As strict, within the promise: with and without the new condition, seeds 0 to 2999 lose 3,361 and 3,360 disks,
+197 and 196 of them by rollback, and expose 158 and 159 old disks. Runs that lose a majority on purpose skip the
+condition, and no check changed.
+
+### `absurd_numbers`, `implausible::a_position_is_plausible_one_year_ahead_but_not_two`, `Cluster::settle`
+
+The story of the first moved to `every_message.rs`, with the same messages, numbers and assertions. The second moved a
+base's position and left an entry after it, which is now reported because it does not follow; the entry is left out.
+`settle` and the oracle are lenient if `has_liar` is set, which only the new `nearby_numbers` does.
+
+*Check:* As strict: the story's steps are the same line for line, and each forged message still meets a copy of the
+cluster as it was on arrival. The position is still accepted at one year and refused at two, and now for no other
+reason. Without `has_liar`, the oracle and the limit of 10,000 messages are unchanged.
+
+### The simulator, seeds from 10^12 on
+
+They found the cluster with rows, and an ID of the inherited epoch may be called forgotten. Lower seeds never use that
+epoch, and do exactly what they did.
+
+*Check:* As strict: lower seeds draw nothing more and inherit nothing. The allowance is for epoch 10 alone, which no
+member can lead, since an epoch's last digit names its leader.
+
+### The simulator, and `seeds.rs`
+
+Trimming now keeps and zeroes spare files, so a seed draws other damage and other crash points than it did. The plans,
+faults and checks are the same. The test also requires that files are reused.
+
+*Check:* As strict: the simulator gained a counter and nothing else. Damage to a spare is wasted, since a restart
+removes it, but in seeds 0 to 4999 only 6 of 721 damaged files were spares. The counter would also count a spare that
+was discarded at a roll, so it is the two planted bugs that prove reuse.
+
+### `a_leader_whose_disk_is_stuck_resigns_once_its_backlog_is_full`
+
+A leader with a stuck disk now hands over after about a period, on purpose. The followers' stores no longer stand in
+this script, so that it still shows what happens when nobody can take over. Steps, times and assertions are the same.
+
+*Check:* As strict for what it still covers: one line of set-up differs. The case that it no longer has, with followers
+that can take over, is in the harness as a stuck log disk, and in `sickness.rs` as a slow one.
+
+### `every_message`, `absurd_numbers`
+
+The story goes on to send `Ping`, `Pong` and `Promising`, so 23 kinds are expected instead of 20. `nearby_numbers` draws
+from the same story, so its draws differ.
+
+*Check:* Stricter: steps were only added at the story's end, and every earlier kind is still required.
+
+### The simulator, seeds from 2 x 10^12 on
+
+They also make members sick, and prefer, bar and drain them. Lower seeds draw the same plans as before.
+
+*Check:* As strict for lower seeds: the new step returns before it draws a number. Their runs do differ once a primary
+hands over, since the simulated primary then releases its lease. The new seeds have a tenth as many other faults, so
+they add to the old and replace none.
+
+### `sickness::a_network_that_is_congested_for_everybody_causes_no_failover`
+
+It failed before it was first committed, in 0bb177a, and was altered until it passed. The simulated thin link was made
+to deliver in order, and the congestion to set in by three steps. No entry was written then.
+
+*Check:* Delivery in order is fair, since the link stands for TCP. **The gradual onset was weaker, and hid a real bug:**
+sudden congestion for everybody caused a failover. A comment in the test admitted that, and
+[real processes then showed it](sick-primaries.md#a-link-that-is-suddenly-thin). 1c685c1 mended the system and added a
+story that drops to the lowest rate at once and allows no candidacy, for 10 periods. Both stories pass, and together
+they cover both onsets. The version that failed is in no commit, so it could not be compared.
+
+### The simulator: when `force` may be refused
+
+Seed 189921 demanded a forced recovery from a log whose last three transactions were never chosen, because the stores
+had applied three others and so were at the same position. Stores that are ahead of every log were exempt already, but
+by position alone. A store is now exempt too if that log holds another transaction where the store has its last, going
+by the true log.
+
+*Check:* The test was wrong, and the refusal right. The first version let any log of that length excuse a refusal; only
+the best one does now, as the checker asked.
+
+### The simulator: a new check on choosing
+
+`scripts/planted` stopped finding `CountInherited`: none of seeds 0 to 420,000 lost an entry to it. The script's seeds
+and limits are unchanged. The oracle now also fails whoever chooses an entry before a record of its own epoch, which
+seed 106022 shows.
+
+*Check:* Sound, and no weaker on real code. But **`scripts/planted` proves less**: it catches the broken rule, and no
+longer shows that random schedules reach the loss. Why they do not is open. A scripted test still plays it.
+
+### The simulator, seeds from 5 x 10^11 to 10^12, and `scripts/planted`
+
+They cut most new leaders off at once. Other seeds draw the same plans and faults as before. The script looks for
+`CountInherited` in 2,000 of them, with the oracle's check of the rule switched off for that planted bug alone, and
+demands a lost entry. Its lucky start seed is gone. `seeds.rs` runs 300 of them.
+
+*Check:* Stricter: the script demands the loss itself again. Other seeds draw nothing more, since the new draw is behind
+the flag. These seeds have a thirtieth as many other faults, so they add to the old and replace none. No planted bug
+exercises the oracle's check of the rule any more.
+
+### The simulator: when `force` may be refused
+
+The exemption moved into a function of its own, unchanged. The simulator still picks the best log by itself, and now
+also fails a plan or a refusal that went by another.
+
+*Check:* Stricter: the two conditions are the same, term for term, and the two new checks can only fail a run.
+
+### The simulator: the operator of `force`
+
+Like the command, it now has the kept members read the log files that a first plan counts on, and then plans again. Seed
+2006586 had stalled after a plan that counted on a damaged file. The checks are the same.
+
+*Check:* As strict: the system was mended, and the operator does what the command now does, in the same order. A refusal
+is still judged by the stretches that the history itself reports, so a check that threw good files away would excuse its
+own refusal. That was so before.
+
+### The simulator, seeds from 10^13 on (e1b2223)
+
+New seeds, from 10^13 on, have an archiver. `everyone_votes` no longer compares the archives of two memberships, which
+no other seed has. Every other seed draws and does what it did.
+
+*Check:* As strict, from the diff: lower seeds draw nothing more and schedule no archiver, and their memberships have no
+archive to leave out. In the new seeds a demanded removal is excused if that member comes to lead, and still counts as a
+change of members.
+
+### Small additions that had no entry (01b7ab3, 90c993c, 99c1f23, 5f8e3a7)
+
+A refusal to force must be for a copy that is really missing. `scripts/planted` looks for one more bug. The script of a
+follower with no room has a third case. While strict rejoin was the default, the simulator's default plan had it too.
+
+*Check:* The first three only add. The last changed no seed, since each still drew that setting for itself.
+
+## The model checker
+
+### `small_models_are_safe` (761b054)
+
+Two slow models left the tests, and four quick ones came. The message says that the large ones are kept for
+`make model`.
+
+*Check:* **Weaker, and the message was false of one model.** An election with an append and a power cut did move, and
+got a second cut. An append with a member change and a power cut was dropped: it did not finish, and no model that
+remained had all three. Today it is back in two narrower forms (4156de8, below): two members in `make test`, and three
+with ordered connections in `make model`. The original bounds, three members with messages in any order, are still not
+checked.
+
+### The model checker
+
+A removal may now wait for copies inside the leader, and every log counts as complete, as before.
+
+*Check:* As strict: the properties and actions are the same. `--led --changes 2` has 4,672 states, against 6,146, since
+the core now refuses a removal before followers have reported; `--changes 1 --crashes 1` has 677 in both. Copies are not
+checked here.
+
+### `small_models_are_safe`, `scripts/model`
+
+Bounds were added, and none changed: an append, a member change and a power cut, which 761b054 dropped. Three members
+did not finish in any order, so there are now two members in any order, and three with connections that keep their order
+([checking-the-core](checking-the-core.md)).
+
+*Check:* Yes, with limits. No bound or check was weakened. Both forms reach a chosen removal and a new voter, and the
+two-member one passes (924,945 states at dd4f748); the other was not run to its end again. Both are narrower than what
+was dropped, as said above. 761b054 dropped a second model too, an election with an append and a power cut, which
+`make model` covers with two cuts. Like the original, the restored model has no election, so it cannot see a lost
+commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election
+caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member
+form catches that bug.
+
+## The fault harness and its stories
+
+### Replacing a member, and error 1927 (a42bb10)
+
+The harness was written before the system ran, and was now fitted to the real commands. A replacement had removed the
+old member straight after adding the new one; it now waits in between until everybody is well. Error 1927 was accepted,
+as an answer that settles nothing. The message gives no reason for either.
+
+*Check:* **Weaker in both.** With that wait, no replacement removes a member while the newcomer lacks data, and a
+removal while voters lacked data was later found to [lose commits](copies.md). The wait is still there. It is made up
+for elsewhere: the scenario `shrink` makes such a removal on real processes, and the simulator counts the copies after
+every step. Since cd3c042, 1927 must mean that nothing was committed.
+
+### How fresh a writer's reads must be (e8a6b57, 24fcb8d)
+
+The first runs failed on two things that the interface allows. A transaction's later plain reads are now dated from its
+first, whose snapshot they share. And the writers that stay on one member ask for `latest`, since a replica's reads are
+local by default.
+
+*Check:* The test was wrong, and the first change is exact: locking reads are still dated by themselves. **The second
+was weaker,** because those writers asked for `latest` on a primary too, which would hide a deposed primary whose
+default reads are stale. 24fcb8d made them ask only on a replica, and they still do.
+
+### Aftershocks, and the scenarios' load (77831b6)
+
+A blow to the primary is sometimes repeated on each successor, three more writers keep commits in flight, and a power
+cut may first slow the fsyncs. A scenario's load had run for a fixed time; it now runs until 2 s after the scenario,
+which starts only once the log has grown at 97% of the rate for two seconds. `stale-primary` had passed at a fraction of
+the rate, after its load had ended.
+
+*Check:* Stricter. Aftershocks come from a generator of their own, so a seed keeps the faults that it had. The load lost
+its time limit, so one that hangs now hangs the run, and cannot pass it.
+
+### `returning-primary`, error 1927, and `make faults` (cd3c042)
+
+The lagging store now starts when the old primary returns, since it used to have caught up by then. A store that is
+killed while discarding must report the count too. 1927 is a refusal, and the ID of any transaction that is not in the
+log must not be used by another. Lookups are shared among sessions, 4,000 each. `make faults` got a setting for the
+number of episodes.
+
+*Check:* The checks are all stricter. **But that setting is 10, where the harness's own default had given 20,** and the
+message does not say so. It halved `make faults` shortly before CI began to run it (0aa847c), and it is 10 today. A
+seed's first ten episodes are the same either way, and [the last check](../docs/promises.md#the-last-check) ran 20.
+
+### Schema changes and heavy seeds (f29b1ba)
+
+Every seed also makes and drops tables. Half of the seeds that had the default retention now write a large log and keep
+a few seconds of it, so that a member misses more than its peers hold in memory.
+
+*Check:* Stricter, and the faults that a seed draws are the same. The default retention went from four seeds in ten to
+two. The commit left out a new file, so the harness does not build from here until f1cedd0.
+
+### The scenarios' connections (f161419)
+
+The load has 1,000 connections, where it had 256, which could not reach 30,000 payments a second on eight cores.
+
+*Check:* The workload was changed because a scenario failed, but it had failed in its warm-up, before any fault. The
+rate that it must reach and the limits are the same, and more clients must reconnect after a failover. `--skew zipf`
+left the command, and is the default. As strict.
+
+### Suspensions, and a short lease (23d003b)
+
+A lone freeze of the primary or a minority, in a healthy cluster, became a suspension: the clock stops too, and the
+victim wakes cut off. Every seventh seed has a lease of 200 ms.
+
+*Check:* Stricter on the whole, but it replaced a fault instead of adding one, and a suspension always lasts 2.1 s.
+Seeds still draw a plain freeze if it has other victims, overlaps another fault, or comes before the cluster has
+recovered. The plain case is in the scenarios `failover` and `stale-primary`, and in the stories.
+
+### What judges a timing scenario (424c37e)
+
+`failover` and `steady` copy no logs, and the checker took that for an empty log and every commit for lost. Their
+recorded writers only insert, so they are now judged by the stores' final rows.
+
+*Check:* The test was wrong, and could not pass. The new check is narrower than a replay: it finds a lost or a wrongly
+refused insert, as a test of the checker shows, but does not judge the order, reads or lookups. That is still so, and
+also for the later timing scenarios. The seeds make those checks, under the same kinds of fault but at a lower rate.
+
+### `faults`, seeds that set `log.rejoin=strict`
+
+The setting is gone. Those seeds delete the receipt at every stop, which has the same effect. A power cut deletes it
+too, and so does every other rollback.
+
+*Check:* As strict for the stops that the harness orders, and the draw is the same. A log node that exits by itself now
+keeps its receipt, where it used to survey; that is the new default's behaviour.
+
+### The Python of the stories, since ported, and of `sql::lost_answers`
+
+Only formatted, by ruff (8f29974). The syntax trees are the same, except that one `subprocess.run` spells out its
+default, `check=False`.
+
+*Check:* As strict: parsed before and after, only `cluster.py` differs, in that argument.
+
+### `synod-faults`, and its stories
+
+Only additions: four scenarios, and `--races`. What a seed or a story draws, does and checks is unchanged. The retry of
+a member change moved so that a scenario can use it, the preloaded library has one more knob, which seeds leave off, and
+plots no longer have the rate in their titles.
+
+*Check:* As strict: the retry is the same line for line, with the same 60 s and 90 s. The knob has the same place in
+Rust and in C, and adds zero. Without `--races` the stories are drawn from the same list.
+
+### `synod-faults`, and the support of the cluster tests
+
+Both now run on `synod-cluster`. No test's body, no schedule and no check changed. The tests' clusters are laid out by
+`synod up --no-start` instead of the library behind it, and their proxies have threads of their own. The harness takes
+its ports from the tests' range, and signals a process by its pid file if it has no live child of that name.
+
+*Check:* Slightly weaker as edited: damage to a folder that could not be listed had been an error, and became a fault
+that was silently left out. It is an error again. Settings, leases, the order of files to damage, waiting for a freeze
+or a kill, and the search of the output for panics are the same.
+
+### The stories and races
+
+Ported from Python to `synod-faults stories`, with the same 36 claims, requests, faults and limits. The client is the
+`mysql` crate instead of PyMySQL. The random generator differs, so a story's seed draws another order and other victims
+than it did. The control now requires each of 15 claims to fail and all others to hold. A reply of the wrong shape now
+breaks the claim about positions, where it used to end the watching thread.
+
+*Check:* As strict: compared with d92da09 claim by claim, the requests, error numbers, counts, pauses and time limits
+are the same, and the control is stricter. A faster client might have used up the 5,000 holds before the faults were
+over, but one run refunded 1,588. Old records of a seed cannot be replayed.
+
+### The relay of `synod-cluster`
+
+Its listen backlog is the system's largest, and was 128. A thousand clients that reconnected through it waited seconds
+for TCP to try again, which failed `sick-primary` with 400 ms of delay though the new primary was in after 2.0 s. No
+limit changed. It also gained a delay line, which only the new condition uses.
+
+*Check:* As strict: only the relay's own queue grew, and the relay is no part of the system. Connections that it passes
+on still meet the real backlogs of the router and the stores.
+
+### `synod-faults`, with `--engine mariadb`
+
+New, and different only as [promises.md](../docs/promises.md#on-mariadb) lists. Two allowances came after runs had
+failed: an abort by InnoDB that follows its own report of a failed write or fsync, on a harmed disk; and a snapshot that
+misses a commit which overlaps it, as on a stock server. On the stand-in the plans, SQL and checks are unchanged, though
+the checker was rearranged and a saved history has another shape.
+
+*Check:* Both allowances were read, beside the server's source, and have entries of their own below. The rearrangement
+(9eb3d23) was checked later, line by line, by someone who did not write it. On the stand-in no read is a lower bound, so
+its earliest and latest positions are the reported one, and every comparison is the old one. `Doomed` and InnoDB's abort
+cannot arise there, and its SQL, random draws and limits are the same. **One small loss:** an update's after image no
+longer had to have its key. That is restored: see `Isolated` below.
+
+### `files_in` of `synod-cluster`
+
+It no longer follows links, which led the damage of a MariaDB store to the machine's installed plugins. The stand-in's
+folders have no links.
+
+*Check:* As strict: the only links in a store's folder are its plugins, which each start makes anew. So copies and sizes
+lose nothing by leaving them out, and no damage is wasted on them.
+
+### `NoCrash`, on MariaDB
+
+An abort is excused if it follows InnoDB's own report of a failed write or fsync.
+
+*Check:* The test was wrong, and this is nearly as strict. InnoDB calls `abort()` there on purpose, which is the safe
+answer to a failed fsync, and a provider could only disguise it. It is excused only while an exit with 1 would be, and
+the member must still recover. Three small gaps: the error number is not looked at; an abort that prints nothing is
+judged by the previous abort's lines; and `ends_in_failed_io` has no test.
+
+### `Agreed` and `Atomic`, on MariaDB
+
+A read's rows need no longer be those of one position.
+
+*Check:* **Weaker, and the old check was right: it found wrong answers.** The cause is InnoDB's, whose `snapshot_ids`
+walks the open transactions while they commit, and no commit order prevents that. Stored rows still agree, and strong
+reads still see every acknowledged commit. But a read can show a payment's credit, inside a later payment's row, without
+its debit. `Atomic` passes that, since it looks only at each row's last writer. Any number of reads may use the
+allowance, and none is counted, so a fault of ours that showed concurrent commits out of order would pass too. **Taken
+back:** [the system is mended](mariadb-snapshots.md), and `check/reads.rs` is again what it was before b923271. With it,
+`returning-primary` fails on the old library and holds on the new.
+
+### `Isolated`, and the reading of `synod tail`
+
+MariaDB now logs whole rows, so a before image with only the key is no longer accepted. `workload/tail.rs` and that
+comparison are again what they were before 9eb3d23.
+
+*Check:* Stricter. `tail.rs` is byte for byte what it was before 9eb3d23, and a before image must again equal the whole
+row.
+
+### The story `commits-interrupted`
+
+It failed in CI, and then in three runs of six: "KILL QUERY interrupts" needs one of about 160 kills to find a request
+before its commit, and since statements became cheaper only zero to two do. The random kills, their seed and every check
+are unchanged. After them, twelve more requests are now held before their commits by a lock and killed there, and a new
+check demands that each is stopped.
+
+*Check:* The test was wrong: it rested on luck, and no answer had been wrong. Every check on answers is as strict, and
+the new requests are held to them too. On the stand-in the old claim is now met by the held requests alone, so it says
+nothing about the random kills any more. On MariaDB all twelve got 1213 in each of three runs, which the new check
+accepts and the description omits, and the random kills still gave 143 to 175 interruptions.
+
+### Fault runs on MariaDB: a binlog reader
+
+New: `mariadb-binlog` follows every run, and what it gets is held against the log (`Binlog`). The binlog server is
+killed and cut off whenever the router is. No draw, limit or existing check changes, but the reader adds load.
+
+*Check:* As strict: only processes were added to two faults, and no draw changed. The new check has a gap. The reader
+skips ahead whenever it is told that the log is trimmed, and nothing checks that it was.
+
+### What CI runs, and the relay's rate limit (9b8efd9, 9eb3d23, fb6eaf8)
+
+CI also plays the stories, and seeds 1 and 3 on MariaDB with 6 episodes. A limit on the rate, which the relay cannot
+enforce, is refused when it is asked for, where the relay had panicked.
+
+*Check:* Only additions: the stand-in still gets seeds 1 to 4 with 10 episodes. MariaDB gets less than that, and both
+its seeds are odd, so CI never runs a seed with five members there.
+
+## Storage and the simulated disk
+
+### `SimDisk`: how a sync fails (c2a9893)
+
+Whether the disk refused a sync, or the process died before it, went by the count of operations. The seed now decides,
+so seeds play out differently.
+
+*Check:* Stricter: a given sync had always failed in the same way.
+
+### The size of the state in the tests (c5b636c)
+
+The founding state got an address of 700 bytes, so that a write of it spans sectors and can be torn.
+
+*Check:* Stricter, for every crash test of the storage.
+
+### Damage after a power cut (a3d09c7, de3de11)
+
+The format changed so that [damage is told from a torn write](torn-or-damaged.md), and five tests changed with it. The
+6,000 seeds of damage came after a power cut, where they had come after a recovery, and accepted any state that the cut
+might have left. A tail is truncated only within its records, and not in the zeros after them. The last entry is lost by
+a flipped bit, not by a truncation. The file of history that may be deleted without costing the vote is the oldest, not
+the tail. And an entry whose write failed on a full disk may be there all the same.
+
+*Check:* **The first was weaker:** nothing held a folder any more to the tail that its own recovery had vouched for.
+de3de11 put that form back beside the new one, and both run today. Both skip the comparison when the state files are
+gone; such a folder has no vote, and `no_patch_outlives_the_log_that_it_was_part_of` shows that it keeps no history. The
+others follow the design. A missing tail now always costs the vote, which is the safe side. The commit's new test tries
+every length and every bit of a tail, zeros included. An entry whose write failed was never acknowledged.
+
+### `outcomes::` in `crates/log/storage/tests`
+
+Outcomes are now saved only as far as the log beside them, so these tests give each folder the log whose entries they
+record. The size test counts only the outcomes' files. Seeds, faults and limits are the same.
+
+*Check:* As strict: seeds, faults, byte limits and assertions are the same. The helper `transfer` now does nothing if
+the import is refused, but both logs hold the whole chain in the random test, so it never is.
+
+### `every_crash_leaves_a_prefix_of_the_writes_and_the_vote`
+
+Each life also marks the disk as verified, so that receipts meet every crash. That may fail like any write.
+
+*Check:* Stricter: the assertion that no crash costs the vote now covers receipts too. Seeds and faults are the same.
+
+### `a_copy_loses_its_vote_and_nothing_else`, `real_copying_tools_are_caught`
+
+Files copied in place lose the vote when they are older than what they replace, no longer when they are the same: by its
+time stamps such a copy cannot be told from a `chown`. The tests now copy older files, also with `dd`.
+
+*Check:* As strict without a reboot: a copy that is the same as what it replaces has forgotten nothing. Across a reboot
+the survey takes over, which `files_restored_in_place_before_a_reboot_cost_no_commit` tests on real processes. A second
+reviewer found that the real tools could be caught for either cause. They are now two tests, each with its exact cause,
+and new files must be caught after a reboot too.
+
+### `SimDisk`
+
+It has no change times and no `sync_all`, which nothing uses any more. It has a memory, which a power cut clears.
+
+*Check:* As strict: what a crash tears or loses is the same. Files overwritten in place leave no trace, as in the entry
+on the plan of a seed.
+
+### Tests of `synod-history` and of the stored outcomes
+
+Outcomes are asked for, saved and given up by spans, so the calls changed. Steps and expected values are the same. The
+simulator's history sends other requests, so seeds play out differently.
+
+*Check:* As strict, from the diffs of 5e80d11 and 2e6bcaa: each expected value is unchanged. One assertion now compares
+all the saved spans, where it compared one point.
+
+## Cluster tests
+
+### `sigterm_on_a_primary_hands_over_first` (5c6eec4)
+
+The lease is 20 s and was 60, the longest gap must be under 10 s and not 15, and 32 payers keep commits in flight. The
+message does not mention it.
+
+*Check:* As strict: the limit is tighter, and a lease that lapsed would still break it, though only by about 3 s.
+
+### `after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits` (823344d)
+
+The commit that is to be lost is a plain insert, whose ID the test now takes so that it can look it up. It used to
+delete from the empty table first.
+
+*Check:* Stricter: the faults are the same, and the lookup is one more assertion.
+
+### `store_disk`: a full disk (6e08064)
+
+The test had made the store ignore SIGXFSZ. The store now does that itself, so the test no longer does.
+
+*Check:* Stricter: the limit on files and the assertions are the same.
+
+### `rebuild`: the four interrupted transfers (9e1e92c)
+
+The log's budget is 1 GiB and was 4 MiB, with which the log could rightly pass the checkpoint while its transfer was
+stalled. The tests now write 40 MiB meanwhile.
+
+*Check:* The tests were wrong, since they demanded more than the budget promises. They are stricter about what they are
+for: only the checkpoint's hold on the log can now let the transfer resume. The case that they had met by chance, a log
+that passes the checkpoint, got no test of its own. The harness's seeds with a small budget may meet it, and nothing
+shows that they do.
+
+### `overload_slows_the_primary_and_loses_nothing` (7b73d00)
+
+The test runs on two threads and makes its payloads more cheaply. On one thread and a busy machine, building 50 MB of
+batches kept the test's own engine from renewing its lease.
+
+*Check:* As strict: the test was starving itself. A payload is still 256 bytes that depend on the ID, and each is still
+compared. The amounts, the lease and the assertions are the same.
+
+### `Cluster::freeze` (eba19f5)
+
+It returns only once every thread has stopped. On a busy machine a process had run on for long enough to accept a batch.
+
+*Check:* As strict: the fault that the tests ask for is now really in place. No limit changed.
+
+### `trimming` (169af4c)
+
+One payer had 90 s for 1,536 payments, which a starved machine missed. It now has 90 s for each 64.
+
+*Check:* **A limit was loosened after a failure,** 24-fold: the least rate that passes went from 17 payments a second to
+0.7. The amounts and the bounds on disk use, which are what the test is about, are the same. It has not been put back,
+because tests hold no limits on speed. So trimming that only slowed commits would pass here, and is left to the
+benchmarks.
+
+### `log_disk`: reading a mended log back (c65dd1f)
+
+A node that was killed within a period of its start had saved no chosen point, and the test waited for a transaction
+that a lone node cannot vouch for. It now sleeps for three periods first, and demands that the saved point covers all
+that was chosen.
+
+*Check:* The test was wrong, and is now stricter: it could pass after reading only a part of the log. The price is a
+fixed sleep.
+
+### `log_disk` and `store_disk`: where a file is harmed (288dfdc)
+
+A bit is flipped, or a file cut, in the middle of what it holds, and no longer in the middle of its length. That could
+lie in the zeros reserved after the last record, and the tests then waited in vain for damage to be found.
+
+*Check:* The tests were wrong, and are as strict: the harm now always meets data, and the assertions are the same. Harm
+to the zeros is tried in the tests of the segments.
+
+### `log::lease`: the two switchover tests
+
+They gave the order with a member's certificate, which is now refused. They use the administrator's; nothing else
+differs.
+
+*Check:* Checked by a reviewer who did not write it, against 5b3795b. Three lines differ, each only in whose certificate
+it shows. The same nodes are asked, a follower among them, and faults, timing and assertions are unchanged. The first
+test's watcher now has the administrator's certificate too, which takes the same path as a member's. As strict.
+
+### `membership::force_says_what_may_be_lost_and_then_goes_on_with_one_member`
+
+It asserted that `member force` moves the absent members' folders away, so that they cannot form a second cluster. The
+command now moves nothing. The test starts both old members while the forced one is down, and asserts that each has its
+whole log and no vote.
+
+*Check:* As strict: it tests the purpose of the old assertion, that neither old disk can vote, and also that both keep
+their logs. The rest is unchanged.
+
+### `sql::lost_answers::the_guides_code_pays_exactly_once_however_the_answer_is_lost`
+
+Only moved: its faults and assertion are the same. The code that it takes from the guide has changed, and now looks up
+every failure.
+
+*Check:* As strict: `mishaps.py` is unchanged byte for byte, as are the arguments and the assertion. Only the second
+recipe now takes 1290 on trust, and the new test beside it covers that.
+
+### `isolation::` in `crates/engines/rowstore/transactions/tests`
+
+The store no longer rolls back by itself after a conflict or a deadlock, so three tests drop the loser before they look
+at its locks, and one no longer commits it.
+
+*Check:* Weaker as edited: nothing showed any more that a conflict frees its locks before the client speaks.
+`the_loser_of_a_conflict_or_a_deadlock_frees_its_locks_without_waiting_for_its_client` now does, and that its commit
+fails. The stories in `sql::isolation` are unchanged; only their harness moved.
+
+### `filling_disks`: the leader's disk, and the primary store's
+
+They expected a full primary to refuse writes while two members had room. It now hands over, which a new test demands.
+These two first kill the other stores, so that nobody can take over; their assertions are the same.
+
+*Check:* Slightly weaker as edited: no test let a primary's disk fill through its own writes while its peers were
+healthy. The handover test now does, for the log and for the store. The old assertions are all still made.
+
+### `log/*` (the test engine, `mangled_batches`, `lease`, `strangers`), `advice`
+
+They follow the client library and the new words: `send` is `append_unordered`, each append must now succeed, a second
+attachment is matched by type and not by text, the oversized frame is a plain string, and status says "sent" for "lent".
+Steps, timing and seeds are the same.
+
+*Check:* Stricter: `append_unordered` posts just as `send` did, and an append that goes nowhere now fails the test. The
+frame is still a MiB. `rebuild` and `catch_up` changed only in names, a comment and the protocol's version.
+
+### `access::removal`: the store without its log node, the member that slept, and the new router
+
+A removal now also writes a list into the `tls/` folders, from which these processes would learn of it before they
+start. The tests delete that file first, so that they still show what the log alone does. Nothing else differs.
+
+*Check:* As strict: each file is deleted before its process starts, and `member remove` reloads no running process, so
+those too learn from the log alone. No assertion changed.
+
+### `access::crowds::handshakes_of_sql_clients_run_on_a_thread_that_gives_way_to_payments`
+
+It read a thread's count of sleeps straight after a login, and failed once on a busy machine, where that low-priority
+thread had not slept again yet. It now waits for the count to rise.
+
+*Check:* As strict: the count must still rise above the same reading, and the test holds no time limit.
+
+### `forgotten_epochs::a_former_primary_rejoins_though_the_log_has_forgotten_its_epoch`
+
+It failed in about two runs of three, waiting for the returning store to be told that its epoch was forgotten. The store
+was told the true end of the epoch instead: the test had seen only one log node forget it, and had restarted both since.
+It now waits until both have. Its faults and assertions are the same.
+
+*Check:* As strict: the test was wrong, since either answer is true. It only adds a wait for the case that it is named
+for, and that wait can fail.
+
+### `forgotten_epochs`, the script and the cluster test (320d9cd)
+
+Rows now go only once a majority's stores have flushed. The cluster test allowed 2,047 switchovers where it had allowed
+1,025, and flushes every 200 ms. The script sets its stores' flushes, runs longer, and compared the returning member
+with another where it had used the true log.
+
+*Check:* Weaker as edited. The cluster test now stops at 1,025 epochs and waits for the flush, and the script compares
+both members with the end of the true log.
+
+### `filling_disks`
+
+Its small disk is now shared with the runbook's tests, so mounting it became a method, and taking room adds to the
+ballast where it replaced it. Each of the older tests takes room once, so their sizes, steps and assertions are the
+same.
+
+*Check:* As strict: each older test does take room once, from a new disk, and no step or assertion changed. Asking for
+more room than is free is no longer an error, which can only leave a test less room than before.
+
+### `crates/engines/runtime/tests/contract.rs`, and `rebuild::only_another_member_can_fetch_a_checkpoint`
+
+The test engine keeps its checkpoints in subfolders, and the intruder's copy of the manifest has the new list of
+folders. `Cluster::write` names the database once it exists, and `Ledger::check_member` leaves out the stand-in's
+settings on MariaDB. Faults and limits are the same.
+
+*Check:* As strict, from the diffs: the old test's body is now a function that both tests call, and the manifest only
+gained a field. `check_member` makes the same comparisons on both engines, and still asks the stand-in for strong reads.
+
+### `dashboard::failovers_from_before_the_dashboard_started_have_their_cause_and_gap`
+
+It goes on to a third failover, of a frozen store. The first two and their checks are the same.
+
+*Check:* As strict: five lines were added and none changed. The cluster still settles after the second failover, and the
+check of the gap still looks at that one.
+
+### `protocol::hanging_logins_take_nobodys_place`
+
+`store.max_connections` is 5 and was 4, because one connection is now kept for an administrator.
+
+*Check:* As strict: there are still 400 hanging logins, exactly four ordinary sessions get in, and the fifth gets 1040.
+
+### `dashboard::a_browser_sees_a_primary_killed_and_replaced`
+
+Before the kill it now also takes a backup, and waits for the page to show its age. No step or check was removed.
+
+*Check:* As strict: three lines were added, and none changed.
+
+### The payers of the cluster tests
+
+A test may call `expect_errors`, after which an error that would have failed it counts as a refusal, and so must not
+have committed. Only the new tests that drop the table of payments do.
+
+*Check:* As strict: the flag is off unless a test sets it, and only `backup::restoring` does. A refused payment must
+still be absent.
+
+### `filling_disks::a_replica_waits_for_room_before_it_has_used_up_the_reserve`
+
+It failed once, and the system was mended. It had been passing although the replica did use up the reserve, since a
+store that has filled its disk also says that it waits for room. One assertion is added, that the disk never became
+full; the old code fails it four times in four.
+
+*Check:* Only an added assertion, as a reviewer who did not write it confirmed from dba3159.
+
+### `trimming::tail_names_a_dropped_table_from_the_oldest_position_on_with_no_store_running` (c65e47a)
+
+To fill the log sooner it writes rows of 8,000 bytes and not 600, and so demands over 100 rows back and not 1,000.
+
+*Check:* As strict about what it is for: every row that is read must still have its table's and its column's names.
+
+### `filling_disks`, `access::crowds` (416b46f, 037bd1e)
+
+The code that takes room on a disk, and the code that raises the limit on descriptors, each became a function that
+another test shares.
+
+*Check:* As strict: the sizes and the number of routers are the same.
+
+## Cluster tests on MariaDB
+
+### `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows`
+
+A crash inside a plain `RENAME TABLE` no longer costs the rows. The statement now starts with a comment, which keeps it
+on the path that rebuilds. Faults, timing and assertions are the same.
+
+*Check:* As strict: one string differs, and the test still requires the rebuild. The plain statement has a new test of
+its own.
+
+### `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same`
+
+Its time limit is now the session's, since one in the statement's text is refused. The hidden `CREATE OR REPLACE` is now
+inside a stored program, the only place where it still gets as far as a rebuild. Errors and checks are the same.
+
+*Check:* As strict for the cases that it has: the six errors and the checks are unchanged. The description omits that
+the session is now reset after each statement, which clears the limit. The refused time limit has a case in
+`hostile.rs`. The plain `EXECUTE IMMEDIATE` of a hidden `CREATE OR REPLACE` is no longer tried with a count of the rows
+afterwards.
+
+### `mariadb::schema::a_long_change_keeps_the_lease...` and `mariadb::copies::the_documented_command...`
+
+A comment no longer hides what kind a statement is, so theirs now starts with `SET STATEMENT`, which keeps it on the
+path that rebuilds. Faults, timing and assertions are the same.
+
+*Check:* As strict: one prefix differs, and both tests still require the path that cannot tell how far the statement
+got.
+
+### `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same`
+
+The hidden `CREATE OR REPLACE` must now cost no member its rows, and two more forms of it must get 1235.
+
+*Check:* Stricter: every member must now keep its rows, and all are counted. The last form no longer has to end in an
+error, but had it succeeded the count would be 1.
+
+### `mariadb::copies::a_member_with_a_damaged_system_table_is_rebuilt` and `..._wsrep_table_...`
+
+They share one body. Harms and assertions are the same.
+
+*Check:* As strict: the same eight harms, in the same order, with the same three assertions.
+
+### `mariadb::copies::a_damaged_page_or_a_missing_file...`, `mariadb::hostile::no_kind_of_statement_reads_stale_rows...` and `mariadb::sessions::a_request_that_has_committed...`
+
+Cases were added: a page of zeros, objects that a replica lacks, and a failed `EXECUTE`. None was removed.
+
+*Check:* Stricter: the diff only adds cases. The write that the frozen replica misses now also creates a table.
+
+### `mariadb::commits::a_write_that_commits_nothing...`
+
+Cases were added: `autocommit = 0`, a prepared statement, `INSERT IGNORE` and a procedure. None was removed.
+
+*Check:* Stricter: four cases were added, and the old ones expect the same errors.
+
+### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`
+
+Cases were added: a session's time zone, `ALTER` of a routine, and a copy of a temporary table. None was removed.
+
+*Check:* Stricter: cases were only added.
+
+### `mariadb::binlog`: the stock readers, and a position that is ahead (0f591c9)
+
+Two tests depended on timing. The Python reader's library no longer reconnects by itself, since by GTID it would start
+again where it first began. The reader now retries after any error of the driver or the socket except 1236, where it had
+retried only the driver's operational errors. And the position that must be refused is just beyond the end, where a zero
+had been appended to it.
+
+*Check:* The refusal is no weaker. **The reader is more forgiving:** a passing error of another kind, such as a packet
+out of order, would have failed the test and is now retried. What it must have read in the end is the same, and the two
+real replicas in that test are held to what they were.
+
+### `mariadb::traps::a_server_that_is_tied_to_its_parent_stays_so_when_it_starts_over` (94144f6)
+
+It killed the server together with its parent, and so could not fail. It now kills only the parent.
+
+*Check:* Stricter.
+
+### Small additions that had no entry (ad44a7d, f7ea207, 1a25c42)
+
+One more system table is truncated. A replica's 1290 must name the primary. In the test of schema changes, one member
+runs in another time zone.
+
+*Check:* Stricter: each only adds a case or a demand.
