@@ -35,7 +35,7 @@ be woken and scheduled: over 100 µs, for 16 µs of work. Waking a session early
 
 Only the last was built. A session saves its registers and sleeps. The committer takes over its stack and its thread-local storage,
 runs it from the log's verdict to the end of the commit order, and switches back. The server runs the same code as before and cannot
-tell; [`loan.rs`](../crates/engines/mariadb/wsrep/src/loan.rs) says why. Sessions are then woken by a second thread, since that costs
+tell; [`loan`](../crates/engines/mariadb/wsrep/src/loan/mod.rs) says why. Sessions are then woken by a second thread, since that costs
 as much again: 14 to 18 µs. Either thread would be full at about 60,000 commits a second. On other processors the sessions are just
 woken, and commit for themselves.
 
