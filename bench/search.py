@@ -72,3 +72,16 @@ def descend(step):
     while (step := step - stride) >= LOWEST:
         yield rate_at(step)
         stride += 1
+
+
+def seconds_until_normal(series, fault_at, rate, limit_ms):
+    """From a fault to the start of two normal seconds in a row, since the one in which it fell may look normal.
+
+    >>> series = [{"at_s": at, "rate": 100, "p99_ms": p99} for at, p99 in enumerate([5, 5, 800, 40, 5, 5], 1)]
+    >>> seconds_until_normal(series, 1.5, 100, 10), seconds_until_normal(series, 1.5, 200, 10)
+    (2.5, None)
+    """
+    after = [second for second in series if second["at_s"] > fault_at]
+    is_normal = [second["p99_ms"] <= limit_ms and second["rate"] > 0.95 * rate for second in after]
+    starts = [second["at_s"] - 1 for second, *pair in zip(after, is_normal, is_normal[1:]) if all(pair)]
+    return round(max(starts[0] - fault_at, 0), 1) if starts else None
