@@ -87,6 +87,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [sharing-hot-rows](sharing-hot-rows.md): escrow for those who only add, and how long `FOR UPDATE` must hold its lock
 - [latency-at-peak](latency-at-peak.md): where the tail at 30,000 payments a second came from
 - [beyond-memory](beyond-memory.md): data larger than memory
+- [separate-machines](separate-machines.md): the tail at 2 ms a hop, why memory drifted, and too many threads for reads
 - [idle-cost](idle-cost.md): what an idle member costs
 - [fleet-across-zones](fleet-across-zones.md): two hundred clusters
 - [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry

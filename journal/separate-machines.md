@@ -1,0 +1,99 @@
+# Separate machines: the tail, and why memory drifted
+
+The aim was 30,000 double-entry Zipf payments a second for 30 minutes at p99 ≤ 10 ms, from a remote client, with level memory.
+**The rate holds and the latency does not.** The results are in [docs/scale.md](../docs/scale.md). Everything here ran on virtual
+machines of 8 cores whose traffic goes through tunnels in user space, and whose speeds differ by up to a factor of two.
+
+## The tail is mostly the network's
+
+A payment crosses two hops and waits for one sync. We timed a bare TCP echo beside the load, at e4c5851:
+
+| ms | p50 | p99 |
+|---|--:|--:|
+| an echo between idle machines | 1.5 | 3.2, 3.5 |
+| from the client to the primary, beside 30,000 payments a second | 1.9 | 5.3 |
+| from the primary to a follower, at the same time | 1.8 | 6.3 |
+| the payments themselves | 5.9 | 12.2 |
+
+Each hop's tail takes more than half of the 10 ms. The primary's tunnel is one thread, which was 60 to 70% busy. Of a payment's
+median, 2.8 ms was the commit, with 0.4 ms of that in the sync, and about 1 ms was left for executing it.
+
+The log's threads waited for a core about half as long as they ran, so we expected priorities to help. Nothing did. The first four rows
+took turns within one run, and give the median second. The others are one run each.
+
+| | p50 ms | p99 ms |
+|---|--:|--:|
+| unchanged | 5.7 | 10.9 |
+| SQL threads at nice 10 | 6.0 | 12.0 |
+| SQL threads confined to four cores | 6.3 | 14.0 |
+| SQL threads at `SCHED_IDLE` | 6.5 | 12.9 |
+| unchanged, a whole run | 5.9 | 12.2 |
+| four SQL threads | 5.4 | 12.4 |
+| and 400 connections | 6.0 | 13.8 |
+| CUBIC in place of BBR | 6.9 | 16.4 |
+
+## Latency did not drift
+
+An earlier run of 30 minutes got slower in its last four, while the primary's memory rose by 100 MB. We ran it again at e4c5851, and sampled
+memory and every thread's CPU. The median second's p99 wandered between 9.3 and 14.5 ms, and was *lowest* in minutes 24 to 28, when memory
+was highest. Compaction took 0.3 to 0.6 cores throughout. At times one follower's host stole 1.8 of its cores. So we take the earlier
+slowdown for a coincidence, though that run has no samples to prove it.
+
+## Memory did, for two reasons
+
+The primary went from 850 MB in the fifth minute to 990 in the last, and a replica from 570 to 650. My guess was fragmentation. A heap
+profile of a faster run showed two other things.
+
+**The row table doubled long after it was full.** Evictions leave tombstones in its hash tables. A table that has run out of room
+doubles, unless it is half empty, and how soon that happens depends on how many rows pass through. With a budget of 24 MB, the tables alone went
+from 28 to 55 MB. With the default budget they gain 110 MB in such a step, which is about the late rise in both long runs, though neither was profiled. They are now rebuilt
+at the size that they need, and a slot is charged for the spare room that it really has (c30d372). The price is a fifth fewer small rows in the same budget.
+
+**The block cache held about a million entries of 80 bytes.** To give [a long row a block of its own](large-transactions.md), we had set
+`block_size_deviation` to 99. RocksDB also uses that to size the partitions of its filters, so each covered 50 keys. Their bookkeeping took
+more than twice what they did. Their index is pinned, and grew with the data: 0.28 bytes a row for each open file.
+
+| option | verdict |
+|---|---|
+| The default deviation | The best filters, but a short row would again share a block with a long one |
+| `block_align`, which also cuts before a long row | It rules out compression |
+| **Partitions sixteen times as large** (6fe1f71) | Filters of 500 keys. The index's partitions grow too, to 64 KiB |
+
+On data beyond memory, the default deviation made 21,400 to 29,300 payments a second and the larger partitions 16,300 to 21,000. But those were different
+machines. Measured against the CPU of the thread that writes the rows, which does the same work in both, the difference is about an eighth. We kept the guard for long rows.
+
+With both fixes, three runs gained 39 to 64 MB on the primary between minutes 9 and 29, where the run before gained 119, and they ended 110 to 160 MB lower. **Some growth remains**,
+on replicas too, and we have not profiled it. The pinned indexes still grow with the files, and the allocator may yet be the rest.
+
+## Data beyond memory: too many threads
+
+With 9 GB of accounts in 1 GiB, the primary made 14,000 payments a second, although its disk could serve 56,000 reads a second and was asked for 18,000.
+Each read that missed the cache woke a thread of its own. There were 450 of them, and on average 20 were waiting for a core.
+Closed loop, on one machine and the same data, at e4c5851 with a switch for each:
+
+| | payments a second |
+|---|--:|
+| unchanged | 13,600, 14,300, 14,600 |
+| every miss goes to another thread, without trying the block cache | 6,100 |
+| 32 threads read | 14,500 |
+| **16 threads read** (c58c1c1) | 18,300 |
+| 12 threads read | 21,400, 18,700, 20,200 |
+| 16 threads, direct reads, and a larger row table | 18,300 |
+| SQL threads read in place unless reads take 0.4 ms | 14,400, 16,900 |
+| 16 SQL threads, which always read in place | 22,600 |
+
+The last row is the fastest, but a slow disk would then stop every session. Twelve threads would allow only 12,000 reads a second on a disk that takes a
+millisecond, so we took sixteen. We did not measure such a disk, and more threads may have served it better.
+
+A payment still misses 1.2 times, and a miss costs about 100 µs of CPU, of which the read itself is 30. At 30,000 a second that is more than 8 cores have left. The
+next steps would be to read a transaction's rows in one hop, and to keep what was read ahead, which is now thrown away whenever the engine has been written since.
+
+**Not mended.** Every flush writes the tip under the lowest key, so each new file overlaps all the others. Loading accounts in key order therefore
+wrote them four times over and left 28 files in level 0, and until those were compacted the rate was 10,000 a second. Loading 17 GB took up to 24 GB
+of disk. A column family for the tip would avoid all that.
+
+## Recovering from a failover
+
+In the first trials a fault lasted 4 s. The old primary's return then raised one second's p99, mostly to 25 to 45 ms, and one member had a slow machine, so only 15 of 60 trials
+counted as normal within 3 s. The faults now last 7 s, so that the two events can be told apart, and the page gives both sets.
+What remains is the queue: a gap of 0.7 s leaves 21,000 payments waiting, and the new primary works them off only with what it has to spare.
