@@ -35,20 +35,72 @@ and no function of ours has more than 4%.
 | 60,000 offered: median, ms | 1.6 | | 2.0 | | | 2.9 |
 
 I had taken a thread for each core to be harmless at worst. It is not: even at a light load the median rises with the number of threads.
-We have not traced why. The suspects are Tokio's one thread that polls all sockets, and its one queue for tasks that are woken from outside.
-The default is now twelve.
+One whole search at f998d69, with sixteen, found 89,500 a second. I suspected Tokio's one thread that polls all sockets, and its one queue
+for tasks that are woken from outside. **Both guesses were wrong.**
+
+## 4. Where a payment's time goes
+
+A throwaway build timed each stage of every payment and each wait for a lock. The kernel's own counts gave each thread's time in the run
+queue. There were four causes, and none of them was work.
+
+| 120,000 offered, one host, 8 s each | reached | p50, ms | p99, ms | running the SQL, µs | sequenced to chosen, µs | chosen to woken, µs |
+|---|--:|--:|--:|--:|--:|--:|
+| as it was, 12 threads; the host took 3% of the cores' time | 117,000 | 606 | 838 | 70 | 4,341 | 1,183 |
+| locks that spin, 14 threads; it took 1% | 120,000 | 3.7 | 10.1 | 44 | 2,748 | 379 |
+| and batches at even intervals | 120,000 | 2.7 | 8.9 | 44 | 1,832 | 252 |
+| and RocksDB's writes in smaller steps | 120,000 | 2.3 | 6.7 | 42 | 1,608 | 212 |
+
+The stages are means. A thousand connections can carry 120,000 a second only while a payment takes under 8.3 ms on average. That is why
+the first row is a cliff and not a slope.
+
+**Threads slept on locks that are held for a microsecond** (84fa438). One commit in five finds the sequencer locked. `parking_lot` soon puts it
+to sleep, and it holds the latches of hot rows meanwhile. With 24 threads, 18% of payments waited for a latch, for 964 µs on average, and
+the cluster collapsed with 38% of its cores idle. These locks now spin for up to 50 µs first. A wait for the sequencer fell from 40 µs to 5.
+
+**Batches left in bunches** (83faa30). At most [four were in flight](rounds.md). One sync answers several, so their successors left together,
+the first one large and the rest nearly empty, and the next commit waited most of a sync to be sent. That was 670 µs of every payment, and
+is now 170. A batch leaves every 300 µs, or at once while fewer than four transactions are in flight. It has a price: the pipeline and the
+log's loop take about 3 µs more for a payment at 120,000 a second, and 1 to 2 more at 60,000. Sending without any wait gave closed loops of 16 and 64
+connections a tenth more than this does, with 60% more CPU in the pipeline and the log's loop at 64. An interval of 500 µs saved 1 µs, and was no quicker.
+
+**The log's sync queued behind whole MiBs** (8be1e74), of RocksDB's files, of the binlog, and of [zeros](tail-writes.md). Each now goes to the disk in
+steps of 256 KiB. At 120,000 a second p99 was 8.0 ms, against 11.2 without. At 60,000 it made no difference. This is the least certain of the four.
+
+**Threads waited for a core while most cores were idle** (82cc7ef). At 60,000 a second, with 62% of the machine idle, the SQL threads spent 15 µs a
+payment in the run queue, and one session in a hundred was woken over 4 ms late. The kernel had put its thread behind another, which then ran out its
+time slice. We did not find out why it passes over the idle cores, but it does so more with more threads. Our processes now ask for slices of 300 µs, which needs no
+privilege. In two pairs of runs of 22 s, p99.9 fell from 11.9 and 11.4 ms to 8.5 and 9.1. It needs Linux 6.12, and the MariaDB server is left as it was.
+
+The default is now fourteen threads (5a2f626). None of these changes adds a thread or a buffer, or does anything on an idle member.
+
+### The designs that lost
+
+All were throwaway patches, measured at 120,000 a second with locks that spin, unless it says otherwise.
+
+| | result |
+|---|---|
+| Fourteen event loops, each with its own sockets and no stealing | p99 7.1, 8.8 and 5.7 ms, against 8.9 and 6.7 with stealing, and the same CPU. Eight loops, overloaded, made a wait for a row lock last 14 ms, because its holder queued behind other sessions. |
+| Four runtimes of four threads | At 130,000 offered it reached 121,000, between sixteen loops and twelve. The host was too unsteady to rank them. |
+| Each SQL thread confined to two or three cores of its own | At 60,000, p99.9 of 7.6 ms against 7.2. |
+| `SCHED_IDLE` for flushes, compaction and the writer | p99 10.6 ms, against 11.2. |
+| Slices of 10 ms for those threads instead | p99 9.3 ms. It cannot help a SQL thread that is behind another. |
+| No zeros ahead of the tail | 18% fewer bytes written and p99 8.3 ms, but a sync took 839 µs instead of 550. |
+| Compressing RocksDB's newest files | About 5% fewer bytes written, and nothing else. |
+| Huge pages and an arena for each thread | 73.5 µs in the SQL threads, against 73.0. |
+| Spinning for a row lock for 100 or 200 µs instead of 30 | Nothing beyond the noise. |
+| Twenty threads | p99 22.6 ms, before the shorter slices. Sixteen gave 9.8 with them. |
+
+Waking a chosen batch's sessions costs the pipeline under 1 µs a payment, so we did not build a cheaper way. Inserts seldom reach RocksDB. The lookups
+that remain are of cold accounts, about one for every three payments.
 
 ## Where it stands
 
-One whole search at f998d69, with sixteen threads, found **89,500 a second**: p99 6.9 ms over the minute. 104,000 held for half a minute, and
-120,000 for the 2 s of a probe. The closed loop reached 146,000.
+RESULTS
 
-What to try next, in order:
+**The host decides.** These cores are virtual, and at times the host takes some of their time. In the short runs with all four changes, 120,000 held whenever it took under 1%. At 2 to 4% p99 was
+10 to 35 ms, and from 6% on the cluster fell behind. A sync then takes two or three times as long, since the host also runs the disk.
 
-- Find what the slow seconds have in common. At 130,000, with twelve threads, most seconds have a p99 of 7 to 20 ms, so a small stall is enough.
-  Compaction takes 5 to 8 µs a payment while it runs.
-- Two or three Tokio runtimes of four threads each, between one large runtime and the single-threaded loops that lost.
-- RocksDB's lookups, which are a tenth of the SQL threads' time.
+**The aim of half the CPU is missed,** and nothing here brings it nearer. The SQL threads take about 70 µs a payment on these cores, and their profile is flat.
 
-**Tried, and no help.** Cutting RocksDB's files at table boundaries, so that appended tables need not be rewritten. The store alone on an idle
+**Also tried, and no help.** Cutting RocksDB's files at table boundaries, so that appended tables need not be rewritten. The store alone on an idle
 8-core virtual machine, 70 s each, wrote about 800 bytes a payment instead of 870, and compaction cost 5.9 µs instead of 5.3.

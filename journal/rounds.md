@@ -40,3 +40,6 @@ An idle commit takes 2.7 ms there, so depth 4 spends 1.3 ms of every commit wait
 
 A first attempt on the shared machine, at a load average of 170, ranked the depths differently in each of three rounds
 (19,308 to 33,876/s) and was thrown away.
+
+**Later the depth gave way to an interval.** Under a heavy load, a limit on the batches in flight makes them leave in bunches. One now leaves
+every 300 µs: see [the main number](main-number.md). We have not measured that with members 2 ms apart, where it keeps about nine in flight.

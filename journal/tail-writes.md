@@ -46,3 +46,5 @@ small. They double the bytes written, so a sync of over 256 KiB goes without. A 
 What remains is the disk's own time for an overwrite and a flush, and the 1 MiB of zeros that one sync in many waits for.
 
 The same runs timed opening the log: 3 to 20 ms for 1 to 254 MB, since only the tail is read and names say the rest.
+
+That MiB has since become [256 KiB](main-number.md), as have the steps of the other background writes.
