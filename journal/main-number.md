@@ -95,7 +95,15 @@ that remain are of cold accounts, about one for every three payments.
 
 ## Where it stands
 
-RESULTS
+Three whole searches at 5a2f626, with default settings, on a machine whose memory had been touched once beforehand. 5b3795b was not run beside them.
+
+| held for a minute | p99, ms | the primary's CPU, µs | the host took |
+|--:|--:|--:|--:|
+| 104,000 | 8.3 | 100 | 2.3% |
+| 114,000 | 9.9 | 98 | 1.6% |
+| 120,000 | 9.5 | 95 | 0.4% |
+
+So one run in three reached the aim, and the worst counts. At 60,000 a second for five minutes, not ten, p99.9 was 10.6 ms, which misses too. The log stayed at 403 MB.
 
 **The host decides.** These cores are virtual, and at times the host takes some of their time. In the short runs with all four changes, 120,000 held whenever it took under 1%. At 2 to 4% p99 was
 10 to 35 ms, and from 6% on the cluster fell behind. A sync then takes two or three times as long, since the host also runs the disk.
