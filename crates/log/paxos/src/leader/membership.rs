@@ -190,7 +190,8 @@ impl Leader {
     fn due_changes(&self, local: &Local, now: Time) -> impl Iterator<Item = Due> {
         let current = local.log.membership();
         let removal = self.removal.map(|(member, _)| Due::removal(current.removing(member)));
-        let votes = self.peers.iter().filter_map(move |peer| self.vote_due(local, now, peer.node()?));
+        let present = self.peers.iter().filter(|peer| !peer.is_outdated());
+        let votes = present.filter_map(move |peer| self.vote_due(local, now, peer.node()?));
         self.may_change(local).then(|| removal.into_iter().chain(votes)).into_iter().flatten()
     }
 

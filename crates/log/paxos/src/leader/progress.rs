@@ -39,6 +39,8 @@ pub(crate) struct Progress {
     pub attempt: u32,
     /// The newest heartbeat that it has acknowledged.
     pub round: u64,
+    /// The newest that another disk or boot of this member had acknowledged.
+    former_round: u64,
     pub kept_after: Option<Position>,
     pub store: StoreProgress,
     pub headroom: Headroom,
@@ -80,6 +82,7 @@ impl Progress {
             told: Slot(0),
             attempt: 0,
             round: 0,
+            former_round: 0,
             kept_after: None,
             store: StoreProgress::default(),
             headroom: Headroom::UNLIMITED,
@@ -174,8 +177,18 @@ impl Progress {
 
     pub fn forget_unless(&mut self, is_current: impl FnOnce(&Witness) -> bool) {
         if self.answering.is_some_and(|known| !is_current(&known)) {
-            *self = Self { attempt: self.attempt, ..Self::new(self.member, self.sent, self.live_until) };
+            let former_round = self.former_round.max(self.round);
+            *self = Self {
+                attempt: self.attempt,
+                former_round,
+                ..Self::new(self.member, self.sent, self.live_until)
+            };
         }
+    }
+
+    /// Whether another disk or boot has answered a later heartbeat. This one may then be gone, and its answer late.
+    pub fn is_outdated(&self) -> bool {
+        self.round < self.former_round
     }
 
     pub fn has_room(&self, config: &Config) -> bool {

@@ -276,3 +276,30 @@ fn a_slow_disk_spends_little_of_its_time_on_saves_that_can_wait() {
     saves_in(40);
     assert!(matches!(saves_in(200), 1..=5));
 }
+
+/// B's new disk has the vote, so C's disk may be lost. If the leader moved the vote back to B's former disk then, A would
+/// be the only voter left.
+#[test]
+fn a_late_answer_of_a_former_disk_does_not_take_the_vote_from_the_new_one() {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.append(A);
+    cluster.deliver(A, B);
+    let late = cluster.intercept(B, A);
+    cluster.settle(&[A, C]);
+
+    cluster.start_empty(B);
+    let new_disk = cluster.core(B).node();
+    let before = loop {
+        cluster.run_for(LEASE / 100, &[A, B, C]);
+        cluster.fill(B);
+        let membership = cluster.core(A).status(cluster.now).membership;
+        if membership.is_voter(new_disk) {
+            break membership;
+        }
+        assert!(cluster.now < synod_paxos::Time::ZERO + 10 * LEASE, "the new disk never got the vote");
+    };
+
+    cluster.receive(A, late);
+    cluster.settle(&[A, C]);
+    assert_eq!(cluster.core(A).status(cluster.now).membership, before);
+}
