@@ -94,7 +94,7 @@ average was above 55. So the CPU times mean something, and the rates and latenci
 
 At 30,000 payments a second on the stand-in, with the folders in memory, p99 was 9.9 ms both beside the archiver and beside the archiver and seven backups
 in a row. In three runs on the shared disk it was 25 ms to 5.5 s with them and 99 ms to 1.2 s without, and was never highest in the step with the backups.
-That is the machine's noise, so the aim of 20 ms still has to be shown on a quiet disk.
+That is the machine's noise, so it was run again [on quiet cores](#on-32-quiet-cores).
 
 **That was short of 90,000 payments a second on MariaDB.** Under Zipf's law nearly every job of 64 payments touches a hot account of the job before, so the appliers
 mostly took turns. In a profile, finding, changing and inserting rows was 28 of the appliers' 50 parts, so opening the tables once a job instead of once a statement would
@@ -108,7 +108,7 @@ of a sum have no row in common, so the appliers run side by side.
 | `bench/backup`, Zipf, about 50,000 payments | 29,000 a second, 21 µs | 67,000 a second, 6.3 µs |
 | `bench/backup`, uniform, about 165,000 payments | 32,000 a second, 26 µs | 62,000 a second, 12 µs |
 
-The rates are mostly the machine's noise, and still have to be measured on quiet cores. By its CPU time, 90,000 a second now takes about one core.
+The rates are mostly the machine's noise. By its CPU time here, 90,000 a second takes about one core; the larger runs below took two to three.
 
 A sum is right only where the order of rows does not matter. A second unique key, a foreign key, a key of text or a table's history each make it matter, so a transaction
 that touches such a table ends the run and is applied as before. A workload in which most do gains nothing. A row that is inserted and deleted again is still written,
@@ -117,6 +117,33 @@ run was long enough.
 
 Two more runs by hand, one on each engine, froze the primary, froze and killed each log node in turn, killed the archiver, added a member, switched over
 and removed a member, all under load. The 53,000 restored rows were the same as the cluster's, byte for byte.
+
+## On 32 quiet cores
+
+Commit 35c54cd, with the cluster, the load and the archive on one machine and one ext4 disk, and default settings: 1,000,000 accounts, and 30,000 payments
+a second offered for 20 s a step. The three commands took turns with `bench/binlog`, and these are all the runs. Each step gives payments a second, and p99 in ms.
+
+| `bench/backup` | run | alone | with the archiver | and backups | backups | payments replayed | a second | µs of CPU each |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `--engine rowstore` | 1 | 29,996; 5.5 | 29,997; 5.6 | 29,997; 6.7 | 8 | 1,200,002 | 377,359 | 4.5 |
+| | 2 | 29,996; 6.2 | 29,993; 5.4 | 29,995; 8.1 | 8 | 1,200,002 | 341,881 | 5.2 |
+| | 3 | 29,997; 5.7 | 29,994; 5.2 | 29,997; 7.9 | 8 | 1,200,002 | 356,084 | 4.8 |
+| `--engine mariadb` | 1 | 26,725; 2,351 | 23,177; 4,661 | 24,896; 3,527 | 2 | 1,013,566 | 138,465 | 35.4 |
+| | 2 | 28,031; 1,449 | 27,289; 1,903 | 26,497; 2,392 | 2 | 1,131,528 | 158,477 | 33.5 |
+| | 3 | 29,986; 278 | 29,860; 190 | 29,993; 303 | 2 | 1,200,012 | 159,576 | 33.7 |
+| `--engine mariadb --skew zipf` | 1 | 6,072; 16,597 | 5,906; 16,704 | 5,604; 16,925 | 3 | 242,397 | 159,472 | 24.6 |
+| | 2 | 6,251; 16,474 | 6,090; 16,581 | 5,586; 16,941 | 3 | 246,367 | 159,979 | 23.5 |
+| | 3 | 5,791; 16,761 | 6,188; 16,515 | 5,711; 16,843 | 3 | 250,147 | 174,928 | 22.6 |
+
+**The stand-in meets both aims:** p99 within 20 ms, and a replay of 90,000 a second.
+
+**MariaDB meets the aim for the replay, and misses the one for p99.** It misses that with no backup running too: 30,000 a second is at or beyond its limit
+on this machine, and five times its limit under Zipf's law. So its latencies are those of a queue, and do not say what a backup adds. That needs a run at a rate
+that it holds, which has not been made. The host also took less CPU time away from the machine as the runs went on, which may be why the third is the best.
+
+The replays are short: 3.5 to 3.9 s on the stand-in, 7.9 to 8.2 s on MariaDB and 2.0 to 2.2 s under Zipf's law. The rates leave out the 0.3 to 0.7 s of that which
+start and stop the engine. On MariaDB a payment took about three times the CPU that it did on four cores. There were five times the accounts and eight times the
+cores here; which of them matters was not looked into.
 
 ## Left out
 

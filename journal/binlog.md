@@ -1,7 +1,7 @@
 # The binlog: from the log, or from the members
 
 Readers need one address, only chosen transactions, and positions that mean the same on every member. There were two ways.
-Every figure here is from four cores of a shared machine at a load average of 50 to 100, so trust the CPU times and the ratios
+Unless it says otherwise, every figure here is from four cores of a shared machine at a load average of 50 to 100, so trust the CPU times and the ratios
 more than the rates.
 
 ## The members' own binlogs lost
@@ -45,10 +45,25 @@ around them. With no reader it costs nothing. `bench/binlog --rate max`, one run
 | `mariadb-binlog --raw` catching up with 395,616 | **105,992** | 2.3 | 2.0 |
 | a reader that discards the bytes | 405,578 | 2.3 | 1.5 |
 
-In each of 39 samples the stream had passed the position that was chosen just before. **A live 30,000 a second was not run**, since
-four cores do not make that many payments; `bench/binlog` does so by default. A stock reader catches up at three and a half times that
-rate. Whether a replica can *apply* so many is its own matter. At 3,000 a second the server took 29 µs a transaction, since
+In each of 39 samples the stream had passed the position that was chosen just before. Whether a replica can *apply*
+so many is its own matter. At 3,000 a second the server took 29 µs a transaction, since
 it is woken for each small batch. Ten readers that had stopped reading added 10 MB to it.
+
+**On 32 quiet cores a live reader keeps up.** These are all three runs of `bench/binlog` at 35c54cd, with the data on disk and its defaults: 30,000
+uniform payments a second offered for 20 s a step. The one setting that it changes is `log.retention_minimum`, to keep the log for catching up.
+
+| | run 1 | run 2 | run 3 |
+|---|--:|--:|--:|
+| no reader: payments a second; p99 in ms | 28,311; 1,273 | 29,997; 107 | 29,673; 241 |
+| with `mariadb-binlog` following | 27,286; 1,840 | 27,923; 1,431 | 29,418; 425 |
+| the most transactions that the stream was behind, in 41 or 42 samples | 0 | 45 | 0 |
+| the binlog server meanwhile, CPU µs a transaction | 8.4 | 8.5 | 8.4 |
+| `mariadb-binlog --raw` catching up with 1.2 million, a second | 59,740 | 59,862 | 60,353 |
+| a reader that discards the bytes | 258,582 | 276,599 | 251,407 |
+
+MariaDB is at its limit at this rate, so the reader was never given a full 30,000 a second. The step with the reader was 1 to 7% slower in every run. It also always
+comes second, so the reader may not be the cause. The stock reader catches up at twice the peak, which is slower than the one run on four cores. The server is not
+its limit, since it feeds the other reader four times as fast.
 
 **Why a process of its own.** Inside the store there was no block of ports left for the members, the work would fall on the primary,
 and each failover would cut every stream; `mariadb-binlog` never reconnects. Inside the router, every application's machine would
