@@ -138,8 +138,10 @@ a second offered for 20 s a step. The three commands took turns with `bench/binl
 **The stand-in meets both aims:** p99 within 20 ms, and a replay of 90,000 a second.
 
 **MariaDB meets the aim for the replay, and misses the one for p99.** It misses that with no backup running too: 30,000 a second is at or beyond its limit
-on this machine, and five times its limit under Zipf's law. So its latencies are those of a queue, and do not say what a backup adds. That needs a run at a rate
+in this setup, and five times its limit under Zipf's law. So its latencies are those of a queue, and do not say what a backup adds. That needs a run at a rate
 that it holds, which has not been made. The host also took less CPU time away from the machine as the runs went on, which may be why the third is the best.
+[Earlier runs](mariadb-tail.md) had a p99 of 9 to 21 ms at this rate. They used 1,000 connections, where this benchmark leaves `synod load` at its 256, and
+`bench/run` also gives MariaDB `bench/peers/innodb.cnf`. Whether those differences explain the gap was not tested.
 
 The replays are short: 3.5 to 3.9 s on the stand-in, 7.9 to 8.2 s on MariaDB and 2.0 to 2.2 s under Zipf's law. The rates leave out the 0.3 to 0.7 s of that which
 start and stop the engine. On MariaDB a payment took about three times the CPU that it did on four cores. There were five times the accounts and eight times the

@@ -61,7 +61,7 @@ uniform payments a second offered for 20 s a step. The one setting that it chang
 | `mariadb-binlog --raw` catching up with 1.2 million, a second | 59,740 | 59,862 | 60,353 |
 | a reader that discards the bytes | 258,582 | 276,599 | 251,407 |
 
-MariaDB is at its limit at this rate, so the reader was never given a full 30,000 a second. The step with the reader was 1 to 7% slower in every run. It also always
+With default settings and 256 connections MariaDB is at its limit, so the reader was never given a full 30,000 a second. The step with the reader was 1 to 7% slower in every run. It also always
 comes second, so the reader may not be the cause. The stock reader catches up at twice the peak, which is slower than the one run on four cores. The server is not
 its limit, since it feeds the other reader four times as fast.
 
