@@ -20,6 +20,11 @@ pub struct TlsFiles {
 }
 
 impl TlsFiles {
+    /// The authority's certificate, this process's, and its key.
+    pub fn paths(&self) -> [&Path; 3] {
+        [&self.ca, &self.cert, &self.key]
+    }
+
     /// The three files under their usual names in `folder`.
     pub fn in_folder(folder: impl AsRef<Path>) -> Self {
         Self { ca: "ca.pem".into(), cert: "cert.pem".into(), key: "key.pem".into() }

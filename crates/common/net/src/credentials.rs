@@ -76,6 +76,16 @@ impl Credentials {
         Ok(credentials)
     }
 
+    /// As [`from_files`](Self::from_files) if the three are given, and otherwise [`plaintext`](Self::plaintext).
+    pub fn load(cluster: ClusterId, identity: Identity, files: Option<[&Path; 3]>) -> Result<Self, Error> {
+        match files {
+            Some([authority, certificate, key]) => {
+                Self::from_files(cluster, identity, authority, certificate, key)
+            }
+            None => Ok(Self::plaintext(cluster, identity)),
+        }
+    }
+
     fn new(cluster: ClusterId, identity: Identity, tls: Tls, files: Option<[PathBuf; 3]>) -> Self {
         let trust =
             Trust { tls: Arc::new(tls), files, revoked: Revocations::default(), connections: Vec::new() };

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use synod_client::{Client, Credentials, Identity};
-use synod_config::Config;
+use synod_config::{Config, TlsFiles};
 use synod_net::Listener;
 use synod_telemetry::Metrics;
 
@@ -75,10 +75,7 @@ impl<E: Engine> Runtime<E> {
 
 fn credentials(config: &Config) -> Result<Credentials, synod_net::Error> {
     let identity = Identity::Member(config.member);
-    match &config.tls {
-        Some(tls) => Credentials::from_files(config.cluster, identity, &tls.ca, &tls.cert, &tls.key),
-        None => Ok(Credentials::plaintext(config.cluster, identity)),
-    }
+    Credentials::load(config.cluster, identity, config.tls.as_ref().map(TlsFiles::paths))
 }
 
 fn spawn_until_finished<E: Engine>(state: &Arc<State<E>>, task: impl Future<Output = ()> + Send + 'static) {

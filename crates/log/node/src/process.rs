@@ -5,7 +5,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use synod_client::protocol::Call;
-use synod_config::Config;
+use synod_config::{Config, TlsFiles};
 use synod_net::{Credentials, Identity, Listener};
 use synod_paxos::Halt;
 use synod_segments::{Folder, RealFolder};
@@ -176,10 +176,7 @@ fn serve_metrics(
 
 fn credentials(config: &Config) -> Result<Credentials> {
     let identity = Identity::Member(config.member);
-    Ok(match &config.tls {
-        Some(tls) => Credentials::from_files(config.cluster, identity, &tls.ca, &tls.cert, &tls.key)?,
-        None => Credentials::plaintext(config.cluster, identity),
-    })
+    Ok(Credentials::load(config.cluster, identity, config.tls.as_ref().map(TlsFiles::paths))?)
 }
 
 fn folder(config: &Config) -> Result<Arc<dyn Folder>> {

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use rustls::ServerConfig;
 use synod_client::{Credentials, Identity};
-use synod_config::RouterConfig;
+use synod_config::{RouterConfig, TlsFiles};
 use synod_mysql_protocol::ClientListener;
 use synod_router::route::{self, Route};
 use synod_telemetry::{Counter, Endpoints, Metrics};
@@ -51,10 +51,8 @@ struct Server {
 
 /// Serves readers until `shutdown`.
 pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let credentials = match &config.tls {
-        Some(tls) => Credentials::from_files(config.cluster, Identity::Binlog, &tls.ca, &tls.cert, &tls.key)?,
-        None => Credentials::plaintext(config.cluster, Identity::Binlog),
-    };
+    let credentials =
+        Credentials::load(config.cluster, Identity::Binlog, config.tls.as_ref().map(TlsFiles::paths))?;
     let mut listener = ClientListener::bind(config.listen).with_context(|| {
         format!("cannot listen on {}; stop whatever uses that port, or change `listen`", config.listen)
     })?;

@@ -89,10 +89,7 @@ impl Remote {
         login: Option<Login>,
         peers: &[Peer],
     ) -> Result<Self> {
-        let credentials = match tls {
-            Some(files) => Credentials::from_files(cluster, identity, &files.ca, &files.cert, &files.key)?,
-            None => Credentials::plaintext(cluster, identity),
-        };
+        let credentials = Credentials::load(cluster, identity, tls.as_ref().map(TlsFiles::paths))?;
         let peers = peers.iter().map(|peer| (peer.id, peer.addresses())).collect();
         Ok(Self { credentials, login, binlog: None, peers, zones: BTreeMap::new() })
     }

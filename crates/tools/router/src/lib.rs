@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use synod_client::{Credentials, Identity};
-use synod_config::RouterConfig;
+use synod_config::{RouterConfig, TlsFiles};
 use synod_mysql_protocol::ClientListener;
 use synod_telemetry::{Counter, Endpoints, Metrics};
 use tokio::sync::{RwLock, Semaphore, watch};
@@ -46,10 +46,8 @@ struct Router {
 
 /// Routes until `shutdown`.
 pub async fn run(config: RouterConfig, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let credentials = match &config.tls {
-        Some(tls) => Credentials::from_files(config.cluster, Identity::Router, &tls.ca, &tls.cert, &tls.key)?,
-        None => Credentials::plaintext(config.cluster, Identity::Router),
-    };
+    let credentials =
+        Credentials::load(config.cluster, Identity::Router, config.tls.as_ref().map(TlsFiles::paths))?;
     let listener = ClientListener::bind(config.listen).with_context(|| {
         format!("cannot listen on {}; stop whatever uses that port, or change `listen`", config.listen)
     })?;
