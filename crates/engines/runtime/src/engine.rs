@@ -236,6 +236,14 @@ pub enum Fault {
     /// It holds transactions that the log does not. Its files are replaced too, but kept for the operator.
     #[error("the store has diverged from the log: {0}")]
     Diverged(String),
+    /// A chosen record does not fit its rows. That alone does not show whether the rows or the record are wrong.
+    #[error("the log does not fit the store's rows at position {position}: {why}")]
+    Mismatch {
+        /// The first position that was not applied. If several were applied as one, a later one may be at fault.
+        position: Position,
+        /// What did not fit.
+        why: String,
+    },
     /// A write found no room, and what was flushed before is intact. The engine is closed, and opened again
     /// once the disk has room.
     #[error("the store's disk is full: {0}")]

@@ -64,7 +64,7 @@ impl From<Fault> for Error {
         match fault {
             Fault::Incompatible(why) => Self::Incompatible(why),
             Fault::Full(why) | Fault::Disk(why) => Self::Disk(why),
-            Fault::Corrupt(_) | Fault::Diverged(_) => Self::Disk(fault.to_string()),
+            Fault::Corrupt(_) | Fault::Diverged(_) | Fault::Mismatch { .. } => Self::Disk(fault.to_string()),
         }
     }
 }

@@ -129,8 +129,7 @@ pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result
 }
 
 fn cannot_apply(previous: Position, last: Position) -> Fault {
-    Fault::Diverged(format!(
-        "the server could not apply positions {} to {last}, as it says above",
-        previous.next()
-    ))
+    let position = previous.next();
+    let why = format!("the server could not apply positions {position} to {last}, as it says above");
+    Fault::Mismatch { position, why }
 }

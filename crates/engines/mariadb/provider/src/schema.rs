@@ -207,10 +207,11 @@ fn skip(member: &Member, applier: &Applier, tip: Tip) {
 
 fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
     if !(errors.contains(&expected) || (errors.is_empty() && expected == 0)) {
-        member.fail(Fault::Diverged(format!(
+        let why = format!(
             "the schema change at position {change} ended with errors {errors:?} here, and with {expected} on the \
              primary, where 0 is success"
-        )));
+        );
+        member.fail(Fault::Mismatch { position: change, why });
     }
 }
 

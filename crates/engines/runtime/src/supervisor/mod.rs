@@ -202,7 +202,8 @@ impl<E: Engine> Supervisor<E> {
         carryover.forget_engine();
         let failed = self.state.engine();
         let tip = failed.applied();
-        let (folder, is_diverged) = (self.files.folder(), matches!(fault, Fault::Diverged(_)));
+        let (folder, is_diverged) =
+            (self.files.folder(), matches!(fault, Fault::Diverged(_) | Fault::Mismatch { .. }));
         let earlier = folder.divergence()?.filter(|_| is_diverged);
         if is_diverged {
             folder.set_divergence(Divergence { tip, is_repeated: earlier.is_some() })?;

@@ -110,7 +110,7 @@ impl EngineFiles {
                 tracing::warn!("the rows are damaged ({why}); rebuilding them from the log or a peer");
                 self.folder.retire_engine()?;
             }
-            Fault::Diverged(why) => {
+            Fault::Diverged(why) | Fault::Mismatch { why, .. } => {
                 let kept = self.folder.keep_diverged_engine()?;
                 tracing::warn!(
                     "the rows have diverged from the log ({why}); rebuilding them, and keeping the old \
