@@ -120,6 +120,8 @@ pub(crate) struct State<E: Engine> {
     pub rebuild: Mutex<Option<Rebuild>>,
     /// The applied position at the last time that no peer could send a checkpoint.
     pub no_donor_at: Mutex<Option<Position>>,
+    /// Why the rows may be wrong, while that is being settled. No checkpoint is made of them meanwhile.
+    pub suspicion: Mutex<Option<String>>,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
     /// Set once: `Ok` after a clean stop.
@@ -137,6 +139,7 @@ impl<E: Engine> State<E> {
             pressure: Mutex::default(),
             rebuild: Mutex::default(),
             no_donor_at: Mutex::default(),
+            suspicion: Mutex::default(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),
         }

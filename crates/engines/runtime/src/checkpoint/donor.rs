@@ -193,6 +193,9 @@ impl Donor {
         if state.role() == Role::Recovering {
             return Err("it is recovering itself".into());
         }
+        if let Some(why) = &*state.suspicion.lock() {
+            return Err(format!("its rows are under suspicion: {why}"));
+        }
         self.transfers.lock().remove(&recipient);
         let (dir, engine) = (self.dir(recipient), state.engine());
         let made = blocking(move || make(&dir, &engine)).await;
