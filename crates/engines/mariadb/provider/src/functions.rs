@@ -21,6 +21,8 @@ export_function!("synod_txn_id", [], Text, txn_id);
 export_function!("synod_txn_status", [Text], Text, txn_status);
 export_function!("synod_wait", [Integer, Integer], Integer, wait);
 
+pub const TEXT_FUNCTIONS: &[&str] = &["synod_role", "synod_txn_id", "synod_txn_status"];
+
 fn answer<T>(
     thread: &Thread,
     work: impl FnOnce(&'static Member) -> Result<T, Failure>,

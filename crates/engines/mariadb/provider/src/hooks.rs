@@ -61,6 +61,8 @@ impl Hooks {
 impl Provider for Hooks {
     type WriteSet = WriteSet;
 
+    const TEXT_FUNCTIONS: &[&str] = crate::functions::TEXT_FUNCTIONS;
+
     fn load(server: Server, recovered: Option<Gtid>) -> Result<Self, String> {
         let Gtid { uuid, seqno } = recovered.unwrap_or_default();
         let member = Member::load(server, Stamp { uuid, position: Position(seqno) }.tip())?;

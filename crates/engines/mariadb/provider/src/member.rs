@@ -181,7 +181,10 @@ impl Member {
             }
             tokio::time::sleep(POLL).await;
         }
-        let proving = Sql::spawn(&self.server, "synod-probe", wsrep::prove_snapshots);
+        let proving = Sql::spawn(&self.server, "synod-probe", |sql| {
+            wsrep::return_text(sql, "synod_role()")?;
+            wsrep::prove_snapshots(sql)
+        });
         if let Err(why) =
             proving.unwrap_or_else(|error| exit(&error)).join().expect("a panic ends the process")
         {

@@ -126,6 +126,8 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
             eprintln!("error: Synod cannot start in this server: {why}");
             return abi::NODE_FAILED;
         }
+        // SAFETY: the server loads its provider once, before it has run any SQL.
+        unsafe { crate::text::reserve(P::TEXT_FUNCTIONS) };
         audit::listen(
             |thread: &Thread, event: Event| provider::<P>().observe(thread, event),
             |take| provider::<P>().take_snapshot(take),

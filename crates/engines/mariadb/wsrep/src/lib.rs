@@ -25,6 +25,8 @@
 //!   objects whose methods have the same places as Aria's. `snapshot` relies on that.
 //! - The status variable `Compression` points into a session's network state, which begins as `abi` says. A [`Cork`]
 //!   relies on that, and checks it.
+//! - The parser's entries for built-in functions, and its description of a cast, are laid out as `text` says, which is
+//!   tried out.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
@@ -38,6 +40,7 @@ mod server;
 mod snapshot;
 mod sql;
 mod symbols;
+mod text;
 mod thread;
 mod variable;
 
@@ -54,6 +57,7 @@ pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, never_preempt, replace_process};
 pub use snapshot::prove_snapshots;
 pub use sql::{Sql, SqlError};
+pub use text::return_text;
 pub use thread::Thread;
 pub use variable::Variable;
 

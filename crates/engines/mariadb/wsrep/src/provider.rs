@@ -82,6 +82,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// What is collected about an open transaction.
     type WriteSet: Default + Send;
 
+    /// The exported functions whose results [`return_text`](crate::return_text) turns from binary strings into text.
+    const TEXT_FUNCTIONS: &[&str];
+
     /// The server is starting, with its rows at `recovered`. InnoDB is not open yet. An error stops it.
     fn load(server: Server, recovered: Option<Gtid>) -> Result<Self, String>;
 

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU8};
 
 use crate::abi::{Buffer, Opaque, StorageEngine};
 use crate::sql::Service;
+use crate::text::Cast;
 
 macro_rules! symbols {
     ($($name:ident $(= $symbol:literal)?: $type:ty,)*) => {
@@ -63,6 +64,19 @@ symbols! {
         unsafe extern "C" fn(Opaque, Opaque, c_int, *const Buffer) -> *const u8,
     // Only its address is used, which is that of a `pthread_mutex_t`.
     variables_lock = "LOCK_global_system_variables": &'static AtomicU8,
+    add_native_functions = "_ZN21Native_functions_hash6appendEPK20Native_func_registrym":
+        unsafe extern "C" fn(Opaque, *const c_void, usize) -> bool,
+    find_loaded_function = "_Z8find_udfPKcmb": unsafe extern "C" fn(*const u8, usize, bool) -> Opaque,
+    call_loaded_function = "_ZN15Create_udf_func6createEP3THDP11st_udf_funcP4ListI4ItemE":
+        unsafe extern "C" fn(Opaque, Opaque, Opaque, Opaque) -> Opaque,
+    cast_to_text = "_ZNK22Type_handler_long_blob20create_typecast_itemEP3THDP4ItemRK20Type_cast_attributes":
+        unsafe extern "C" fn(Opaque, Opaque, Opaque, &Cast) -> Opaque,
+    get_charset_by_name: unsafe extern "C" fn(*const c_char, c_ulong) -> Opaque,
+    // Only the addresses of these four C++ objects are used.
+    native_functions = "native_functions_hash": &'static AtomicU8,
+    native_functions_of_oracle = "native_functions_hash_oracle": &'static AtomicU8,
+    loaded_function_builder = "_ZN15Create_udf_func11s_singletonE": &'static AtomicU8,
+    type_handler_long_blob: &'static AtomicU8,
     my_printf_error: unsafe extern "C" fn(c_uint, *const c_char, c_ulong, ...),
     my_thread_init: unsafe extern "C" fn() -> c_char,
     my_thread_end: unsafe extern "C" fn(),

@@ -116,6 +116,19 @@ async fn connector_j() {
 }
 
 #[tokio::test]
+async fn synods_functions_return_text_to_every_driver_on_both_engines() {
+    for engine in ["rowstore", "mariadb"] {
+        let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
+        let port = cluster.ports.router().port().to_string();
+        let python = format!("{HERE}/text_results.py");
+        assert_eq!(run(PYTHON, &[&python, &port, USER, PASSWORD, DATABASE, engine]).await.ok(), "ok\n");
+        let java = format!("{HERE}/TextResults.java");
+        let printed = run("java", &["-cp", CONNECTOR_J, &java, &port, USER, PASSWORD, DATABASE]).await.ok();
+        assert_eq!(printed, "primary committed\n".repeat(2));
+    }
+}
+
+#[tokio::test]
 async fn sqlx_with_its_default_options() -> sqlx::Result<()> {
     let cluster = Cluster::start().await;
     let url = format!("mysql://{USER}:{PASSWORD}@{}/{DATABASE}", cluster.ports.router());
