@@ -1,3 +1,5 @@
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.sql.*;
 import java.util.*;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,9 +35,26 @@ public class Payers {
         return connection -> Commits.ask(connection, sql, name, number);
     }
 
+    /** Has the server answer a lookup with a word that the recipe does not know. */
+    static void anUnknownAnswerIsNeitherYesNorNo(Commits.Connect connect) throws Exception {
+        var real = connect.open();
+        InvocationHandler rewording = (proxy, method, arguments) -> method.getName().equals("prepareStatement")
+            ? real.prepareStatement("SELECT 'unheard of', ?")
+            : method.invoke(real, arguments);
+        var connection = (Connection) Proxy.newProxyInstance(
+            Payers.class.getClassLoader(), new Class<?>[] {Connection.class}, rewording);
+        try {
+            Commits.hasCommitted(() -> connection, "1-1");
+        } catch (IllegalStateException unknown) {
+            return;
+        }
+        throw new AssertionError("the recipe went on after an answer that it does not know");
+    }
+
     public static void main(String[] args) throws Exception {
         var url = "jdbc:mariadb://127.0.0.1:" + args[0] + "/" + args[3] + "?allowMultiQueries=true&socketTimeout=30000";
         Commits.Connect connect = () -> DriverManager.getConnection(url, args[1], args[2]);
+        anUnknownAnswerIsNeitherYesNorNo(connect);
         for (int i = 0; i < 2; i++) {
             // These two pause, because each payment has a connection of its own, and ports are few.
             start("java_asking", 20, (name, number) -> Commits.commitOnce(connect, insert(PAY, name, number)));

@@ -35,7 +35,7 @@ def primary_dies(connection):
     os.kill(int(primary_pid), signal.SIGKILL)
 
 
-def connect():
+def connect(**options):
     return Unlucky(
         host="127.0.0.1",
         port=int(port),
@@ -44,6 +44,7 @@ def connect():
         database=database,
         autocommit=True,
         read_timeout=30,
+        **options,
     )
 
 
@@ -55,6 +56,12 @@ def pay(cursor):
 with connect() as setup, setup.cursor() as cursor:
     cursor.execute("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT)")
     cursor.execute("INSERT INTO accounts VALUES (1, 100), (2, 100)")
+
+# This driver hands the status over as bytes, which is an answer that the recipe does not know.
+mishaps.append(answer_lost)
+with contextlib.suppress(LookupError):
+    commit_once(lambda: connect(use_unicode=False), pay)
+    raise AssertionError("the recipe went on after an answer that it does not know")
 
 ids = set()
 for mishap in (answer_lost, request_lost, request_delayed, primary_dies):

@@ -18,14 +18,27 @@ fn code(language: &str) -> String {
     blocks.filter_map(|block| block.strip_prefix(language)).collect()
 }
 
+async fn start(engine: &str) -> Cluster {
+    Cluster::of(3).options(&["--engine", engine]).start().await
+}
+
 #[tokio::test]
 async fn the_guides_code_pays_exactly_once_however_the_answer_is_lost() {
-    let cluster = Cluster::start().await;
+    lose_answers(start("rowstore").await).await;
+}
+
+#[tokio::test]
+async fn on_mariadb_the_guides_code_pays_exactly_once_however_the_answer_is_lost() {
+    lose_answers(start("mariadb").await).await;
+}
+
+async fn lose_answers(cluster: Cluster) {
     let program = code("python") + include_str!("mishaps.py");
     let (port, primary) = (cluster.ports.router().port().to_string(), cluster.primary().await);
     let pid = cluster.pid(store(primary)).unwrap().as_raw_nonzero().to_string();
     let printed = run(PYTHON, &["-c", &program, &port, USER, PASSWORD, DATABASE, &pid]).await.ok();
-    assert_eq!(printed.trim(), "4 payments, balances (96, 104)");
+    // A fifth payment was made once, and then left unknown.
+    assert_eq!(printed.trim(), "4 payments, balances (95, 105)");
 }
 
 /// The two programs beside this file. Each payment is a row of `paid` that has the attempt's ID in
@@ -98,7 +111,16 @@ impl Payers {
 
 #[tokio::test]
 async fn every_recipe_pays_exactly_once_in_both_drivers_across_switchovers_and_crashes() {
-    let (cluster, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    pay_through_faults(start("rowstore").await).await;
+}
+
+#[tokio::test]
+async fn on_mariadb_every_recipe_pays_exactly_once_in_both_drivers_across_switchovers_and_crashes() {
+    pay_through_faults(start("mariadb").await).await;
+}
+
+async fn pay_through_faults(cluster: Cluster) {
+    let folder = tempfile::tempdir().unwrap();
     let mut payers = Payers::start(&cluster, folder.path()).await;
     for _ in 0..8 {
         payers.wait_for_more(&cluster).await;
