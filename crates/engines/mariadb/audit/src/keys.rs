@@ -1,9 +1,9 @@
-//! Finds the tables whose rows a replica may change side by side.
+//! What applying rows needs to know of the catalog: which may be changed side by side, and which columns are stored.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
 
-use crate::session::{NOT_THE_SERVERS, Session, texts};
+use crate::session::{NOT_THE_SERVERS, Session, is_table, texts};
 
 /// The tables in which each row stands alone, so that only its last version matters: their one unique key is exact,
 /// no foreign key leads from or to them, and they keep no history.
@@ -41,4 +41,13 @@ pub fn tables_with_exact_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 
         *is_exact &= is_whole == "1" && exact.contains(&[database, table, column]);
     }
     Ok(tables.into_iter().filter_map(|(table, is_exact)| is_exact.then_some(table)).collect())
+}
+
+/// The names of a table's columns, less the virtual ones and those that the server adds for itself.
+pub fn stored_columns(sql: &mut dyn Session, database: &str, table: &str) -> io::Result<HashSet<String>> {
+    let columns = format!(
+        "SELECT column_name FROM information_schema.columns WHERE {} AND extra NOT LIKE 'VIRTUAL%'",
+        is_table(database, table)
+    );
+    Ok(texts(sql, &columns)?.into_iter().map(|[name]| name).collect())
 }

@@ -20,6 +20,6 @@ mod session;
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file, write_pages};
-pub use keys::{tables_of_independent_rows, tables_with_exact_keys};
+pub use keys::{stored_columns, tables_of_independent_rows, tables_with_exact_keys};
 pub use rows::{Rows, begin_snapshot, serve_snapshot};
 pub use session::{QueryError, Row, Session};

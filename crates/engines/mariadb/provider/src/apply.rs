@@ -12,7 +12,7 @@ use wsrep::{Applier, Flags, Gtid, Thread};
 use crate::member::Member;
 use crate::park::block_on;
 use crate::queue::{Entry, Job};
-use crate::schema;
+use crate::{before_images, schema};
 
 /// What the thread is about to commit. The server's calls name only the last position.
 enum Turn {
@@ -51,7 +51,7 @@ pub fn enter(member: &Member, thread: &Thread, position: Position) {
         }
         Turn::WriteSets { previous, .. } => {
             member.order.wait_for_turn(*previous);
-            if !thread.is_committing() {
+            if !thread.is_committing() || before_images::difference().is_some() {
                 member.fail(cannot_apply(*previous, position));
             }
             wait_for_snapshots(member);
@@ -113,7 +113,8 @@ fn apply_write_sets(member: &Member, applier: &Applier, entries: &[Entry], flags
     }
     block_on(member.order.reached(needed));
     TURN.set(Some(Turn::WriteSets { previous, tip }));
-    if !applier.apply(gtid(tip), flags, &merged) || TURN.take().is_some() {
+    let has_worked = before_images::check(member, &merged, || applier.apply(gtid(tip), flags, &merged));
+    if !has_worked || TURN.take().is_some() {
         member.fail(cannot_apply(previous, tip.position));
     }
     member.counters.merged.observe(entries.len() as u64);
@@ -130,6 +131,8 @@ pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result
 
 fn cannot_apply(previous: Position, last: Position) -> Fault {
     let position = previous.next();
-    let why = format!("the server could not apply positions {position} to {last}, as it says above");
+    let why = before_images::difference().unwrap_or_else(|| {
+        format!("the server could not apply positions {position} to {last}, as it says above")
+    });
     Fault::Mismatch { position, why }
 }

@@ -1,5 +1,6 @@
 //! Looking the server over from the inside: the snapshot for `synod verify`, the scrub, and the catalog.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -71,6 +72,12 @@ pub fn in_session<T: Send + 'static>(
         let _open = member.audits.sessions.read();
         work(&mut Local(sql))
     })
+}
+
+/// Reads the stored columns of a table for an applier, which goes on after the engine has been closed.
+pub fn stored_columns(member: &Member, [database, table]: [String; 2]) -> io::Result<HashSet<String>> {
+    let read = move |sql: &mut Sql| audit::stored_columns(&mut Local(sql), &database, &table);
+    Sql::spawn(&member.server, "synod-columns", read)?.join().expect("a panic ends the process")
 }
 
 /// Holds the commit order at `position` just long enough to begin a transaction. A thread of its own does that,

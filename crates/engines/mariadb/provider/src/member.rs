@@ -183,7 +183,8 @@ impl Member {
         }
         let proving = Sql::spawn(&self.server, "synod-probe", |sql| {
             wsrep::return_text(sql, "synod_role()")?;
-            wsrep::prove_snapshots(sql)
+            wsrep::prove_snapshots(sql)?;
+            wsrep::prove_row_checks(sql)
         });
         if let Err(why) =
             proving.unwrap_or_else(|error| exit(&error)).join().expect("a panic ends the process")

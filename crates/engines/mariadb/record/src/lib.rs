@@ -11,6 +11,7 @@ mod binlog;
 mod format;
 mod json;
 
+pub use binlog::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
 pub use binlog::{Event, NetChanges, events, statements, with_clock};
 pub use format::{Draft, Error, Record, is_record};
 pub use json::to_json;

@@ -27,6 +27,7 @@
 //!   relies on that, and checks it.
 //! - The parser's entries for built-in functions, and its description of a cast, are laid out as `text` says, which is
 //!   tried out.
+//! - A table's third word points to the server's `TABLE`, which `images` relies on, and tries out.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
@@ -34,6 +35,7 @@ mod audit;
 mod cork;
 mod entry;
 mod function;
+mod images;
 mod loan;
 mod provider;
 mod server;
@@ -52,6 +54,7 @@ pub use entry::load;
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
+pub use images::{StoredRow, checking_rows, prove_row_checks};
 pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, never_preempt, replace_process};

@@ -5,7 +5,7 @@
 //! [`Provider::take_snapshot`](crate::Provider::take_snapshot), and InnoDB then finds its work done.
 //!
 //! To see the read coming, it gives each InnoDB table that the server opens a copy of its C++ method table, in which
-//! six methods lead here first, as a subclass would. There is one copy for each [`Mode`], so a table's mode takes no
+//! some methods lead here first, as a subclass would. There is one copy for each [`Mode`], so a table's mode takes no
 //! memory of its own. None of the server's code is changed.
 //!
 //! The rules for the mode follow InnoDB's. If they were to miss a plain read, InnoDB would take that snapshot
@@ -79,6 +79,7 @@ methods! {
     external_lock = "_ZN8ha_maria13external_lockEP3THDi": fn(Opaque, c_int) -> c_int,
     start_statement = "_ZN8ha_maria10start_stmtEP3THD13thr_lock_type": fn(Opaque, c_int) -> c_int,
     clone = "_ZN8ha_maria5cloneEPKcP11st_mem_root": fn(*const c_char, Opaque) -> Opaque,
+    fetch_row = "_ZN8ha_maria7rnd_posEPhS0_": fn(*mut u8, Opaque) -> c_int,
     start_index_read = "_ZN8ha_maria10index_initEjb": fn(c_uint, bool) -> c_int,
     start_scan = "_ZN8ha_maria8rnd_initEb": fn(bool) -> c_int,
 }
@@ -330,6 +331,17 @@ unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -
         Table(second.cast()).set_mode(Table(table.cast()).mode());
     }
     second
+}
+
+/// A statement or an applier fetches a row by its place.
+unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) -> c_int {
+    // SAFETY: see above. InnoDB has filled the record unless it gives an error.
+    guarded(|| unsafe {
+        match (subclass().own.fetch_row)(table, record, place) {
+            0 => crate::images::after_fetch(table, record),
+            error => error,
+        }
+    })
 }
 
 unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: bool) -> c_int {

@@ -62,6 +62,8 @@ symbols! {
     find_variable = "_Z12find_sys_varP3THDPKcmb": unsafe extern "C" fn(Opaque, *const u8, usize, bool) -> Opaque,
     variable_value = "_ZNK7sys_var9value_ptrEP3THD13enum_var_typePK25st_mysql_const_lex_string":
         unsafe extern "C" fn(Opaque, Opaque, c_int, *const Buffer) -> *const u8,
+    max_row_length = "_Z14max_row_lengthP5TABLEPK9st_bitmapPKh": unsafe extern "C" fn(Opaque, *const c_void, *const u8) -> usize,
+    pack_row = "_Z8pack_rowP5TABLEPK9st_bitmapPhPKh": unsafe extern "C" fn(Opaque, *const c_void, *mut u8, *const u8) -> usize,
     // Only its address is used, which is that of a `pthread_mutex_t`.
     variables_lock = "LOCK_global_system_variables": &'static AtomicU8,
     add_native_functions = "_ZN21Native_functions_hash6appendEPK20Native_func_registrym":

@@ -1,9 +1,10 @@
 //! Reads the binlog events in a record, as far as `synod tail`, `synod binlog` and `synod restore` need them.
-//! Replicas never come here: they give the events to the server.
+//! A replica gives the events to the server, and reads only their before images here.
 //!
 //! The `mysql_common` crate reads MySQL's events, and gets some of MariaDB's wrong: see
 //! `journal/decoding-write-sets.md`. Nothing here trusts its input, so bad bytes give `None`.
 
+mod before;
 mod clock;
 mod cursor;
 mod decimal;
@@ -15,6 +16,7 @@ mod value;
 
 use serde_json::{Map, Value as Json};
 
+pub use self::before::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
 pub use self::clock::with_clock;
 use self::cursor::{Cursor, bit};
 pub use self::net::NetChanges;

@@ -21,6 +21,8 @@ pub(crate) struct Table<'a> {
     pub(super) id: u64,
     /// `database.table`.
     pub name: String,
+    /// Where in that the database's name ends. Either name may have dots of its own.
+    database_bytes: usize,
     pub(super) columns: Vec<Column<'a>>,
     pub(super) key: Vec<usize>,
 }
@@ -120,18 +122,25 @@ impl<'a> Table<'a> {
     pub(super) fn decode(mut body: Cursor<'a>) -> Option<Self> {
         let (id, _flags) = (body.little(6)?, body.take(2)?);
         let mut name = || Some(String::from_utf8_lossy(body.counted(1).zip(body.byte())?.0));
-        let name = format!("{}.{}", name()?, name()?);
+        let database = name()?;
+        let (name, database_bytes) = (format!("{database}.{}", name()?), database.len());
         let (codes, mut parameters) = (body.string()?, Cursor(body.string()?));
         let _nullable = body.take(codes.len().div_ceil(8))?;
         let columns = codes.iter().zip(1..).map(|(&code, number)| {
             let (name, kind) = (format!("@{number}"), Kind::decode(code, &mut parameters)?);
             Some(Column { name, kind, is_unsigned: false, collation: BINARY, labels: Vec::new() })
         });
-        let mut table = Self { id, name, columns: columns.collect::<Option<_>>()?, key: Vec::new() };
+        let mut table =
+            Self { id, name, database_bytes, columns: columns.collect::<Option<_>>()?, key: Vec::new() };
         while !body.is_empty() {
             table.add_field(body.byte()?, Cursor(body.string()?))?;
         }
         Some(table)
+    }
+
+    /// The names of its database and of itself.
+    pub(super) fn names(&self) -> [&str; 2] {
+        [&self.name[..self.database_bytes], &self.name[self.database_bytes + 1..]]
     }
 
     /// The names of the primary key's columns.

@@ -1,0 +1,90 @@
+//! Holds each row that an applier is about to update or delete against the before image in the log.
+//!
+//! So a difference between two members stops at the row's next change, instead of spreading or being overwritten.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
+
+use synod_mariadb_record::{BeforeImages, Malformed};
+use synod_runtime::Fault;
+use synod_types::Position;
+use wsrep::StoredRow;
+
+use crate::audit;
+use crate::member::Member;
+
+/// The columns that InnoDB stores, for the tables about which an applier has had to ask. A before image also has
+/// values for virtual columns, for which InnoDB gives NULL, and only the catalog tells the two kinds apart.
+#[derive(Default)]
+struct StoredColumns {
+    /// The last schema change before they were read.
+    catalog: Position,
+    tables: HashMap<[String; 2], HashSet<String>>,
+}
+
+thread_local! {
+    static COLUMNS: RefCell<StoredColumns> = RefCell::default();
+    static DIFFERENCE: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Runs `apply`, which applies the write sets in `events`, and says whether that worked. It does not if a row is not
+/// as its before image says.
+pub fn check(member: &Member, events: &[u8], apply: impl FnOnce() -> bool) -> bool {
+    DIFFERENCE.set(None);
+    let mut images = BeforeImages::of(events);
+    let mut is_expected = |row: StoredRow<'_>| {
+        let difference = compare(member, &mut images, row)
+            .unwrap_or_else(|Malformed| Some("a row here has other columns than its before image".into()));
+        let is_same = difference.is_none();
+        if !is_same {
+            DIFFERENCE.set(difference);
+        }
+        is_same
+    };
+    let has_worked = wsrep::checking_rows(&mut is_expected, apply);
+    if has_worked && let Ok(Some(image)) = images.next_image() {
+        tracing::error!(
+            "this is a bug in Synod: {} was changed without a look at its before image",
+            image.row()
+        );
+    }
+    has_worked
+}
+
+/// How a row differed in this thread's current or last [`check`], if one did.
+pub fn difference() -> Option<String> {
+    DIFFERENCE.with_borrow(Clone::clone)
+}
+
+/// Describes the first difference between `row` and the next of `images`.
+fn compare(
+    member: &Member,
+    images: &mut BeforeImages<'_>,
+    row: StoredRow<'_>,
+) -> Result<Option<String>, Malformed> {
+    let image = images.next_image()?.ok_or(Malformed)?;
+    for difference in image.differences(row.nulls, row.values)? {
+        let column = difference.column;
+        if difference.stored.is_some() || is_stored(member, image.table(), column) {
+            let stored = difference.stored.unwrap_or("NULL".into());
+            let (row, logged) = (image.row(), difference.logged);
+            return Ok(Some(format!("{row} has {column} = {stored} here, and had {logged} on the primary")));
+        }
+    }
+    Ok(None)
+}
+
+fn is_stored(member: &Member, table: [&str; 2], column: &str) -> bool {
+    let read = |table: &[String; 2]| {
+        audit::stored_columns(member, table.clone()).unwrap_or_else(|error| {
+            member.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
+        })
+    };
+    COLUMNS.with_borrow_mut(|known| {
+        let catalog = member.schema.last_begun();
+        if known.catalog != catalog {
+            *known = StoredColumns { catalog, tables: HashMap::new() };
+        }
+        known.tables.entry(table.map(String::from)).or_insert_with_key(read).contains(column)
+    })
+}
