@@ -183,6 +183,18 @@ impl Cluster {
         self.stop(processes, libc::SIGKILL)
     }
 
+    /// Takes from members all that they have not synced, and holds them down. Needs [`Rig::images`].
+    pub fn cut_power(&self, members: &[Member]) -> Result<Undo<'_>> {
+        let processes = Process::of(members);
+        let frozen = self.freeze(&processes);
+        members.iter().try_for_each(|&member| self.disk(member).cut_power())?;
+        let down = self.kill(&processes);
+        self.clear_memory(&processes);
+        drop(frozen);
+        members.iter().try_for_each(|&member| self.disk(member).remount(|_| Ok(())))?;
+        Ok(down)
+    }
+
     /// Freezes processes.
     pub fn freeze(&self, processes: &[Process]) -> Undo<'_> {
         self.supervisor.signal(processes, libc::SIGSTOP);

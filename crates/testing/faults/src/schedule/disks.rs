@@ -34,18 +34,13 @@ impl Injector<'_> {
 
     pub(super) fn cut_power(&mut self) -> Result<()> {
         let processes = Process::of(&self.victims);
-        let disks: Vec<Disk> = self.victims.iter().map(|&member| self.cluster.disk(member)).collect();
         // An overlapping fault may wake or start a process, which then meets a dead disk.
         let _excused = self.cluster.excuse(&processes);
         // An image syncs within microseconds, which would hide an answer that is sent before its fsync ends.
         let slow = self.cluster.turn(&processes, Knob::SyncDelayMs, self.rng.random_range(0..3) * 20)?;
         sleep(Duration::from_millis(100));
-        let frozen = self.cluster.freeze(&processes);
-        disks.iter().try_for_each(Disk::cut_power)?;
-        let down = self.cluster.kill(&processes);
-        self.cluster.clear_memory(&processes);
-        drop((frozen, slow));
-        disks.iter().try_for_each(|disk| disk.remount(|_| Ok(())))?;
+        let down = self.cluster.cut_power(&self.victims)?;
+        drop(slow);
         self.hold(down);
         Ok(())
     }
