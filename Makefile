@@ -102,6 +102,14 @@ faults: build ## Check every promise on real processes under faults (SEEDS=1-4 E
 	cargo build --release --package synod-faults
 	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
 
+SQL_SEEDS ?= 1-6
+
+.PHONY: fuzz-sql
+fuzz-sql: build ## Send random SQL through faults, and compare the members (SQL_SEEDS=1-6 ENGINE=mariadb FAULTS=--privileged)
+	@scripts/packages faults $(filter mariadb,$(ENGINE))
+	cargo build --release --package synod-faults
+	target/release/synod-faults sql --engine $(ENGINE) --seeds $(SQL_SEEDS) --jobs $(JOBS) $(FAULTS)
+
 STORIES := target/release/synod-faults stories --engine $(ENGINE) --rounds 1
 
 .PHONY: stories

@@ -7,9 +7,11 @@
 //! - [`synod_cluster`] is a local cluster and the ways to hurt it, used by a seeded [`schedule`] or a named [`scenario`];
 //! - [`check`] judges the history against each [`promise`], and [`report`] writes the verdicts and a plot;
 //! - a [`trial`] does all that once, and a [`soak`] for many seeds;
-//! - [`stories`] are faults with one known right answer, and need no checker.
+//! - [`stories`] are faults with one known right answer, and need no checker;
+//! - [`fuzz`] sends random SQL, and has checks of its own.
 
 pub mod check;
+pub mod fuzz;
 pub mod history;
 pub mod promise;
 pub mod recorder;

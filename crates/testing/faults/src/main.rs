@@ -3,16 +3,18 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use synod_cluster::target::Target;
 use synod_cluster::{Engine, Knob, Rig, Setup, enter_namespaces};
+use synod_faults::fuzz::Fuzz;
 use synod_faults::report::Summary;
 use synod_faults::scenario::{self, Control, Failure, Sickness, Stage};
 use synod_faults::schedule::{self, Plan};
-use synod_faults::soak::soak;
+use synod_faults::soak::{side_by_side, soak};
 use synod_faults::stories::{self, Programme, RACES, STORIES};
 use synod_faults::trial::Trial;
 use synod_faults::witness::witness;
@@ -70,6 +72,8 @@ enum Task {
     },
     /// Play faults that have one known right answer, on 3 members if the seed is odd and on 5 if it is even
     Stories(Stories),
+    /// Send random SQL through faults, and hold the members against each other and against what clients were told
+    Sql(Sql),
     /// Record and check a running cluster, while somebody else injects the faults
     Record(Recording),
     /// Judge a saved history.json again
@@ -159,6 +163,22 @@ struct Stories {
 }
 
 #[derive(Args)]
+struct Sql {
+    /// Such as 7, 1-8 or 3,17,20-24
+    #[arg(long, value_delimiter = ',', value_parser = parse_seeds, required = true)]
+    seeds: Vec<std::ops::RangeInclusive<u64>>,
+    /// How many at a time; each keeps about two cores busy
+    #[arg(long, default_value_t = 2)]
+    jobs: usize,
+    /// How often each seed sends SQL for a second or more, and then compares
+    #[arg(long, default_value_t = 12)]
+    rounds: usize,
+    /// Also cut power to real file systems (needs root and loop devices)
+    #[arg(long)]
+    privileged: bool,
+}
+
+#[derive(Args)]
 struct Recording {
     /// The cluster's admin.toml; the members' SQL addresses are learned through it
     #[arg(long)]
@@ -208,7 +228,9 @@ fn perform(Cli { synod, engine, out, task }: Cli) -> Result<bool> {
             let (subject, seeds): (_, Vec<u64>) = (subject()?, seeds.into_iter().flatten().collect());
             let result = soak(&seeds, jobs, &out, |seed| run_command(&subject, &out, seed, &shape))?;
             print!("\n{} seeds, {}", seeds.len(), result.total);
-            result.failed.iter().for_each(|&seed| print_replay(&subject, &out, seed, &shape));
+            for &seed in &result.failed {
+                print_replay(&run_command(&subject, &out.join("replay"), seed, &shape));
+            }
             Ok(result.failed.is_empty())
         }
         Task::Scenario { members, rate, scenario } => {
@@ -217,6 +239,7 @@ fn perform(Cli { synod, engine, out, task }: Cli) -> Result<bool> {
             play(Stage { rig, rate, out }, scenario).map(announce)
         }
         Task::Stories(options) => play_stories(&subject()?, &out, options),
+        Task::Sql(options) => fuzz_sql(&subject()?, &out, &options),
         Task::Record(recording) => record(subject()?, &out, recording).map(announce),
         Task::Check { history } => {
             let json =
@@ -244,7 +267,7 @@ fn run(subject: &Subject, out: &Path, seed: u64, shape: &Shape) -> Result<bool> 
     let passed = passed.map(announce);
     println!("The verdicts, the plot and any evidence are in {}", dir.display());
     if !matches!(passed, Ok(true)) {
-        print_replay(subject, out, seed, shape);
+        print_replay(&run_command(subject, &out.join("replay"), seed, shape));
     }
     passed
 }
@@ -287,6 +310,44 @@ fn play_stories(subject: &Subject, out: &Path, options: Stories) -> Result<bool>
     stories::play(&Programme { stories, rounds, seed, harmless }, setup, &dir)
 }
 
+/// Runs one seed in this process, and each of several in a process of its own.
+fn fuzz_sql(subject: &Subject, out: &Path, options: &Sql) -> Result<bool> {
+    let &Sql { jobs, rounds, privileged, .. } = options;
+    let seeds: Vec<u64> = options.seeds.iter().cloned().flatten().collect();
+    let command = |seed: u64, out: &Path| {
+        let mut command = own_command(subject, out);
+        command.args(["sql", "--seeds", &seed.to_string(), "--rounds", &rounds.to_string()]);
+        command.args(privileged.then_some("--privileged"));
+        command
+    };
+    let folder = out.join(format!("sql-{}", subject.engine.name()));
+    if let [seed] = seeds[..] {
+        if privileged {
+            enter_namespaces()?;
+        }
+        let fuzz = Fuzz { seed, rounds, images: privileged };
+        let passed = fuzz.run(subject.setup(3), &folder.join(format!("seed-{seed}")));
+        if !matches!(passed, Ok(true)) {
+            print_replay(&command(seed, &out.join("replay")));
+        }
+        return passed;
+    }
+    let failures = AtomicUsize::new(0);
+    let ended = |seed, passed, transcript: &Path| {
+        if passed {
+            println!("seed {seed}: found nothing");
+        } else {
+            println!("seed {seed}: FAILED\n{}", std::fs::read_to_string(transcript)?);
+            failures.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(())
+    };
+    side_by_side(&seeds, jobs, &folder, |seed| command(seed, out), ended)?;
+    let failures = failures.into_inner();
+    println!("{failures} of {} seeds failed", seeds.len());
+    Ok(failures == 0)
+}
+
 fn record(Subject { synod, engine }: Subject, out: &Path, recording: Recording) -> Result<Summary> {
     let Recording { config, user, password, router, duration } = recording;
     let database = format!("faults_{}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
@@ -302,17 +363,22 @@ fn announce(summary: Summary) -> bool {
 }
 
 fn run_command(subject: &Subject, out: &Path, seed: u64, shape: &Shape) -> Command {
-    let mut command = Command::new(std::env::current_exe().unwrap_or_else(|_| "synod-faults".into()));
+    let mut command = own_command(subject, out);
     command.args(["run", "--seed", &seed.to_string(), "--episodes", &shape.episodes.to_string()]);
     command.args(shape.lying_disks.then_some("--lying-disks"));
     command.args(shape.privileged.then_some("--privileged"));
+    command
+}
+
+/// This program, for the same subject.
+fn own_command(subject: &Subject, out: &Path) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap_or_else(|_| "synod-faults".into()));
     command.args(["--engine", subject.engine.name(), "--synod"]).arg(&subject.synod).arg("--out").arg(out);
     command
 }
 
-/// The replay gets a folder of its own, so that it spares the evidence.
-fn print_replay(subject: &Subject, out: &Path, seed: u64, shape: &Shape) {
-    let command = run_command(subject, &out.join("replay"), seed, shape);
+/// Callers give the replay a folder of its own, so that it spares the evidence.
+fn print_replay(command: &Command) {
     let words = std::iter::once(command.get_program()).chain(command.get_args());
     println!("Replay: {}", words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" "));
 }

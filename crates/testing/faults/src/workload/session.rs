@@ -125,12 +125,23 @@ impl Session {
 
     /// Sends one request of one or more statements.
     pub fn query(&mut self, sql: &str) -> Result<Results, Failure> {
-        let mut response = self.connection.query_iter(sql)?;
         let mut results = Vec::new();
+        self.query_into(sql, &mut results)?;
+        Ok(results)
+    }
+
+    /// Like [`Session::query`], but keeps the results of the statements before one that fails.
+    pub fn query_into(&mut self, sql: &str, results: &mut Results) -> Result<(), Failure> {
+        let mut response = self.connection.query_iter(sql)?;
         while let Some(rows) = response.iter() {
             results.push(rows.map(|row| row.map(mysql::Row::unwrap)).collect::<Result<_, _>>()?);
         }
-        Ok(results)
+        Ok(())
+    }
+
+    /// Resets the connection, as a pool does before it lends it out again.
+    pub fn reset(&mut self) -> Result<(), Failure> {
+        Ok(self.connection.reset()?)
     }
 
     /// Runs a prepared statement.

@@ -1,0 +1,38 @@
+//! Reads what the stores say of themselves. A member that is mended equals the others again, and only this shows that
+//! it had to be.
+
+use super::check::Finding;
+
+/// The warnings that a lost link or a change of primary explains. Any other is a finding, so that a new way to
+/// notice a difference is heard here without being listed.
+const ROUTINE: [&str; 6] = [
+    // A member says why its rows are replaced before it says this.
+    "its rows have been replaced",
+    "lost the log node",
+    "waiting for the log node",
+    "lost the lease of epoch",
+    "a table lock holds up the log",
+    "giving up the lease",
+];
+
+/// What a crash explains besides: docs/mariadb.md has a member rebuilt if it stops inside some schema changes.
+const AFTER_A_CRASH: [&str; 1] = ["stopped in the middle of a schema change"];
+
+/// Judges what a store has said since the cluster was last healthy. Later alarms tend to follow from the first.
+pub fn judge(store: &str, output: &str, had_crash: bool) -> Option<Finding> {
+    let is_alarm = |line: &&str| {
+        let says = |phrases: &[&str]| phrases.iter().any(|phrase| line.contains(phrase));
+        let is_explained = says(&ROUTINE) || (had_crash && says(&AFTER_A_CRASH));
+        says(&[" WARN ", " ERROR ", "got signal"]) && !is_explained
+    };
+    let mut lines = output.lines();
+    let alarm = lines.find(is_alarm)?;
+    let mut finding = Finding::new(format!("{store} said: {alarm:.600}"));
+    let mut words = alarm.split(|c: char| !c.is_alphanumeric());
+    if words.any(|word| word.starts_with("position")) {
+        finding.position = words.next().and_then(|word| word.parse().ok());
+    }
+    // The server's report of a crash has the statement that was running.
+    let statement = lines.find_map(|line| line.strip_prefix("Query (0x")?.split_once("): "));
+    Some(finding.about(statement.map(|(_, sql)| sql)))
+}

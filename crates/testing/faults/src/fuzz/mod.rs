@@ -1,0 +1,267 @@
+//! Random SQL against a real cluster. docs/fault-runs.md says how to use it, and journal/sql-fuzzer.md why it is so.
+//!
+//! A seed is a series of short rounds. In each, clients open connections and send [`script`]s that a [`grammar`]
+//! draws, perhaps through a fault. A [`model`] turns their answers into claims. The cluster then comes to rest, and
+//! [`check`] holds the members' [`contents`] against each other and against every claim so far.
+
+pub mod alarms;
+mod blame;
+pub mod check;
+mod client;
+pub mod contents;
+pub mod grammar;
+mod harm;
+mod inspect;
+pub mod model;
+pub mod script;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use synod_cluster::target::Target;
+use synod_cluster::{Cluster, Engine, Process, Rig, Setup, Verdicts};
+
+use self::check::Finding;
+use self::client::{Client, Delivery, PATIENCE, Transcript};
+use self::grammar::Grammar;
+use self::harm::Harm;
+use self::model::Claim;
+use crate::trial::prepare_folder;
+
+/// How long clients work in a round, after its fault if it has one. Later writes cover a difference up, so rounds are short.
+const WORK: Duration = Duration::from_millis(1500);
+/// How many findings are shown. The later ones tend to follow from the first.
+const SHOWN: usize = 12;
+
+/// One run of the fuzzer.
+pub struct Fuzz {
+    /// Decides the mix of SQL, each connection's statements, and the faults.
+    pub seed: u64,
+    /// The run ends after so many, or after the first with a finding.
+    pub rounds: usize,
+    /// Whether members have file systems that can lose power.
+    pub images: bool,
+}
+
+impl Fuzz {
+    /// Runs it in `dir`, and says whether it found nothing. Only then is the folder removed.
+    pub fn run(&self, setup: Setup, dir: &Path) -> Result<bool> {
+        prepare_folder(dir)?;
+        let dir = dir.canonicalize()?;
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        let grammar = script::grammar(setup.engine, &mut rng);
+        let mut setup = setup.set("store.memory=64MiB").set("store.threads=4");
+        if setup.engine == Engine::MariaDb {
+            let file = dir.join("options.cnf");
+            fs::write(
+                &file,
+                format!("[mariadbd] {} ", grammar.draw("options", &mut rng)).replace(' ', "\n"),
+            )?;
+            setup = setup.set(&format!("mariadb.options_file={}", file.display()));
+        }
+        let exits = Arc::new(Mutex::new(Vec::new()));
+        let rig = Rig { setup, packets: false, images: self.images, reboots: false };
+        let cluster = Cluster::create(&rig, &dir, noted_in(exits.clone()))?;
+        inspect::prepare(&cluster.target)?;
+
+        let mut run = Run::new(&cluster, grammar);
+        let mut findings = run.play(self, &mut rng)?;
+        let Run { transcripts, start, .. } = run;
+        drop(cluster);
+        findings.append(&mut exits.lock());
+
+        println!("{}", tally(&transcripts));
+        if findings.is_empty() {
+            fs::remove_dir_all(&dir)?;
+            return Ok(true);
+        }
+        let statements: String = transcripts.iter().map(|it| blame::whole(it, start) + "\n").collect();
+        fs::write(dir.join("statements.sql"), statements)?;
+        show(&findings, &transcripts, start);
+        println!("\nThe members' folders and output, and statements.sql, are in {}", dir.display());
+        Ok(false)
+    }
+}
+
+/// A run's state from round to round.
+struct Run<'a> {
+    cluster: &'a Cluster,
+    grammar: Grammar,
+    start: Instant,
+    marks: AtomicU64,
+    victim: AtomicU32,
+    transcripts: Vec<Transcript>,
+    /// How much of each store's output has been judged.
+    heard: BTreeMap<Process, usize>,
+}
+
+impl<'a> Run<'a> {
+    fn new(cluster: &'a Cluster, grammar: Grammar) -> Self {
+        Run {
+            cluster,
+            grammar,
+            start: Instant::now(),
+            marks: AtomicU64::new(script::FIRST_MARK),
+            victim: AtomicU32::new(0),
+            transcripts: Vec::new(),
+            heard: BTreeMap::new(),
+        }
+    }
+
+    fn play(&mut self, fuzz: &Fuzz, rng: &mut StdRng) -> Result<Vec<Finding>> {
+        let clients = *[1, 2, 4, 4, 8, 8, 12].choose(rng).expect("there is a choice");
+        let chance_of_harm = *[0.0, 0.3, 0.6].choose(rng).expect("there is a choice");
+        println!("seed {}: {clients} clients", fuzz.seed);
+        for round in 1..=fuzz.rounds {
+            let harm = Some(Harm::draw(WORK, fuzz.images, rng)).filter(|_| rng.random_bool(chance_of_harm));
+            println!("{:6.1} s: round {round}, {harm:?}", self.start.elapsed().as_secs_f64());
+            let first_new = self.transcripts.len();
+            self.work(round, clients, harm, rng)?;
+            let findings = self.judge(first_new, harm.is_some_and(|harm| harm.is_crash()));
+            if !findings.is_empty() {
+                println!("{:6.1} s: round {round} has findings", self.start.elapsed().as_secs_f64());
+                return Ok(findings);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Puts back what the last round dropped, and then lets the clients loose.
+    fn work(&mut self, round: usize, clients: usize, harm: Option<Harm>, rng: &mut StdRng) -> Result<()> {
+        let script = self.draw(if round == 1 { "furnish" } else { "refurnish" }, rng);
+        if let Ok(client) = Client::connect(&self.cluster.target, None, &self.victim) {
+            self.transcripts.push(client.run(
+                format!("round {round}, furnishing"),
+                &script,
+                Delivery::Text,
+                false,
+            ));
+        }
+        let is_over = AtomicBool::new(false);
+        let mut transcripts = Vec::new();
+        let inflicted = std::thread::scope(|scope| {
+            let start = |client| {
+                let name = format!("round {round}, client {client}");
+                let rng = StdRng::from_rng(rng);
+                let (run, is_over) = (&*self, &is_over);
+                scope.spawn(move || run.connect_again_and_again(&name, is_over, rng))
+            };
+            let clients: Vec<_> = (1..=clients).map(start).collect();
+            let inflicted = harm.map_or(Ok(()), |harm| harm.inflict(self.cluster));
+            sleep(WORK);
+            is_over.store(true, Ordering::Relaxed);
+            transcripts.extend(clients.into_iter().flat_map(|it| it.join().expect("clients do not panic")));
+            inflicted
+        });
+        self.transcripts.append(&mut transcripts);
+        inflicted
+    }
+
+    fn connect_again_and_again(
+        &self,
+        client: &str,
+        is_over: &AtomicBool,
+        mut rng: StdRng,
+    ) -> Vec<Transcript> {
+        let target: &Target = &self.cluster.target;
+        let mut transcripts = Vec::new();
+        while !is_over.load(Ordering::Relaxed) {
+            let script = self.draw("session", &mut rng);
+            let delivery = Delivery::draw(&mut rng);
+            let hangs_up = rng.random_ratio(1, 10);
+            // A few go straight to a member, whatever its role.
+            let member = target.member_list().choose(&mut rng).copied().filter(|_| rng.random_ratio(1, 10));
+            let route = member.map_or("the router".into(), |member| format!("member {member}"));
+            let name = format!("{client}, connection {}: {delivery:?} to {route}", transcripts.len() + 1);
+            match Client::connect(target, member, &self.victim) {
+                Ok(client) => transcripts.push(client.run(name, &script, delivery, hangs_up)),
+                Err(_) => sleep(Duration::from_millis(20)),
+            }
+        }
+        transcripts
+    }
+
+    fn draw(&self, rule: &str, rng: &mut StdRng) -> Vec<script::Step> {
+        script::parse(&self.grammar.draw(rule, rng), &self.marks)
+    }
+
+    /// Judges the round whose transcripts start at `first_new`.
+    fn judge(&mut self, first_new: usize, had_crash: bool) -> Vec<Finding> {
+        let (old, new) = self.transcripts.split_at(first_new);
+        let hung = new.iter().flat_map(|it| &it.exchanges).filter(|exchange| exchange.took >= PATIENCE);
+        let mut findings: Vec<Finding> =
+            hung.map(|it| Finding::new(format!("a request hung: {}", it.sql)).about([&it.sql])).collect();
+
+        let claims: Vec<&Claim> = self.transcripts.iter().flat_map(|it| &it.claims).collect();
+        let old_claims = old.iter().map(|it| it.claims.len()).sum();
+        match inspect::settle(&self.cluster.target) {
+            Ok(()) => findings.extend(inspect::compare(&self.cluster.target, &claims, old_claims)),
+            Err(finding) => findings.push(finding),
+        }
+
+        let mut alarms = Vec::new();
+        for store in self.cluster.target.member_list().into_iter().map(Process::Store) {
+            let output = self.cluster.supervisor.output(store);
+            let whole_lines = output.rfind('\n').map_or(0, |at| at + 1);
+            let heard = self.heard.insert(store, whole_lines).unwrap_or(0);
+            alarms.extend(alarms::judge(&format!("{store:?}"), &output[heard..whole_lines], had_crash));
+        }
+        for alarm in &mut alarms {
+            alarm.clues.extend(alarm.position.and_then(|at| blame::clue_at(&self.cluster.target, at)));
+        }
+        alarms.append(&mut findings);
+        alarms
+    }
+}
+
+/// Hears from the supervisor of each process that ended unasked, or would not end.
+fn noted_in(findings: Arc<Mutex<Vec<Finding>>>) -> Verdicts {
+    Box::new(move |_, result| findings.lock().extend(result.err().map(Finding::new)))
+}
+
+/// Says how much was sent and what became of it, so that a grammar whose statements all fail does not pass unseen.
+fn tally(transcripts: &[Transcript]) -> String {
+    let exchanges = || transcripts.iter().flat_map(|it| &it.exchanges);
+    let mut errors = BTreeMap::<u16, usize>::new();
+    for code in exchanges().filter_map(|exchange| exchange.failure.as_ref()?.code()) {
+        *errors.entry(code).or_default() += 1;
+    }
+    let mut claims = BTreeMap::<String, usize>::new();
+    for claim in transcripts.iter().flat_map(|it| &it.claims) {
+        *claims.entry(format!("{:?}", claim.outcome)).or_default() += 1;
+    }
+    format!(
+        "{} connections sent {} requests, of which {} succeeded.\nClaims: {claims:?}\nErrors: {errors:?}",
+        transcripts.len(),
+        exchanges().count(),
+        exchanges().filter(|exchange| exchange.failure.is_none()).count(),
+    )
+}
+
+/// Prints the findings, but for those that point to the same statements as an earlier one.
+fn show(findings: &[Finding], transcripts: &[Transcript], start: Instant) {
+    let mut shown = Vec::new();
+    for Finding { what, clues, .. } in findings {
+        if !clues.is_empty() && shown.contains(&clues) {
+            continue;
+        }
+        shown.push(clues);
+        println!("\nFOUND: {what}");
+        for clue in clues {
+            print!("{}", blame::suspects(transcripts, clue, start));
+        }
+        if shown.len() == SHOWN {
+            break;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The SQL fuzzer's checks can fail, and its model draws the right conclusions from a client's answers.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use synod_cluster::Engine;
+use synod_faults::fuzz::contents::Contents;
+use synod_faults::fuzz::model::Outcome::{Committed, Undone, Unknown};
+use synod_faults::fuzz::model::{Claim, Model, Outcome};
+use synod_faults::fuzz::script::{self, Mark, Step};
+use synod_faults::fuzz::{alarms, check};
+
+/// The steps' marks are 0, 2, 4 and so on.
+fn steps(text: &str) -> Vec<Step> {
+    script::parse(text, &AtomicU64::new(0))
+}
+
+fn after(steps: &[Step]) -> Model {
+    let mut model = Model::default();
+    steps.iter().for_each(|step| model.succeeded(step));
+    model
+}
+
+fn conclusions(model: Model) -> Vec<(Vec<Mark>, Outcome)> {
+    model.claims.into_iter().map(|claim| (claim.marks, claim.outcome)).collect()
+}
+
+/// Whether a member with these marks, which says that of the ID, is found wrong about a transaction of marks 1 and 2.
+fn is_found(outcome: Outcome, present: &[Mark], status: &str) -> bool {
+    let claim = Claim { marks: vec![1, 2], outcome, id: Some("21-7".into()) };
+    let contents = Contents { marks: present.iter().copied().collect(), ..Contents::default() };
+    check::claim_is_true(&claim, 1, &contents, Some(status)).is_some()
+}
+
+#[test]
+fn acknowledged_work_must_be_there_and_undone_work_must_not() {
+    assert!(!is_found(Committed, &[1, 2], "committed"));
+    assert!(is_found(Committed, &[2], "committed"));
+    assert!(is_found(Committed, &[], "aborted"));
+    assert!(!is_found(Undone, &[3], "aborted"));
+    assert!(is_found(Undone, &[1, 2], "committed"));
+}
+
+#[test]
+fn an_unknown_outcome_must_be_whole_or_absent() {
+    assert!(!is_found(Unknown, &[1, 2], "committed"));
+    assert!(!is_found(Unknown, &[], "aborted"));
+    assert!(is_found(Unknown, &[1], "committed"));
+}
+
+#[test]
+fn an_id_must_agree_with_the_rows() {
+    assert!(is_found(Committed, &[1, 2], "aborted"));
+    assert!(is_found(Undone, &[], "committed"));
+    assert!(is_found(Unknown, &[], "committed"));
+    assert!(is_found(Unknown, &[1, 2], "forgotten"));
+}
+
+#[test]
+fn a_row_or_a_table_that_one_member_has_otherwise_is_found() {
+    let holding = |rows: &[&str]| {
+        let rows = rows.iter().map(|row| row.to_string()).collect();
+        Contents { parts: [("rows of faults.t1".into(), rows)].into(), ..Contents::default() }
+    };
+    let with_third = |third| {
+        check::members_are_equal(&BTreeMap::from([(1, holding(&["a"])), (2, holding(&["a"])), (3, third)]))
+    };
+    assert!(with_third(holding(&["a"])).is_empty());
+    for third in [holding(&["b"]), holding(&[]), holding(&["a", "a"]), Contents::default()] {
+        assert_eq!(with_third(third)[0].clues, ["t1"]);
+    }
+}
+
+#[test]
+fn a_sequence_value_that_was_committed_twice_is_found() {
+    let holding = |marks| Contents { tickets: [("7".into(), marks)].into(), ..Contents::default() };
+    assert!(check::tickets_are_unique(1, &holding(vec![1])).is_none());
+    assert!(check::tickets_are_unique(1, &holding(vec![1, 2])).is_some());
+}
+
+#[test]
+fn a_warning_is_found_unless_something_explains_it() {
+    let judge = |line: &str, had_crash| alarms::judge("store1", &format!("00:00:00Z {line}\n"), had_crash);
+    assert!(judge(" WARN lost the log node: closed", false).is_none());
+    assert!(judge(" WARN something that nobody has thought of", true).is_some());
+    assert!(judge("[ERROR] mariadbd got signal 11 ;", true).is_some());
+    let diverged = judge(" WARN the server could not apply positions 63 to 64", true);
+    assert_eq!(diverged.and_then(|finding| finding.position), Some(63));
+    let split = " WARN the server stopped in the middle of a schema change";
+    assert!(judge(split, true).is_none());
+    assert!(judge(split, false).is_some());
+}
+
+#[test]
+fn savepoints_undo_only_what_follows_them() {
+    let script = "#begin #mark #savepoint a #mark #savepoint b #mark #rollback-to b #mark #rollback-to a #mark #commit";
+    let expected = [(vec![10], Undone), (vec![6, 14], Undone), (vec![2, 18], Committed)];
+    assert_eq!(conclusions(after(&steps(script))), expected);
+}
+
+#[test]
+fn autocommit_decides_what_a_rollback_undoes() {
+    let script = "#mark #rollback #manual #mark #rollback #mark #automatic";
+    let expected = [(vec![0], Committed), (vec![6], Undone), (vec![10], Committed)];
+    assert_eq!(conclusions(after(&steps(script))), expected);
+}
+
+#[test]
+fn only_a_commit_that_was_sent_and_not_denied_is_in_doubt() {
+    let script = steps("#begin #mark #commit");
+    let conclude = |end: &dyn Fn(&mut Model)| {
+        let mut model = after(&script[..2]);
+        end(&mut model);
+        conclusions(model)
+    };
+    assert_eq!(conclude(&|model| model.unanswered(&[])), [(vec![2], Undone)]);
+    assert_eq!(conclude(&|model| model.unanswered(&script[2..])), [(vec![2], Unknown)]);
+    assert_eq!(conclude(&|model| model.failed(&script[2], true)), [(vec![2], Undone)]);
+    assert_eq!(conclude(&|model| model.failed(&script[2], false)), [(vec![2], Unknown)]);
+}
+
+/// A rule or a role that does not exist, or a bracket that is not closed, would panic.
+#[test]
+fn the_grammars_are_sound_and_a_seed_decides_what_they_draw() {
+    let draw = |engine, seed| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let grammar = script::grammar(engine, &mut rng);
+        let rules = ["furnish", "refurnish"].into_iter().chain(["session"; 50]);
+        let steps = rules.flat_map(|rule| steps(&grammar.draw(rule, &mut rng)));
+        steps.map(|step| step.prepared()).collect::<Vec<_>>()
+    };
+    for engine in [Engine::Rowstore, Engine::MariaDb] {
+        for seed in 0..100 {
+            assert_eq!(draw(engine, seed), draw(engine, seed));
+        }
+        assert_ne!(draw(engine, 1), draw(engine, 2));
+    }
+}
