@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u16);
 
 impl Level {
-    /// The level that every cluster is founded at.
+    /// The level of the first release. A cluster is founded at the newest level that its founders read.
     pub const FIRST: Self = Self(1);
 
     /// The highest level that this build reads.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self(2);
 }
 
 impl Default for Level {

@@ -22,6 +22,7 @@ mod level;
 mod membership;
 mod outcome;
 pub mod planted;
+mod ruling;
 mod space;
 mod state;
 mod symptom;
@@ -39,6 +40,7 @@ pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, 
 pub use level::{Build, Level};
 pub use membership::{Addresses, Candidacy, Member, Membership, Preference};
 pub use outcome::{Outcome, TurnedAway};
+pub use ruling::{Ruling, Rulings, Void, Voids};
 pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};
 pub use symptom::Symptom;

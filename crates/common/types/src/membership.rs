@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveState, Identity, Incarnation, Level, MemberId, NodeId, Revocations, Serial};
+use crate::codec::Added;
+use crate::{
+    ArchiveState, Identity, Incarnation, Level, MemberId, NodeId, Position, Revocations, Ruling, Rulings,
+    Serial,
+};
 
 /// Where a member listens, each as `host:port`. A member's own configuration may override them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +66,7 @@ impl Candidacy {
     }
 }
 
-/// The members of a cluster, in order of number, the certificates that it no longer accepts, and its archives.
+/// The members of a cluster, in order of number, the certificates that it no longer accepts, its archives and its rulings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     members: Vec<Member>,
@@ -73,6 +77,8 @@ pub struct Membership {
     archives: BTreeMap<String, ArchiveState>,
     #[serde(default, with = "crate::level::in_use")]
     level: Level,
+    #[serde(default, with = "Added::<20, 2>")]
+    rulings: Rulings,
 }
 
 impl Membership {
@@ -160,6 +166,18 @@ impl Membership {
             Some(state) => changed.archives.insert(place, state),
             None => changed.archives.remove(&place),
         };
+        changed
+    }
+
+    /// What operators have ruled on disputed records.
+    pub fn rulings(&self) -> &Rulings {
+        &self.rulings
+    }
+
+    /// This membership with a ruling that is made when the log ends at `head`.
+    pub fn with_ruling(&self, ruling: &Ruling, head: Position) -> Self {
+        let mut changed = self.clone();
+        changed.rulings.add(ruling, head);
         changed
     }
 

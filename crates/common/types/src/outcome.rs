@@ -9,7 +9,7 @@ use crate::{MemberId, Tip};
 /// The answer to "did this transaction commit?".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// It is chosen. This answer is final.
+    /// It is chosen. This answer is final, unless an operator voids it.
     Committed,
     /// It is applied nowhere, and never will be. This answer is final.
     Aborted,
@@ -17,6 +17,8 @@ pub enum Outcome {
     Pending,
     /// It is older than outcomes are kept.
     Forgotten,
+    /// It was chosen, and an operator has since ruled that it changes no row. This answer is final.
+    Void,
 }
 
 impl fmt::Display for Outcome {
@@ -26,6 +28,7 @@ impl fmt::Display for Outcome {
             Self::Aborted => "aborted",
             Self::Pending => "pending",
             Self::Forgotten => "forgotten",
+            Self::Void => "void",
         })
     }
 }

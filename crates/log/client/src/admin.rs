@@ -3,7 +3,7 @@
 //! An order can be sent to any log node. One that does not lead names the leader, and the client goes there.
 
 use synod_types::{
-    Addresses, ArchiveState, Identity, Level, MemberId, Position, Preference, Serial, Survivor,
+    Addresses, ArchiveState, Identity, Level, MemberId, Position, Preference, Ruling, Serial, Survivor,
 };
 
 use crate::protocol::{Answer, Order, Question};
@@ -68,6 +68,12 @@ impl Client {
     /// first. Returns once the change is chosen. Harmless to repeat.
     pub async fn raise_level(&self, level: Level) -> Result<View, Error> {
         self.carry_out(Question::Order(Order::Raise(level))).await
+    }
+
+    /// Rules on a record that some stores could not apply. It needs no primary and no store. Returns once the
+    /// ruling is chosen. Harmless to repeat.
+    pub async fn rule(&self, ruling: Ruling) -> Result<View, Error> {
+        self.carry_out(Question::Order(Order::Rule(ruling))).await
     }
 
     /// Has the log node read its files after a position, so that [`survivor`](Self::survivor) offers nothing

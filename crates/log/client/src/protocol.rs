@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
 use synod_types::{
-    Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Position, Preference, Serial,
-    Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId,
+    Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Position, Preference, Ruling,
+    Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
 };
 
 use crate::{Outline, Report, Status, View};
@@ -108,6 +108,8 @@ pub enum Delivery {
         /// The lowest position that a subscription can start after.
         oldest: Position,
     },
+    /// All the records that are void by now. It is sent only if there are any, and so only from format level 2 on.
+    Voids(Voids),
 }
 
 /// A question to a log node. Each stands for the method of [`Client`](crate::Client) with the same name.
@@ -179,6 +181,8 @@ pub enum Order {
     Archive(String, Option<ArchiveState>),
     /// Raise the cluster's format level to this.
     Raise(Level),
+    /// Rule on a record that some stores could not apply.
+    Rule(Ruling),
 }
 
 /// The answer to a [`Question`].

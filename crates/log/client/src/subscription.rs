@@ -1,7 +1,7 @@
 //! Reads the chosen log, as a replica does.
 
 use synod_net::Connection;
-use synod_types::{Batch, Position, Tip};
+use synod_types::{Batch, Position, Tip, Voids};
 
 use crate::protocol::{Call, Delivery};
 use crate::{Client, Error};
@@ -16,26 +16,36 @@ pub struct Subscription {
     /// Where the last batch ended. It is `None` until the first has arrived.
     tip: Option<Tip>,
     chosen: Position,
+    voids: Voids,
 }
 
 impl Client {
     /// Subscribes to the transactions that follow `after`; 0 for all.
     pub async fn subscribe(&self, after: Position) -> Result<Subscription, Error> {
         let connection = self.0.endpoint.dial(Call::Subscribe { after }, None).await?;
-        Ok(Subscription { connection, position: after, tip: None, chosen: Position(0) })
+        Ok(Subscription { connection, position: after, tip: None, chosen: Position(0), voids: Voids::new() })
     }
 }
 
 impl Subscription {
     /// The next batch, as soon as it is chosen. Safe to cancel.
     pub async fn next(&mut self) -> Result<Batch, Error> {
-        let delivery = self.connection.receiver.recv().await?;
-        self.check(delivery)
+        loop {
+            let delivery = self.connection.receiver.recv().await?;
+            if let Some(batch) = self.check(delivery)? {
+                return Ok(batch);
+            }
+        }
     }
 
     /// The next batch, if it has arrived already.
     pub fn try_next(&mut self) -> Result<Option<Batch>, Error> {
-        self.connection.receiver.try_recv()?.map(|delivery| self.check(delivery)).transpose()
+        while let Some(delivery) = self.connection.receiver.try_recv()? {
+            if let Some(batch) = self.check(delivery)? {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
     }
 
     /// The last position delivered.
@@ -48,16 +58,26 @@ impl Subscription {
         self.chosen
     }
 
-    fn check(&mut self, delivery: Delivery) -> Result<Batch, Error> {
+    /// The records that the log node knew to be void when it sent the last batch, which includes every ruling that
+    /// was chosen before that batch. A void record is delivered like any other, and must change no row.
+    pub fn voids(&self) -> &Voids {
+        &self.voids
+    }
+
+    fn check(&mut self, delivery: Delivery) -> Result<Option<Batch>, Error> {
         let (batch, chosen) = match delivery {
             Delivery::Batch { batch, chosen } => (batch, chosen),
             Delivery::Trimmed { oldest } => return Err(Error::Trimmed { oldest }),
+            Delivery::Voids(voids) => {
+                self.voids = voids;
+                return Ok(None);
+            }
         };
         if batch.after().position != self.position || self.tip.is_some_and(|tip| tip != batch.after()) {
             let reason = format!("it sent a batch that does not follow position {}", self.position);
             return Err(Error::Disconnected(reason));
         }
         (self.position, self.tip, self.chosen) = (batch.through().position, Some(batch.through()), chosen);
-        Ok(batch)
+        Ok(Some(batch))
     }
 }

@@ -11,7 +11,7 @@ use synod_paxos::Halt;
 use synod_segments::{Folder, RealFolder};
 use synod_storage::{Opened, Options, Storage};
 use synod_telemetry::{Endpoints, Metrics};
-use synod_types::{Base, Incarnation, Recovered};
+use synod_types::{Base, Incarnation, Level, Recovered};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::task::LocalSet;
@@ -35,7 +35,7 @@ pub fn create(config: &Config) -> Result<()> {
     Ok(Storage::create(
         folder(config)?,
         &options(config),
-        Base::founding_at(membership, config.founding_tip()),
+        Base::founding_at(membership.raised_to(Level::NEWEST), config.founding_tip()),
     )?)
 }
 

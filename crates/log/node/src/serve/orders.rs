@@ -12,11 +12,12 @@ use synod_client::Cause;
 use synod_client::Client;
 use synod_client::protocol::{Answer, Order, Question, Refusal};
 use synod_paxos::{Change, ChangeRefused};
-use synod_types::{Epoch, MemberId, NodeId, TxnId};
+use synod_types::{Epoch, MemberId, NodeId, Ruling, TxnId};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::questions::confirm;
+use super::vetting;
 use crate::node::{Node, Shared};
 
 /// How many lease periods an order may take: enough for a failover or two on the way.
@@ -86,6 +87,15 @@ async fn carry_out(node: &Shared, order: Order) -> Result<Answer, String> {
         Order::Drain(id, is_drained) => change(node, Change::Drain(id, is_drained)).await,
         Order::Archive(place, state) => change(node, Change::Archive(place, state)).await,
         Order::Raise(level) => change(node, Change::Raise(level)).await,
+        Order::Rule(ruling) => {
+            // Only a leader whose epoch is open knows all that is chosen.
+            if node.look(|node, _| node.core.base().epoch() != node.core.promised()) {
+                return Ok(Answer::NotYet);
+            }
+            node.look(|node, _| vetting::check_ruling(node.core.base(), &ruling))?;
+            let head = node.look(|node, now| node.core.status(now).tip.position);
+            change(node, Change::Rule(ruling, head)).await
+        }
     }
 }
 
@@ -178,6 +188,14 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
         Change::Archive(place, None) => info!("the archive in {place} is released"),
         Change::Archive(_, Some(_)) => {}
         Change::Raise(level) => info!("the cluster's format level is {level} or higher"),
+        Change::Rule(Ruling::Void(records), _) => {
+            for (position, id) in records {
+                warn!("an operator has voided transaction {id} at position {position}");
+            }
+        }
+        Change::Rule(Ruling::Trust(position, member), _) => {
+            warn!("an operator trusts member {member}'s rows in the dispute at position {position}")
+        }
     }
     Ok(done(node))
 }

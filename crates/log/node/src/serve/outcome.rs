@@ -28,6 +28,9 @@ pub async fn settle(
     let (began, mut pause) = (Instant::now(), PAUSES[0]);
     let (mut fence, mut fenced) = (pin!(fence(node, relay, id, user)), None);
     loop {
+        if node.look(|node, _| node.core.base().membership.rulings().is_void(id)) {
+            return Outcome::Void;
+        }
         let last_chance = node.look(|node, _| node.core.base().last_chance(id.epoch)).or(fenced);
         let outcome = node.history.outcome(id, last_chance).await;
         if outcome != Outcome::Pending || began.elapsed() >= wait {

@@ -29,8 +29,17 @@ pub async fn serve(node: &Shared, connection: Connection, after: Position) -> Re
 async fn stream(node: &Shared, sender: Arc<Sender>, mut sent: Position) -> Result<(), Error> {
     let mut chosen = node.look(|node, _| node.chosen.subscribe());
     let mut files = None;
+    let mut voids_sent = 0;
     loop {
         let chosen = *chosen.wait_for(|chosen| *chosen > sent).await.map_err(|_| Error::Closed)?;
+        // Nothing beyond `chosen` is sent in this step, so no batch overtakes a ruling that was chosen before it.
+        node.look(|node, _| {
+            let voids = &node.core.base().membership.rulings().voids;
+            if voids.len() > voids_sent {
+                voids_sent = voids.len();
+                sender.post(&Delivery::Voids(voids.clone()));
+            }
+        });
         let from_window = node
             .look(|node, _| Some(queue(&sender, node.core.chosen_since(sent)?, sent, chosen, STEP_BYTES)));
         (sent, files) = match from_window {
@@ -79,7 +88,7 @@ fn queue<'a>(
     chosen: Position,
     mut bytes: usize,
 ) -> Position {
-    for batch in entries.filter_map(Entry::batch) {
+    for batch in entries.filter_map(Entry::batch).take_while(|batch| batch.after().position < chosen) {
         let (_, Some(batch)) = batch.split(sent) else { continue };
         let size = batch.body().len();
         (sent, bytes) = (batch.through().position, bytes.saturating_sub(size));

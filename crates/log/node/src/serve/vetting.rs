@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use synod_client::protocol::Order;
 use synod_net::Identity;
-use synod_types::{Addresses, ArchiveState, Level, MemberId, Serial};
+use synod_types::{Addresses, ArchiveState, Base, Level, MemberId, Position, Ruling, Rulings, Serial, Tip};
 use tokio::time::timeout;
 
 use super::orders::Relay;
@@ -21,7 +21,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// `shown` is the serial of the administrator's own certificate.
 pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &Order) -> Result<(), String> {
     match *order {
-        Order::Prefer(..) | Order::Drain(..) => Ok(()),
+        Order::Prefer(..) | Order::Drain(..) | Order::Rule(_) => Ok(()),
         Order::Switchover(_) | Order::Remove(_) | Order::Archive(_, None) => Ok(()),
         Order::Archive(ref place, Some(_)) => {
             let others = node.look(|node, _| {
@@ -75,6 +75,38 @@ pub async fn check(node: &Shared, relay: &Relay, shown: Option<Serial>, order: &
             Ok(())
         }
     }
+}
+
+/// A ruling is kept for good, so the leader checks that it is about records of its own `chosen` log.
+pub fn check_ruling(chosen: &Base, ruling: &Ruling) -> Result<(), String> {
+    if chosen.membership.level() < Rulings::LEVEL {
+        return Err(format!("a ruling needs format level {}: see `synod finish-upgrade`", Rulings::LEVEL));
+    }
+    let ruled = chosen.membership.with_ruling(ruling, chosen.tip.position);
+    if ruled.rulings().records() > Rulings::MAX_RECORDS {
+        return Err(format!("a log keeps rulings on at most {} records", Rulings::MAX_RECORDS));
+    }
+    match *ruling {
+        Ruling::Void(ref records) => {
+            for &(position, id) in records {
+                if position == Position(0) || !chosen.includes(Tip { position, id, ..Tip::default() }) {
+                    return Err(format!("the log has no transaction {id} at position {position}"));
+                }
+            }
+        }
+        Ruling::Trust(position, member) => {
+            if chosen.membership.get(member).is_none() {
+                return Err(format!("there is no member {member}"));
+            }
+            if position > chosen.tip.position {
+                return Err(format!("the log ends before position {position}"));
+            }
+            if ruled.rulings().voids.contains_key(&position) {
+                return Err(format!("the record at position {position} is void, and that is final"));
+            }
+        }
+    }
+    Ok(())
 }
 
 async fn serial_in_use(node: &Shared, relay: &Relay, member: MemberId) -> Option<Serial> {

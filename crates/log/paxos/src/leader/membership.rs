@@ -10,8 +10,8 @@
 
 use serde::{Deserialize, Serialize};
 use synod_types::{
-    Addresses, ArchiveState, Candidacy, Identity, Level, Member, MemberId, Membership, NodeId, Preference,
-    Record, Serial,
+    Addresses, ArchiveState, Candidacy, Identity, Level, Member, MemberId, Membership, NodeId, Position,
+    Preference, Record, Ruling, Serial,
 };
 
 use super::Leader;
@@ -38,6 +38,8 @@ pub enum Change {
     Archive(String, Option<ArchiveState>),
     /// Raises the format level to this.
     Raise(Level),
+    /// Records a ruling, and where the log ends now.
+    Rule(Ruling, Position),
 }
 
 impl Change {
@@ -53,6 +55,7 @@ impl Change {
             }
             Self::Remove(id) => current.removing(id),
             Self::Raise(level) => current.raised_to(level),
+            Self::Rule(ruling, head) => current.with_ruling(&ruling, head),
             Self::Revoke(holder, before) => current.revoking_before(holder, before),
             Self::Prefer(id, preference) => {
                 current.with_candidacy(id, Candidacy { preference, ..current.candidacy(id) })

@@ -79,9 +79,9 @@ enum Command {
     ///
     /// It listens on loopback, unless it is given a login.
     Dashboard(dashboard::Args),
-    /// Print the outcome of a transaction: committed, aborted, pending or forgotten
+    /// Print the outcome of a transaction: committed, aborted, void, pending or forgotten
     ///
-    /// The first two are final, and exit with 0. Asking about a transaction that has not begun to commit
+    /// The first three are final, and exit with 0. Asking about a transaction that has not begun to commit
     /// aborts it.
     Txn(txn::Args),
     /// Print chosen row changes, one JSON line a transaction

@@ -35,7 +35,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     say!("{outcome}");
     match outcome {
-        Outcome::Committed | Outcome::Aborted => Ok(()),
+        Outcome::Committed | Outcome::Aborted | Outcome::Void => Ok(()),
         Outcome::Pending => bail!("it is not settled yet: ask again once `synod status` shows a primary"),
         Outcome::Forgotten => bail!("it is older than `log.outcome_retention`: look for its rows instead"),
     }
