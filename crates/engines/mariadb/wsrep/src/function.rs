@@ -7,7 +7,7 @@ use crate::symbols::is_loaded;
 use crate::{Refusal, Thread, guarded};
 
 /// The room that the server leaves for a function's text.
-const MAX_TEXT_BYTES: usize = 255;
+pub(crate) const MAX_TEXT_BYTES: usize = 255;
 
 /// The type to which the server converts an argument.
 #[repr(C)]
@@ -37,6 +37,26 @@ pub struct Arguments {
     types: *mut c_int,
     values: *const *const u8,
     lengths: *const c_ulong,
+}
+
+impl Arguments {
+    /// The values as the server holds them, without conversion.
+    ///
+    /// # Safety
+    /// The server must have passed these to a function, for a row.
+    pub(crate) unsafe fn as_bytes(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        const REAL: c_int = 1;
+        const INTEGER: c_int = Argument::Integer as c_int;
+        // SAFETY: each argument has a type, and unless it is NULL a value: eight bytes for a number, or else a string.
+        (0..self.count as usize).map(|index| unsafe {
+            let at = *self.values.add(index);
+            let length = match *self.types.add(index) {
+                REAL | INTEGER => 8,
+                _ => *self.lengths.add(index) as usize,
+            };
+            if at.is_null() { None } else { Some(slice(at, length)) }
+        })
+    }
 }
 
 /// Checks the number of arguments, and has the server convert them. Returns whether the call is refused.
@@ -112,9 +132,9 @@ pub unsafe fn call_text(
 pub struct Description {
     _is_nullable: u8,
     _decimals: c_uint,
-    max_length: c_ulong,
-    _state: usize,
-    is_constant: u8,
+    pub(crate) max_length: c_ulong,
+    pub(crate) state: *mut (),
+    pub(crate) is_constant: u8,
 }
 
 impl Description {

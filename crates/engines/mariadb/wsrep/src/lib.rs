@@ -31,6 +31,7 @@
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
+mod aggregate;
 mod audit;
 mod cork;
 mod entry;
@@ -48,6 +49,9 @@ mod variable;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use aggregate::Aggregate;
+#[doc(hidden)]
+pub use aggregate::{add_to_aggregate, aggregate_text, begin_aggregate, clear_aggregate, end_aggregate};
 pub use cork::Cork;
 #[doc(hidden)]
 pub use entry::load;
