@@ -90,6 +90,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [latency-at-peak](latency-at-peak.md): where the tail at 30,000 payments a second came from
 - [beyond-memory](beyond-memory.md): data larger than memory
 - [separate-machines](separate-machines.md): the tail at 2 ms a hop, why memory drifted, and too many threads for reads
+- [comparing-members](comparing-members.md): comparing all rows all the time, and who gives way
 - [idle-cost](idle-cost.md): what an idle member costs
 - [fleet-across-zones](fleet-across-zones.md): two hundred clusters
 - [running-a-cluster](running-a-cluster.md): processes, configuration and telemetry

@@ -31,7 +31,7 @@ That also showed that each such attempt left its predecessor's rows on disk (fix
 A wrong guess: that trimming the log's files would force a rebuild. Six tests waited in vain for one, because a log node
 also keeps 32 MiB of recent entries in memory, and the store simply caught up from there.
 
-**Comparing.** `synod verify` needs all stores at one position while writes go on.
+**Comparing.** `synod verify` needs all stores at one position while writes go on. It has since come to take [a new snapshot for each step](comparing-members.md).
 
 - *A marker in the log*, at which each store takes a snapshot. Exact, but it needs a primary and makes a check into a write.
 - *Hold the replicas* until the primary has named its position. Exact, but a check that hangs would then stall them.

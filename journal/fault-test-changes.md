@@ -899,3 +899,13 @@ One more system table is truncated. A replica's 1290 must name the primary. In t
 runs in another time zone.
 
 *Check:* Stricter: each only adds a case or a demand.
+
+### Members now compare their rows by themselves
+
+`runbook::repairing_a_store_that_differs` altered one store of four, which is now mended before an operator could act. It alters two, so that
+there is no majority, and makes the same demands of `synod verify` and of the repair by hand. It then alters one, and sees that mended.
+
+Other tests on real processes turn the comparison off, so that a difference stays until they look for it. Fault runs leave it on, and now also
+fail if a member keeps rows that were outvoted.
+
+*Check: pending*

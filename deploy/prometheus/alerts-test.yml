@@ -146,3 +146,39 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, severity: ticket}
             exp_annotations: {summary: "An archive of a has no backup from the last 36 hours. Run `synod backup create`."}
+
+  - name: a difference pages once for the cluster, and the rows that were kept go on doing so
+    interval: 1m
+    input_series:
+      - {series: 'synod_store_differences{cluster="a", instance="1"}', values: "0 1 1 0 0"}
+      - {series: 'synod_store_differences{cluster="a", instance="2"}', values: "0 1 1 0 0"}
+      - {series: 'synod_store_kept_folders{cluster="a", instance="2"}', values: "0 0 1 1 1"}
+    alert_rule_test:
+      - alertname: SynodMembersDiffer
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "Members of a hold different rows. See \"Stores that differ\" in the runbook."}
+      - {alertname: SynodMembersDiffer, eval_time: 4m, exp_alerts: []}
+      - alertname: SynodRowsKept
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: "2", severity: page}
+            exp_annotations: {summary: "2 has set rows aside that its peers or the log contradict. `synod status` says where."}
+
+  - name: a comparison is overdue after two intervals, unless it is turned off
+    interval: 1m
+    input_series:
+      - {series: 'synod_store_primary{cluster="a"}', values: "1 1"}
+      - {series: 'synod_store_comparison_interval_seconds{cluster="a"}', values: "86400 86400"}
+      - {series: 'synod_store_comparison_age_seconds{cluster="a"}', values: "100000 180000"}
+      - {series: 'synod_store_primary{cluster="b"}', values: "1 1"}
+      - {series: 'synod_store_comparison_interval_seconds{cluster="b"}', values: "0 0"}
+      - {series: 'synod_store_comparison_age_seconds{cluster="b"}', values: "100000 180000"}
+    alert_rule_test:
+      - {alertname: SynodComparisonOverdue, eval_time: 0m, exp_alerts: []}
+      - alertname: SynodComparisonOverdue
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "The members of a have not compared all their rows for too long. See the primary's log."}

@@ -92,6 +92,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged data and repaired it from a peer. Suspect its disk."
 
+      - alert: SynodMembersDiffer
+        expr: max by (cluster) (synod_store_differences) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Members of {{ $labels.cluster }} hold different rows. See \"Stores that differ\" in the runbook."
+
+      - alert: SynodRowsKept
+        # A small member is rebuilt between two scrapes, and then this alone tells of the difference.
+        expr: synod_store_kept_folders > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has set rows aside that its peers or the log contradict. `synod status` says where."
+
+      - alert: SynodComparisonOverdue
+        expr: >-
+          synod_store_comparison_age_seconds > 2 * synod_store_comparison_interval_seconds + 3600
+          and synod_store_comparison_interval_seconds > 0 and synod_store_primary == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The members of {{ $labels.cluster }} have not compared all their rows for too long. See the primary's log."
+
       - alert: SynodSessionMemoryShort
         expr: increase(synod_sql_memory_refusals_total[10m]) > 0
         labels: {severity: ticket}

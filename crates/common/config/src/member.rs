@@ -147,6 +147,9 @@ pub struct StoreConfig {
     /// How often the files at rest are read and checked.
     #[serde(default = "default::day", with = "units::duration")]
     pub scrub_interval: Duration,
+    /// The longest time from one comparison of all rows with the other members' to the next. Zero turns them off.
+    #[serde(default = "default::day", with = "units::duration", skip_serializing_if = "default::is_day")]
+    pub compare_interval: Duration,
 }
 
 pub(crate) mod default {
@@ -187,6 +190,9 @@ pub(crate) mod default {
     }
     pub fn day() -> Duration {
         Duration::from_secs(24 * 60 * 60)
+    }
+    pub fn is_day(duration: &Duration) -> bool {
+        *duration == day()
     }
 }
 
@@ -233,6 +239,7 @@ impl Config {
                 require_tls: false,
                 flush_interval: default::flush_interval(),
                 scrub_interval: default::day(),
+                compare_interval: default::day(),
             },
             mariadb: MariaDbConfig::default(),
             tls: None,
@@ -372,6 +379,9 @@ impl StoreConfig {
         check_interval("store.statement_timeout", self.statement_timeout)?;
         check_interval("store.idle_transaction_timeout", self.idle_transaction_timeout)?;
         check_interval("store.flush_interval", self.flush_interval)?;
+        if !self.compare_interval.is_zero() {
+            check_interval("store.compare_interval", self.compare_interval)?;
+        }
         check_interval("store.scrub_interval", self.scrub_interval)
     }
 }

@@ -30,7 +30,7 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// The sessions' side of a primary. The runtime only hands it to them, in an
     /// [`Admission`](crate::Admission).
     type Writer: Send + Sync + 'static;
-    /// The rows at one position, for `synod verify`.
+    /// The rows at one position, to compare with those of other members.
     type Snapshot: Snapshot;
     /// Where transactions are stored before they are chosen, or else [`NoBinlog`].
     type Binlog: Binlog;
@@ -105,6 +105,12 @@ pub trait Engine: Clone + Send + Sync + 'static {
         &self,
         position: Position,
     ) -> impl Future<Output = io::Result<Option<Self::Snapshot>>> + Send + use<Self>;
+
+    /// A number that changes whenever a schema change has been applied, or has begun to be. The tables that it redefined
+    /// are then compared first.
+    fn schema_version(&self) -> u64 {
+        0
+    }
 
     /// Reads everything on disk, and reports damage through [`failed`](Self::failed). `pace` is told
     /// of the bytes read every MiB or so; it may sleep, and returns whether to go on. Blocks.

@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! identity      the format's version and the cluster's ID
-//! engine/       the rows
+//! engine/       the rows; a file `outvoted` among them says where a majority has others
 //! binlog/       what this store sequenced as primary
 //! incoming/     a checkpoint being fetched
 //! outgoing/N/   a checkpoint being sent to member N; `outgoing/backup-P/` has the one for a backup to place P
 //! repairs       how often this process has found damage, and rebuilt
 //! retired/      rows that were replaced; removed once there are good ones again
 //! divergence    where the rows last diverged, until there are good ones again
-//! diverged-T/   rows that the log contradicts; kept for the operator
+//! comparison    how far the comparison with the other members has got, and what it has found
+//! diverged-T/   rows that the log or a majority contradicts; kept for the operator
 //! ```
 //!
 //! Rows are replaced by renaming folders. A crash between two renames leaves no `engine/`, which
@@ -28,6 +29,8 @@ use crate::Error;
 
 const VERSION: u32 = 2;
 const ENGINE: &str = "engine";
+const DIVERGED: &str = "diverged-";
+const VERDICT: &str = "outvoted";
 
 /// Where a member's rows lie. Those that a cluster is founded with are put there before its first start.
 pub fn engine_folder(config: &Config) -> PathBuf {
@@ -40,6 +43,15 @@ pub(crate) struct Divergence {
     pub tip: Tip,
     /// Those rows had themselves been made from the log after a divergence, and never caught up.
     pub is_repeated: bool,
+}
+
+/// Rows that a store has set aside for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct KeptRows {
+    /// Their folder, on the member's machine.
+    pub folder: String,
+    /// The row or the definition in which a majority outvoted them. Without one, the log contradicted them.
+    pub outvoted_in: Option<String>,
 }
 
 /// The folder, which no other process can take while this lives.
@@ -122,6 +134,34 @@ impl Folder {
         let _ = fs::remove_file(self.path.join("divergence"));
     }
 
+    pub(crate) fn comparison(&self) -> PathBuf {
+        self.path.join("comparison")
+    }
+
+    /// Where a majority has outvoted the rows, if it has.
+    pub(crate) fn verdict(&self) -> Option<String> {
+        read_verdict(&self.engine())
+    }
+
+    /// Notes that the rows are outvoted in `subject`. The note lies among them, so one rename sets both aside.
+    pub(crate) fn set_verdict(&self, subject: &str) -> io::Result<()> {
+        create(&self.engine())?;
+        replace(&self.engine().join(VERDICT), subject.as_bytes())
+    }
+
+    pub(crate) fn kept_rows(&self) -> io::Result<Vec<KeptRows>> {
+        let mut kept = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(DIVERGED) {
+                let path = entry.path();
+                kept.push(KeptRows { folder: path.display().to_string(), outvoted_in: read_verdict(&path) });
+            }
+        }
+        kept.sort_by(|a, b| a.folder.cmp(&b.folder));
+        Ok(kept)
+    }
+
     /// The repairs by this process.
     pub(crate) fn repairs(&self) -> Repairs {
         let stored = load::<(String, Repairs)>(&self.path.join("repairs")).ok().flatten();
@@ -142,7 +182,7 @@ impl Folder {
 
     /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.
     pub fn keep_diverged_engine(&self) -> io::Result<PathBuf> {
-        let kept = self.path.join(format!("diverged-{}", timestamp()));
+        let kept = self.path.join(format!("{DIVERGED}{}", timestamp()));
         // An engine need not make its folder until it has something to store.
         fs::create_dir_all(self.engine())?;
         rename(&self.engine(), &kept)?;
@@ -180,6 +220,10 @@ impl Folder {
         }
         Ok(moved)
     }
+}
+
+fn read_verdict(rows: &Path) -> Option<String> {
+    fs::read(rows.join(VERDICT)).ok().map(|subject| String::from_utf8_lossy(&subject).into())
 }
 
 /// The process's ID and the time at which it started, since in a container the ID is always the same.
@@ -230,10 +274,25 @@ pub(crate) fn is_missing(error: &io::Error) -> bool {
 
 /// Replaces a small file with a checksummed value, atomically and durably.
 pub(crate) fn save(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+    replace(path, &checksummed(value))
+}
+
+/// Like [`save`], for a value that can be recomputed. It waits for no disk, and a crash may lose the file.
+pub(crate) fn jot(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
+    let draft = path.with_extension("draft");
+    fs::write(&draft, checksummed(value))?;
+    fs::rename(draft, path)
+}
+
+fn checksummed(value: &impl serde::Serialize) -> Vec<u8> {
     let body = codec::encode(value);
+    [&xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body[..]].concat()
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("draft");
     let mut file = fs::File::create(&draft)?;
-    file.write_all(&[&xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body[..]].concat())?;
+    file.write_all(bytes)?;
     file.sync_all()?;
     rename(&draft, path)
 }

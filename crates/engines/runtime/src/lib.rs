@@ -21,8 +21,10 @@
 //!
 //! Read `engine` first, and then `supervisor`, which moves a store between its roles. `port` is what peers
 //! and operators call: for status ([`admin`]), for a `checkpoint`, and to compare rows ([`verify()`]).
+//! In `compare`, members do that by themselves all the time, and one that is outvoted is rebuilt.
 
 mod checkpoint;
+mod compare;
 mod engine;
 mod error;
 mod folder;
@@ -42,9 +44,10 @@ mod supervisor;
 mod verify;
 
 pub use checkpoint::{Download, Manifest, TransferError};
+pub use compare::{ComparisonStatus, Finding};
 pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
 pub use error::Error;
-pub use folder::{Folder, Repairs, engine_folder, side_by_side};
+pub use folder::{Folder, KeptRows, Repairs, engine_folder, side_by_side};
 pub use founding::{copy_tree, give_rows, sync_tree};
 pub use handle::{PrimaryAddress, Recovering, Runtime, WaitError};
 pub use port::admin;
@@ -54,5 +57,6 @@ pub use replay::replay;
 pub use state::{Admission, Role};
 pub use synod_client::PeerStore;
 pub use verify::{
-    Comparison, Difference, RangeDigest, RowRange, Sample, Snapshot, TableList, VerifyError, verify,
+    Comparison, Definitions, Difference, RangeDigest, RowRange, Sample, Snapshot, TableList, VerifyError,
+    verify,
 };

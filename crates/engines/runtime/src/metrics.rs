@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use synod_config::Config;
 use synod_telemetry::{Counter, Endpoints, Health, Histogram, Metrics};
 
 use crate::state::State;
@@ -19,6 +20,7 @@ pub(crate) struct Counters {
     pub damage: Counter,
     pub rebuilds: Counter,
     pub scrubs: Counter,
+    pub compared: Counter,
 }
 
 impl Counters {
@@ -35,12 +37,13 @@ impl Counters {
             damage: counter("damage", "Times the rows or the binlog were found damaged or diverged"),
             rebuilds: counter("rebuilds", "Checkpoints fetched from peers and installed"),
             scrubs: counter("scrubs", "Complete passes over the rows at rest"),
+            compared: counter("compared_bytes", "Rows that this store, as primary, had the members compare"),
         }
     }
 }
 
 /// Registers what is read off the state at each scrape, and the health checks.
-pub(crate) fn endpoints<E: Engine>(metrics: Metrics, state: &Arc<State<E>>) -> Endpoints {
+pub(crate) fn endpoints<E: Engine>(metrics: Metrics, config: &Config, state: &Arc<State<E>>) -> Endpoints {
     let show = |name: &str, help, read: fn(&State<E>) -> u64| {
         let state = state.clone();
         metrics.computed(&format!("synod_store_{name}"), help, move || read(&state) as f64);
@@ -54,6 +57,20 @@ pub(crate) fn endpoints<E: Engine>(metrics: Metrics, state: &Arc<State<E>>) -> E
     show("rebuild_bytes_left", "What remains of a checkpoint being fetched", |state| {
         state.rebuild.lock().as_ref().map_or(0, |rebuild| rebuild.meter.left())
     });
+    show("differences", "Tables in which members are known to differ", |state| {
+        state.comparison.status().findings.len() as u64
+    });
+    show("kept_folders", "Folders of rows that were set aside, and wait for the operator", |state| {
+        state.kept.lock().len() as u64
+    });
+    show("comparison_passes", "Times that all voters have compared all their rows", |state| {
+        state.comparison.status().passes
+    });
+    show("comparison_age_seconds", "Time since the last of those ended, or the first began", |state| {
+        state.comparison.age().as_secs()
+    });
+    let interval = config.store.compare_interval.as_secs_f64();
+    metrics.computed("synod_store_comparison_interval_seconds", "`store.compare_interval`", move || interval);
     let measured = state.clone();
     metrics.computed(
         "synod_store_disk_pending_bytes",

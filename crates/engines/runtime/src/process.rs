@@ -9,6 +9,7 @@ use synod_net::Listener;
 use synod_telemetry::Metrics;
 
 use crate::checkpoint::Donor;
+use crate::compare::Comparer;
 use crate::error::blocking;
 use crate::folder::Folder;
 use crate::handle::Log;
@@ -33,13 +34,22 @@ impl<E: Engine> Runtime<E> {
         let log = || Client::of_member(credentials.clone(), &config.store.log, config.member);
         let views = log().watch();
         let state = Arc::new(State::new(engine, views.clone()));
+        state.comparison.load(&config, &folder);
         let stop = state.clone();
         let failed = move |error: std::io::Error| stop.finish(Err(error.into()));
         let binlog = E::Binlog::open(&folder.binlog(), &config, counters.damage.clone(), failed)?;
+        let comparer = Comparer {
+            config: config.clone(),
+            credentials: credentials.clone(),
+            state: state.clone(),
+            folder: folder.clone(),
+            bytes: counters.compared.clone(),
+        };
+        spawn_until_finished(&state, comparer.run());
         let donor = Arc::new(blocking(move || Donor::open(folder.outgoing())).await?);
 
         metrics.watch_disk(&config.store.dir);
-        let endpoints = endpoints(metrics, &state);
+        let endpoints = endpoints(metrics, &config, &state);
         if let Some(address) = config.store.metrics {
             let cannot = |error| Error::Setup(format!("cannot serve metrics on {address}: {error}"));
             spawn_until_finished(&state, endpoints.bind(address).map_err(cannot)?.serve());

@@ -11,9 +11,10 @@ use synod_client::View;
 use synod_types::Position;
 use tokio::sync::{Notify, watch};
 
+use crate::compare::Shared;
 use crate::pressure::Pressure;
 use crate::progress::Meter;
-use crate::{Engine, Error};
+use crate::{Engine, Error, KeptRows};
 
 /// What a store is to its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +123,9 @@ pub(crate) struct State<E: Engine> {
     pub no_donor_at: Mutex<Option<Position>>,
     /// Why the rows may be wrong, while that is being settled. No checkpoint is made of them meanwhile.
     pub suspicion: Mutex<Option<String>>,
+    pub comparison: Shared,
+    /// The folders of rows that were set aside, as last listed.
+    pub kept: Mutex<Vec<KeptRows>>,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
     /// Set once: `Ok` after a clean stop.
@@ -140,6 +144,8 @@ impl<E: Engine> State<E> {
             rebuild: Mutex::default(),
             no_donor_at: Mutex::default(),
             suspicion: Mutex::default(),
+            comparison: Shared::default(),
+            kept: Mutex::default(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),
         }

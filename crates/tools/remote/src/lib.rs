@@ -4,6 +4,7 @@
 
 mod advice;
 mod archives;
+mod differences;
 mod disks;
 mod expiry;
 mod margin;
@@ -26,6 +27,7 @@ use synod_types::{Addresses, ClusterId, MemberId};
 use tokio::time::{sleep, timeout};
 
 pub use self::archives::ArchiveReport;
+pub use self::differences::Difference;
 pub use self::disks::Disks;
 pub use self::margin::{Margin, list};
 pub use self::monitor::Monitor;

@@ -24,6 +24,9 @@ impl Remote {
             let leader = self.ask_leader().await?;
             let id = leader.node.member;
             let store = admin::status(&self.credentials, &self.peers.get(&id)?.store, id).await.ok()?;
+            if store.comparison.is_some_and(|comparison| !comparison.findings.is_empty()) {
+                return None;
+            }
             // Only the primary's store knows whether its own disk holds writes back.
             store.throttling.is_none().then(|| self.vouched_by(&leader, store.engine))?
         };
@@ -82,6 +85,7 @@ impl Remote {
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
             advice: archives.iter().filter_map(ArchiveReport::advice).collect(),
             archives,
+            differences: Vec::new(),
         })
     }
 }

@@ -7,8 +7,8 @@ use synod_runtime::Throttling;
 use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Symptom};
 
 use super::{
-    ANSWER_WITHIN, ArchiveReport, ClusterPoll, Disks, Margin, Obstacle, PolledMember, Remote, advice, disks,
-    expiry, margin, versions,
+    ANSWER_WITHIN, ArchiveReport, ClusterPoll, Difference, Disks, Margin, Obstacle, PolledMember, Remote,
+    advice, differences, disks, expiry, margin, versions,
 };
 
 /// The time between two polls, and the second one's limit. Together with the first poll that makes 1.7 s
@@ -39,6 +39,9 @@ pub struct ClusterReport {
     pub members: Vec<MemberReport>,
     /// The places that hold its backups and its archived log.
     pub archives: Vec<ArchiveReport>,
+    /// Where members are known to hold different rows.
+    #[serde(default)]
+    pub differences: Vec<Difference>,
     /// What is wrong and what to do about it, the most urgent first.
     pub advice: Vec<String>,
 }
@@ -49,7 +52,7 @@ pub struct ClusterReport {
 pub enum Health {
     /// It takes no writes.
     Unavailable,
-    /// It takes writes, but some member is down, behind, sick, short of disk or without its vote.
+    /// It takes writes, but some member is down, behind, sick, short of disk or without its vote, or members differ.
     Degraded,
     /// Every member votes and is up to date.
     Healthy,
@@ -174,11 +177,13 @@ impl ClusterReport {
         let format_level = best.map(|status| status.view.membership.level());
         let margin = Margin::of(poll, votes, &members);
         let archives = best.map(ArchiveReport::all).unwrap_or_default();
+        let differences = Difference::all(poll);
         let health = match primary {
             None => Health::Unavailable,
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
                 Health::Unavailable
             }
+            Some(_) if !differences.is_empty() => Health::Degraded,
             Some(_) if margin.is_short_of_copies(votes) => Health::Degraded,
             Some(_) if members.iter().any(|member| member.sick.is_some()) => Health::Degraded,
             Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
@@ -190,10 +195,12 @@ impl ClusterReport {
             lease_ms: best.map(|status| status.view.lease.as_millis() as u64),
             format_level,
             advice: [
+                differences.iter().map(Difference::advice).collect(),
                 disks::advice(&members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
                 archives.iter().filter_map(ArchiveReport::advice).collect(),
+                differences::on_kept_rows(poll),
                 Vec::from_iter(expiry::warning(poll)),
                 Vec::from_iter(versions::advice(format_level, &members)),
             ]
@@ -201,6 +208,7 @@ impl ClusterReport {
             primary,
             health,
             archives,
+            differences,
             survives: best.map(|_| margin),
             members,
         }

@@ -1,6 +1,6 @@
 //! Looks a MariaDB server over, and changes nothing.
 //!
-//! - [`serve_snapshot`] gives `synod verify` the rows, definitions and accounts at one position.
+//! - [`serve_snapshot`] gives the rows, definitions and accounts at one position, to compare with other members'.
 //! - [`find_missing_file`] and [`find_damaged_page`] are the scrub.
 //! - [`tables_with_exact_keys`] says where replicas may apply transactions side by side, and
 //!   [`tables_of_independent_rows`] where a restore may skip all but the last version of a row.
@@ -21,5 +21,5 @@ pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file, write_pages};
 pub use keys::{stored_columns, tables_of_independent_rows, tables_with_exact_keys};
-pub use rows::{Rows, begin_snapshot, serve_snapshot};
+pub use rows::{RowSum, Rows, begin_snapshot, prepare_session, serve_snapshot};
 pub use session::{QueryError, Row, Session};

@@ -1,4 +1,4 @@
-//! Looking the server over from the inside: the snapshot for `synod verify`, the scrub, and the catalog.
+//! Looking the server over from the inside: the snapshots by which members are compared, the scrub, and the catalog.
 
 use std::collections::HashSet;
 use std::io;
@@ -90,6 +90,9 @@ pub fn snapshot_at(
     let started = member.order.hold(Some(position)).map(|hold| {
         in_session(member, "synod-verify", move |sql| {
             let is_unwanted = || (deliver.is_closed() || member.closed.initialized()).then_some(());
+            if let Err(error) = audit::prepare_session(sql) {
+                return drop(deliver.send(Err(error)));
+            }
             if block_on_unless(member.order.reached(position), is_unwanted).is_err() {
                 return;
             }
@@ -97,7 +100,7 @@ pub fn snapshot_at(
             drop(hold);
             let is_undisturbed = || member.schema.last_begun() <= position && !member.closed.initialized();
             match begun {
-                Ok(()) => audit::serve_snapshot(sql, &is_undisturbed, |rows| drop(deliver.send(rows))),
+                Ok(()) => audit::serve_snapshot(sql, &is_undisturbed, |rows| drop(deliver.send(Ok(rows)))),
                 Err(error) => drop(deliver.send(Err(error))),
             }
         })

@@ -109,6 +109,10 @@ impl Engine for MariaDb {
         audit::snapshot_at(self.0, position)
     }
 
+    fn schema_version(&self) -> u64 {
+        self.0.schema.last_begun().0
+    }
+
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
         audit::scrub(self.0, pace)
     }

@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use synod_config::Access;
+use synod_mariadb_audit::RowSum;
 use synod_runtime::Role;
 use synod_types::{Position, TxnId};
-use wsrep::{Refusal, Thread, Value, export_function};
+use wsrep::{Aggregate, Refusal, Thread, Value, export_aggregate, export_function};
 
 use crate::failure::{self, Failure};
 use crate::member::{Member, WAIT};
@@ -22,6 +23,21 @@ export_function!("synod_txn_status", [Text], Text, txn_status);
 export_function!("synod_wait", [Integer, Integer], Integer, wait);
 
 pub const TEXT_FUNCTIONS: &[&str] = &["synod_role", "synod_txn_id", "synod_txn_status"];
+export_aggregate!("synod_sum", Sum);
+
+/// What members compare their rows by.
+#[derive(Default)]
+struct Sum(RowSum);
+
+impl Aggregate for Sum {
+    fn add<'a>(&mut self, values: impl Iterator<Item = Option<&'a [u8]>>) {
+        self.0.add_row(values);
+    }
+
+    fn text(&self) -> String {
+        self.0.to_string()
+    }
+}
 
 fn answer<T>(
     thread: &Thread,

@@ -44,6 +44,8 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
             format!("CREATE OR REPLACE FUNCTION {name} RETURNS {kind} SONAME '{LIBRARY}'")
         }),
     );
+    statements
+        .push(format!("CREATE OR REPLACE AGGREGATE FUNCTION synod_sum RETURNS STRING SONAME '{LIBRARY}'"));
     statements.into_iter().map(|statement| statement + ";\n").collect()
 }
 

@@ -113,6 +113,10 @@ impl Engine for RowStore {
         }
     }
 
+    fn schema_version(&self) -> u64 {
+        self.0.catalog().digest()
+    }
+
     fn scrub(&self, pace: &mut dyn FnMut(u64) -> bool) -> io::Result<()> {
         self.0.scrub(pace).map_err(io::Error::other)
     }

@@ -1,9 +1,9 @@
-//! The row store's part in `synod verify`.
+//! The row store's part in comparing members.
 
 use std::io;
 use std::sync::Arc;
 
-use synod_runtime::{RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
 use synod_transactions::{Digest, Error, Key, KeyRange, Table};
 
 /// A row is shown up to this many characters.
@@ -28,18 +28,31 @@ impl RowSnapshot {
 }
 
 impl Snapshot for RowSnapshot {
-    fn tables(&self) -> TableList {
+    fn tables(&self) -> io::Result<TableList> {
         let catalog = self.0.catalog();
         let mut tables: Vec<_> =
             catalog.all_tables().map(|table| (table.database.clone(), table.name.clone())).collect();
         tables.sort();
-        TableList { digest: catalog.digest(), tables }
+        Ok(TableList { digest: catalog.digest(), tables })
+    }
+
+    /// A table is never altered, and one that is created again has a new ID.
+    fn definitions(&self) -> io::Result<Definitions> {
+        let tables = self.0.catalog().all_tables();
+        Ok(tables.map(|table| ((table.database.clone(), table.name.clone()), table.id().0)).collect())
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
         let (_, keys) = self.locate(range)?;
         let Digest { rows, hash, last } = self.0.digest(&keys, range.rows).map_err(io::Error::other)?;
-        Ok(RangeDigest { rows, hash, last: last.map(|key| key.as_bytes().into()) })
+        Ok(RangeDigest { rows, hash, last: last.map(|key| key.as_bytes().into()), bytes: 0 })
+    }
+
+    fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
+        let Ok((_, keys)) = self.locate(range) else { return Ok(RangeDigest::default()) };
+        let sum = self.0.digest_within(&keys, range.rows, RangeDigest::ENOUGH_BYTES);
+        let (Digest { rows, hash, last }, bytes) = sum.map_err(io::Error::other)?;
+        Ok(RangeDigest { rows, hash, last: last.map(|key| key.as_bytes().into()), bytes })
     }
 
     fn first_row(&self, range: &RowRange) -> io::Result<Option<Sample>> {
@@ -49,7 +62,7 @@ impl Snapshot for RowSnapshot {
             let columns = table.key.iter().map(|&column| &table.columns[column].name);
             let name: Vec<_> = columns.map(|column| format!("{column} = {}", row[column])).collect();
             let row = row.to_string().chars().take(SHOWN_CHARACTERS).collect();
-            Sample { key: key.as_bytes().into(), name: name.join(", "), row }
+            Sample { key: key.as_bytes().into(), name: name.join(", "), row, is_local: false }
         }))
     }
 }

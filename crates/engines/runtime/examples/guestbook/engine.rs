@@ -233,14 +233,15 @@ impl Lines {
             key: number.to_be_bytes().into(),
             name: number.to_string(),
             row: line.clone(),
+            is_local: false,
         });
         rows.filter(|row| Some(&row.key) > range.after.as_ref()).take(range.rows)
     }
 }
 
 impl Snapshot for Lines {
-    fn tables(&self) -> TableList {
-        TableList { digest: 0, tables: vec![("guestbook".into(), "lines".into())] }
+    fn tables(&self) -> io::Result<TableList> {
+        Ok(TableList { digest: 0, tables: vec![("guestbook".into(), "lines".into())] })
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
@@ -248,6 +249,7 @@ impl Snapshot for Lines {
             rows: digest.rows + 1,
             hash: xxh3_64_with_seed(row.as_bytes(), digest.hash),
             last: Some(key),
+            bytes: digest.bytes + row.len() as u64,
         }))
     }
 

@@ -121,6 +121,14 @@ impl Donor {
         }
     }
 
+    /// Drops all transfers, because the rows that they were made from are wrong.
+    pub async fn end_all(&self) {
+        let recipients: Vec<_> = self.transfers.lock().keys().copied().collect();
+        for recipient in recipients {
+            self.end_transfer(recipient).await;
+        }
+    }
+
     /// Answers one recipient's requests.
     pub async fn serve<E: Engine>(
         &self,
@@ -182,6 +190,7 @@ impl Donor {
         resume: Option<u64>,
         state: &State<E>,
     ) -> Result<Arc<Manifest>, String> {
+        state.comparison.check_above_suspicion()?;
         let _changing_dirs = self.changing_dirs.lock().await;
         if let Some(manifest) = resume.and_then(|id| self.touch(recipient, id)) {
             return Ok(manifest);
@@ -202,6 +211,7 @@ impl Donor {
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
         tracing::info!("sending {recipient} a checkpoint at position {}", manifest.position);
         self.note(recipient, manifest.clone());
+        state.comparison.check_above_suspicion()?;
         Ok(manifest)
     }
 

@@ -9,7 +9,7 @@ use synod_types::codec::Added;
 use synod_types::{Build, DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
-use crate::{Progress, Role, Throttling};
+use crate::{ComparisonStatus, KeptRows, Progress, Role, Throttling};
 
 /// One store's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,12 @@ pub struct StoreStatus {
     /// What it runs. On MariaDB that is the library, which is installed apart from the binary.
     #[serde(default, with = "Added::<3>")]
     pub build: Build,
+    /// What it knows of the continuous comparison of rows. A store of an earlier build takes no part in that.
+    #[serde(default, with = "Added::<30>")]
+    pub comparison: Option<ComparisonStatus>,
+    /// The rows that it has set aside, and that the operator has yet to remove.
+    #[serde(default, with = "Added::<31>")]
+    pub kept: Vec<KeptRows>,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

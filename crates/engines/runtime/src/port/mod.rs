@@ -19,7 +19,7 @@ use self::admin::{CommitTimes, StoreStatus};
 use self::protocol::Call;
 use crate::checkpoint::{Donor, Taker};
 use crate::state::State;
-use crate::{Engine, Role, verify};
+use crate::{Engine, verify};
 
 /// The most comparisons, and the most transfers, at once: each comparison pins a snapshot, and each transfer
 /// a thread. Further callers are disconnected. As many may keep a connection for the status; further ones get
@@ -111,11 +111,7 @@ async fn give_rows<E: Engine>(
     }
     // The caller sees a broken connection too, and is the one who can do something about it.
     let _ = match (call, connection.peer) {
-        // A store that has not caught up may hold rows that are newer than the revocations it knows of.
-        (Call::Verify, peer @ Identity::Member(_)) if peer != me && state.role() == Role::Recovering => {
-            Ok(())
-        }
-        (Call::Verify, _) => verify::serve(connection, state.engine()).await,
+        (Call::Verify, _) => verify::serve(connection, me, &state).await,
         (Call::Checkpoint, Identity::Member(member)) => {
             donor.serve(connection, Taker::Member(member), &state).await
         }
@@ -131,6 +127,8 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         engine: E::NAME.into(),
         build: Build::this(),
         role: state.role(),
+        comparison: Some(state.comparison.status()),
+        kept: state.kept.lock().clone(),
         applied: engine.position(),
         tip: engine.applied(),
         flushed: engine.flushed(),

@@ -26,8 +26,8 @@ impl Purpose for Call {
         }
     }
 
-    /// The largest request names a table and a key.
+    /// The largest request has the notes of the comparison, which name a few tables and keys.
     fn request_limit(&self) -> usize {
-        64 << 10
+        256 << 10
     }
 }

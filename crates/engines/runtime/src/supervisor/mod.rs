@@ -6,6 +6,7 @@
 //! Dropping that releases any lease, and keeps the events of an earlier epoch from reaching a later cycle.
 
 mod follow;
+mod outvoted;
 mod pacing;
 mod primary;
 mod rejoin;
@@ -77,6 +78,8 @@ enum Interruption {
     Behind { oldest: Position },
     /// The rows cannot be used any more.
     Fault(Fault),
+    /// A majority of the voters has other rows.
+    Outvoted,
     /// The process is stopping.
     Stop,
     /// The process cannot go on.
@@ -145,6 +148,7 @@ impl<E: Engine> Supervisor<E> {
                     }
                 }
                 Err(Interruption::Fault(fault)) => self.repair(&mut carryover, fault).await?,
+                Err(Interruption::Outvoted) => self.give_way(&mut carryover).await?,
                 Err(Interruption::Stop) => return self.stop(carryover).await,
                 Err(Interruption::Fatal(error)) => return Err(error),
             }
@@ -165,12 +169,13 @@ impl<E: Engine> Supervisor<E> {
         Err(primary::serve(self, carryover, attachment, lease).await)
     }
 
-    /// Runs `step`, unless the rows fail or the process is told to stop first.
+    /// Runs `step`, unless the rows fail or are outvoted, or the process is told to stop first.
     async fn interruptible<T>(&self, step: impl Future<Output = T>) -> Result<T, Interruption> {
         let engine = self.state.engine();
         tokio::select! {
             biased;
             () = self.state.stop_requested() => Err(Interruption::Stop),
+            _ = self.state.comparison.outvoted() => Err(Interruption::Outvoted),
             fault = engine.failed() => Err(Interruption::Fault(fault)),
             done = step => Ok(done),
         }

@@ -158,7 +158,8 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         let mut ticks = interval(self.attachment.period() / Lease::RENEWALS_PER_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (stop, failed) = (supervisor.state.stop_requested(), engine.failed());
-        tokio::pin!(stop, failed);
+        let outvoted = supervisor.state.comparison.outvoted();
+        tokio::pin!(stop, failed, outvoted);
         // If there is no timer to be had, batches leave when the log answers, which is only slower.
         let mut timer = Timer::new().ok();
         let mut chosen_at_tick = Position(0);
@@ -176,6 +177,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
                 }
                 fault = &mut failed => return Err(Interruption::Fault(fault)),
                 () = &mut stop => Some(Ending::Planned(Interruption::Stop, "the process is stopping")),
+                _ = &mut outvoted => Some(Ending::Planned(Interruption::Outvoted, "its rows are outvoted")),
                 event = self.attachment.next() => self.handle(event?)?,
                 Some(()) = async { timer.as_mut()?.sleep_until(not_before?).await.ok() }, if has_room => None,
                 Some(batch) = term.next_batch(), if has_room && not_before.is_none() => {

@@ -1,17 +1,19 @@
-//! One store's part in a comparison. The snapshot lasts as long as the connection.
+//! One store's part in a comparison. A snapshot lasts until it is released, or the next is asked for.
 
 use std::io;
 use std::pin::Pin;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use synod_net::{Connection, Sender};
+use synod_net::{Connection, Identity, Sender};
 use synod_types::Position;
 use tokio::time::timeout;
 
 use super::{RowRange, Snapshot};
-use crate::Engine;
+use crate::compare::Notes;
 use crate::error::blocking;
+use crate::state::State;
+use crate::{Engine, Role};
 
 /// How long a store waits for a position before it says where it is instead.
 const TAKE_WITHIN: Duration = Duration::from_millis(200);
@@ -21,7 +23,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What the comparing side sends. Each request is answered with a `Result<_, String>`.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Request {
+pub(crate) enum Request {
     /// Asks for a snapshot at that position: [`SnapshotState`], and the position applied.
     Take(Position),
     /// Asks for the snapshot's [`TableList`](super::TableList).
@@ -30,6 +32,14 @@ pub(super) enum Request {
     Digest(RowRange),
     /// Asks for the first of some rows, if any, as a [`Sample`](super::Sample).
     FirstRow(RowRange),
+    /// Like `Digest`, by the quicker [sum](Snapshot::sum). A store of an earlier build hangs up at this and what follows.
+    Sum(RowRange),
+    /// Asks for the snapshot's [`Definitions`](super::Definitions).
+    Definitions,
+    /// Ends the snapshot. This alone is not answered.
+    Release,
+    /// Offers the caller's notes on the continuous comparison, and asks for the newer of those and the store's.
+    Share(Box<Notes>),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -46,18 +56,37 @@ enum Stage<S> {
     Taken(S),
 }
 
-pub(crate) async fn serve<E: Engine>(connection: Connection, engine: E) -> Result<(), synod_net::Error> {
-    let Connection { mut receiver, sender, .. } = connection;
+pub(crate) async fn serve<E: Engine>(
+    connection: Connection,
+    me: Identity,
+    state: &State<E>,
+) -> Result<(), synod_net::Error> {
+    let Connection { mut receiver, sender, peer } = connection;
+    let is_other_member = matches!(peer, Identity::Member(_)) && peer != me;
     let mut wanted = None;
     loop {
         let request =
             timeout(IDLE_TIMEOUT, receiver.recv()).await.map_err(|_| synod_net::Error::TimedOut)??;
-        if let Request::Take(position) = request {
-            let state = take(&engine, position, &mut wanted).await;
-            reply(&sender, state.map(|state| (state, engine.position()))).await?;
-        } else {
-            let Some((_, Stage::Taken(snapshot))) = &mut wanted else { return Ok(()) };
-            read(&sender, snapshot.clone(), request).await?;
+        // A store that has not caught up may hold rows that are newer than the revocations it knows of. And one that may
+        // be about to set its rows aside must not count in the majority that lets another do so.
+        if is_other_member && (state.role() == Role::Recovering || state.comparison.is_on_trial()) {
+            return Ok(());
+        }
+        match request {
+            Request::Take(position) => {
+                let engine = state.engine();
+                let taken = take(&engine, position, &mut wanted).await;
+                reply(&sender, taken.map(|taken| (taken, engine.position()))).await?;
+            }
+            Request::Release => wanted = None,
+            Request::Share(notes) => reply(&sender, Ok(state.comparison.merge(*notes))).await?,
+            Request::TableList => read(&sender, &mut wanted, |rows| rows.tables()).await?,
+            Request::Definitions => read(&sender, &mut wanted, |rows| rows.definitions()).await?,
+            Request::Digest(range) => read(&sender, &mut wanted, move |rows| rows.digest(&range)).await?,
+            Request::Sum(range) => read(&sender, &mut wanted, move |rows| rows.sum(&range)).await?,
+            Request::FirstRow(range) => {
+                read(&sender, &mut wanted, move |rows| rows.first_row(&range)).await?
+            }
         }
     }
 }
@@ -87,12 +116,14 @@ async fn take<E: Engine>(
     Ok(SnapshotState::Taken)
 }
 
-async fn read(to: &Sender, snapshot: impl Snapshot, request: Request) -> Result<(), synod_net::Error> {
-    match request {
-        Request::Digest(range) => reply(to, blocking(move || snapshot.digest(&range)).await).await,
-        Request::FirstRow(range) => reply(to, blocking(move || snapshot.first_row(&range)).await).await,
-        Request::TableList | Request::Take(_) => reply(to, Ok(snapshot.tables())).await,
-    }
+async fn read<S: Snapshot, T: Serialize + Send + 'static>(
+    to: &Sender,
+    wanted: &mut Option<(Position, Stage<S>)>,
+    question: impl FnOnce(S) -> io::Result<T> + Send + 'static,
+) -> Result<(), synod_net::Error> {
+    let Some((_, Stage::Taken(snapshot))) = wanted else { return Err(synod_net::Error::Closed) };
+    let snapshot = snapshot.clone();
+    reply(to, blocking(move || question(snapshot)).await).await
 }
 
 async fn reply<T: Serialize>(to: &Sender, answer: io::Result<T>) -> Result<(), synod_net::Error> {

@@ -1,16 +1,32 @@
 //! What an engine supplies for a comparison. Keys are opaque bytes, which only the engine can put in order.
 
+use std::collections::BTreeMap;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use synod_types::codec::Added;
 
-/// An engine's rows at one position. It is held for as long as the comparison lasts.
+/// See [`Snapshot::definitions`]. Each table is named by its database and its name.
+pub type Definitions = BTreeMap<(String, String), u64>;
+
+/// An engine's rows at one position. One is taken about every second while rows are compared, so taking it must be cheap.
 pub trait Snapshot: Clone + Send + Sync + 'static {
-    /// The tables that exist.
-    fn tables(&self) -> TableList;
+    /// The tables that exist. Blocks.
+    fn tables(&self) -> io::Result<TableList>;
+
+    /// For each of those, a number that changes when the table is redefined, and so may have other rows or keys. Blocks.
+    fn definitions(&self) -> io::Result<Definitions> {
+        Ok(self.tables()?.tables.into_iter().map(|table| (table, 0)).collect())
+    }
 
     /// Hashes the rows of `range`, or its first few if every store would stop at the same count. Blocks.
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest>;
+
+    /// Like [`digest`](Self::digest), for an engine that has a quicker way than stores of earlier builds know. It stops
+    /// soon after [`RangeDigest::ENOUGH_BYTES`], and a table that does not exist has no rows. Blocks.
+    fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
+        self.digest(range)
+    }
 
     /// The first row of `range`, if it has any. Blocks.
     fn first_row(&self, range: &RowRange) -> io::Result<Option<Sample>>;
@@ -26,7 +42,7 @@ pub struct TableList {
 }
 
 /// Consecutive rows of one table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowRange {
     /// The table's database and name.
     pub table: (String, String),
@@ -41,10 +57,13 @@ pub struct RowRange {
 pub struct RangeDigest {
     /// How many rows it covers.
     pub rows: u64,
-    /// A hash of their keys and values, in order.
+    /// A hash of their keys and values.
     pub hash: u64,
     /// The last of their keys.
     pub last: Option<Vec<u8>>,
+    /// About how many bytes they take, by which the comparison is paced. Only a [sum](Snapshot::sum) says.
+    #[serde(default, with = "Added::<32>")]
+    pub bytes: u64,
 }
 
 /// One row, to show the operator how the stores differ.
@@ -56,6 +75,14 @@ pub struct Sample {
     pub name: String,
     /// Its values as text, cut to a length that is fit to print.
     pub row: String,
+    /// It comes from the member's own configuration or build, and not from the log, so a rebuild would not change it.
+    #[serde(default, with = "Added::<33>")]
+    pub is_local: bool,
+}
+
+impl RangeDigest {
+    /// A sum of this much takes some tens of milliseconds.
+    pub const ENOUGH_BYTES: u64 = 4 << 20;
 }
 
 impl TableList {

@@ -280,6 +280,12 @@ fn collect_final_evidence(context: &Context, mix: Mix, first: Position) {
     let verified = target.run(&["verify"], Duration::from_secs(600));
     recorder
         .observe(Promise::SameRows, verified.map(drop).map_err(|error| format!("synod verify {error:#}")));
+    // Members mend a difference by themselves, and then only the rows that they keep tell of it.
+    if let Ok(status) = target.run(&["status"], Duration::from_secs(60))
+        && status.contains("a majority outvoted")
+    {
+        recorder.observe(Promise::SameRows, Err(status));
+    }
 
     let questions = std::mem::take(&mut *context.questions.lock());
     let ids: BTreeSet<String> = questions.unknown.into_iter().chain(questions.known).collect();

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use synod_types::{Candidacy, Preference};
 use tokio::net::TcpStream;
@@ -56,6 +56,7 @@ pub async fn run(args: Args) -> Result<()> {
         };
         let written = writeln!(io::stdout(), "{}{text}", if is_redrawn { CLEAR_SCREEN } else { "" });
         if !args.watch || written.is_err() {
+            ensure!(report.differences.is_empty(), "members are known to differ");
             return Ok(());
         }
         next.await;

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::mpsc;
 
 use synod_mariadb_audit::{
-    Client, Rows, Session, begin_snapshot, find_damaged_page, find_missing_file, serve_snapshot,
+    Client, Rows, Session, begin_snapshot, find_damaged_page, find_missing_file, prepare_session,
+    serve_snapshot,
 };
 use synod_runtime::{RowRange, Snapshot, TableList};
 use tokio::task::spawn_blocking;
@@ -14,7 +15,7 @@ use crate::support::*;
 const EVERY_TYPE: &str = include_str!("../../../../engines/mariadb/record/tests/every_type.sql");
 
 /// Types of key, each with three values that are close together or awkward to write down.
-const KEYS: [(&str, &str); 16] = [
+pub const KEYS: [(&str, &str); 16] = [
     ("BIGINT UNSIGNED", "0, 18446744073709551614, 18446744073709551615"),
     ("DECIMAL(65, 30)", "-1, 1.000000000000000000000000000001, 1.000000000000000000000000000002"),
     ("FLOAT", "0.1, 1.0000001, 1.0000002"),
@@ -35,9 +36,10 @@ const KEYS: [(&str, &str); 16] = [
 
 fn snapshot(server: &OrdinaryServer) -> Rows {
     let (mut client, (deliver, delivered)) = (Client::open(&server.options()).unwrap(), mpsc::channel());
+    prepare_session(&mut client).unwrap();
     begin_snapshot(&mut client).unwrap();
     std::thread::spawn(move || serve_snapshot(&mut client, &|| true, |rows| deliver.send(rows).unwrap()));
-    delivered.recv().unwrap().unwrap()
+    delivered.recv().unwrap()
 }
 
 /// Goes through a table one row at a time, and returns each row's name and hash.
@@ -67,7 +69,7 @@ async fn a_comparison_meets_each_row_once_whatever_the_type_of_its_key() {
     let server = OrdinaryServer::start(&script).await;
     let check = move || {
         let rows = snapshot(&server);
-        let tables = rows.tables().tables;
+        let tables = rows.tables().unwrap().tables;
         assert_eq!(tables.len(), 1 + KEYS.len() + 3 + 3, "{tables:?}");
         for table in &tables[1..] {
             let seen = walk(&rows, table);

@@ -14,6 +14,7 @@ mod catch_up;
 mod clients;
 mod clocks;
 mod commands;
+mod compare;
 mod copies;
 mod dashboard;
 mod failover;

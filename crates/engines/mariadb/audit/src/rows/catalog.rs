@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Bound;
 
 use synod_runtime::{RangeDigest, RowRange, Sample};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::session::{NOT_THE_SERVERS, Session, quote, text, texts};
 
@@ -66,7 +66,8 @@ const SOURCES: [(&str, &str, &str); 14] = [
         "CONCAT(user, '@', host, ' of proxy ', proxied_user, '@', proxied_host)",
         "with_grant FROM mysql.proxies_priv WHERE user <> 'root'",
     ),
-    ("function", "name", "ret, dl, type FROM mysql.func"),
+    // Stores of earlier builds lack this function, and would take it for a difference.
+    ("function", "name", "ret, dl, type FROM mysql.func WHERE name <> 'synod_sum'"),
     ("plugin", "name", "dl FROM mysql.plugin"),
     ("server", "server_name", "host, port, db, username, LEFT(SHA2(password, 256), 8) FROM mysql.servers"),
 ];
@@ -75,7 +76,17 @@ const SOURCES: [(&str, &str, &str); 14] = [
 /// are shown as its definition.
 const UNUSABLE: [u32; 4] = [1146, 1356, 1792, 1932];
 
-pub(super) struct Catalog(BTreeMap<Vec<u8>, String>);
+/// The names of what each start of a member makes from its own configuration and build: the configured users, the account
+/// of whoever runs the server, the grants to those, and Synod's functions. A name that ends in a space is a prefix.
+const LOCAL: &str = "WITH local AS (SELECT CONCAT(user, '@', host) AS name FROM mysql.global_priv
+        WHERE JSON_EXISTS(priv, '$.synod_configured') OR host = 'localhost' AND JSON_VALUE(priv, '$.plugin') = 'unix_socket')
+    SELECT CONCAT('account ', name) FROM local UNION ALL SELECT CONCAT('grant to ', name, ' ') FROM local
+    UNION ALL SELECT CONCAT('function ', name) FROM mysql.func WHERE LEFT(name, 6) = 'synod_'";
+
+pub(super) struct Catalog {
+    entries: BTreeMap<Vec<u8>, String>,
+    local: Vec<String>,
+}
 
 impl Catalog {
     /// `tables` has the database, the name and the type of every table and view.
@@ -94,9 +105,14 @@ impl Catalog {
                 Err(error) if is_unusable(&error) => error.to_string(),
                 Err(error) => return Err(error),
             };
-            entries.insert(format!("the definition of {database}.{name}").into(), definition);
+            entries.insert(name_of_definition(database, name), definition);
         }
-        Ok(Self(entries))
+        let local = texts(sql, LOCAL)?.into_iter().map(|[name]| name).collect();
+        Ok(Self { entries, local })
+    }
+
+    pub fn hash_of_definition(&self, (database, name): &(String, String)) -> u64 {
+        self.entries.get(&name_of_definition(database, name)).map_or(0, |text| xxh3_64(text.as_bytes()))
     }
 
     pub fn digest(&self, range: &RowRange) -> RangeDigest {
@@ -112,14 +128,21 @@ impl Catalog {
     }
 
     pub fn first_row(&self, range: &RowRange) -> Option<Sample> {
-        let (name, value) = self.entries(range).next()?;
-        Some(Sample { key: name.clone(), name: text(Some(name)), row: value.replace('\n', " ") })
+        let (key, value) = self.entries(range).next()?;
+        let name = text(Some(key));
+        let covers = |local: &String| name == *local || (local.ends_with(' ') && name.starts_with(local));
+        let is_local = self.local.iter().any(covers);
+        Some(Sample { key: key.clone(), name, row: value.replace('\n', " "), is_local })
     }
 
     fn entries(&self, range: &RowRange) -> impl Iterator<Item = (&Vec<u8>, &String)> {
         let after = range.after.clone().map_or(Bound::Unbounded, Bound::Excluded);
-        self.0.range((after, Bound::Unbounded)).take(range.rows)
+        self.entries.range((after, Bound::Unbounded)).take(range.rows)
     }
+}
+
+fn name_of_definition(database: &str, name: &str) -> Vec<u8> {
+    format!("the definition of {database}.{name}").into()
 }
 
 fn is_unusable(error: &io::Error) -> bool {

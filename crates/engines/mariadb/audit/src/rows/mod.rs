@@ -1,23 +1,27 @@
-//! A server's content at one position, for `synod verify`.
+//! A server's content at one position, to compare with other members'.
 //!
 //! Rows are read in one InnoDB transaction, which the caller begins while nothing commits. Definitions and
 //! accounts have no such snapshot, but only a schema change alters them. So the comparison is given up, with
 //! an error, if a schema change begins before it ends. It never holds one up for longer than a statement.
+//!
+//! A snapshot is taken about every second, so it reads nothing until it is asked for it.
 
 mod catalog;
+mod sum;
 mod table;
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
-use synod_runtime::{RangeDigest, RowRange, Sample, Snapshot, TableList};
+use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
 
 use self::catalog::Catalog;
+pub use self::sum::RowSum;
 use self::table::Table;
-use crate::session::{NOT_THE_SERVERS, Session, texts};
+use crate::session::{NOT_THE_SERVERS, QueryError, Row, Session, texts};
 
 /// How soon an idle snapshot notices that it must end.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
@@ -29,42 +33,44 @@ const SETTINGS: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', 
 
 /// A handle on a snapshot, which ends when the last clone is dropped.
 #[derive(Clone)]
-pub struct Rows {
-    tables: Arc<[(String, String)]>,
-    requests: mpsc::Sender<Request>,
-}
+pub struct Rows(mpsc::Sender<Request>);
 
 type Request = Box<dyn FnOnce(&mut Reader<'_>) + Send>;
 
 /// What the session's thread reads with.
 struct Reader<'a> {
+    sql: Undisturbed<'a>,
+    /// The database, the name and the type of every table and view.
+    listing: Option<Vec<[String; 3]>>,
+    catalog: Option<Catalog>,
+    tables: HashMap<(String, String), Table>,
+}
+
+/// A session whose statements fail once a schema change has begun.
+struct Undisturbed<'a> {
     sql: &'a mut dyn Session,
     is_undisturbed: &'a dyn Fn() -> bool,
-    catalog: Catalog,
-    tables: HashMap<(String, String), Table>,
+}
+
+/// Gives a session the settings that [`begin_snapshot`] relies on.
+pub fn prepare_session(sql: &mut dyn Session) -> io::Result<()> {
+    sql.query(SETTINGS)?;
+    Ok(())
 }
 
 /// Starts the transaction that [`serve_snapshot`] reads in. No transaction may commit during this call.
 pub fn begin_snapshot(sql: &mut dyn Session) -> io::Result<()> {
-    sql.query(SETTINGS)?;
     sql.query("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")?;
     Ok(())
 }
 
 /// Gives a handle to `deliver`, and answers its requests on this thread until it is dropped.
 /// `is_undisturbed` says whether the server still runs, and has begun no schema change since the snapshot.
-pub fn serve_snapshot(
-    sql: &mut dyn Session,
-    is_undisturbed: &dyn Fn() -> bool,
-    deliver: impl FnOnce(io::Result<Rows>),
-) {
-    let (catalog, tables) = match unless_disturbed(describe(sql), is_undisturbed) {
-        Ok(described) => described,
-        Err(error) => return deliver(Err(error)),
-    };
+pub fn serve_snapshot(sql: &mut dyn Session, is_undisturbed: &dyn Fn() -> bool, deliver: impl FnOnce(Rows)) {
     let (requests, incoming) = mpsc::channel();
-    deliver(Ok(Rows { tables: tables.into(), requests }));
-    let mut reader = Reader { sql, is_undisturbed, catalog, tables: HashMap::new() };
+    deliver(Rows(requests));
+    let sql = Undisturbed { sql, is_undisturbed };
+    let mut reader = Reader { sql, listing: None, catalog: None, tables: HashMap::new() };
     while is_undisturbed() {
         match incoming.recv_timeout(CHECK_EVERY) {
             Ok(request) => request(&mut reader),
@@ -74,71 +80,104 @@ pub fn serve_snapshot(
     }
 }
 
-/// Reads the catalog, and lists the tables that have rows to compare. Sequences have none: a rolled back
-/// transaction advances them on the primary alone.
-fn describe(sql: &mut dyn Session) -> io::Result<(Catalog, Vec<(String, String)>)> {
-    let list =
-        "SELECT table_schema, table_name, table_type FROM information_schema.tables WHERE table_schema";
-    let all = texts(sql, &format!("{list} {NOT_THE_SERVERS}"))?;
-    let catalog = Catalog::read(sql, &all)?;
-    let with_rows = all.into_iter().filter(|[.., kind]| kind != "VIEW" && kind != "SEQUENCE");
-    let mut tables: Vec<_> = with_rows.map(|[database, name, _]| (database, name)).collect();
-    tables.push(TableList::catalog());
-    tables.sort();
-    Ok((catalog, tables))
+fn disturbed() -> QueryError {
+    QueryError { code: 0, message: "a schema change or a shutdown ended the comparison; run it again".into() }
 }
 
-fn unless_disturbed<T>(read: io::Result<T>, is_undisturbed: &dyn Fn() -> bool) -> io::Result<T> {
-    if is_undisturbed() { read } else { Err(disturbed()) }
-}
-
-fn disturbed() -> io::Error {
-    io::Error::other("a schema change or a shutdown ended the comparison; run it again")
+impl Session for Undisturbed<'_> {
+    fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
+        let result = self.sql.query(statement);
+        if (self.is_undisturbed)() { result } else { Err(disturbed()) }
+    }
 }
 
 impl Reader<'_> {
+    fn listing(&mut self) -> io::Result<Vec<[String; 3]>> {
+        if self.listing.is_none() {
+            let list = "SELECT table_schema, table_name, table_type FROM information_schema.tables";
+            self.listing =
+                Some(texts(&mut self.sql, &format!("{list} WHERE table_schema {NOT_THE_SERVERS}"))?);
+        }
+        Ok(self.listing.clone().unwrap_or_default())
+    }
+
+    /// The tables that have rows to compare. Sequences have none: a rolled back transaction advances them on the primary
+    /// alone.
+    fn tables_with_rows(&mut self) -> io::Result<Vec<(String, String)>> {
+        let with_rows = self.listing()?.into_iter().filter(|[.., kind]| kind != "VIEW" && kind != "SEQUENCE");
+        let mut tables: Vec<_> = with_rows.map(|[database, name, _]| (database, name)).collect();
+        tables.push(TableList::catalog());
+        tables.sort();
+        Ok(tables)
+    }
+
+    fn catalog(&mut self) -> io::Result<&Catalog> {
+        if self.catalog.is_none() {
+            let listing = self.listing()?;
+            self.catalog = Some(Catalog::read(&mut self.sql, &listing)?);
+        }
+        Ok(self.catalog.as_ref().expect("it has just been read"))
+    }
+
     fn table(&mut self, name: &(String, String)) -> io::Result<(&Table, &mut dyn Session)> {
         let table = match self.tables.entry(name.clone()) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(Table::read(self.sql, &name.0, &name.1)?),
+            Entry::Vacant(unknown) => unknown.insert(Table::read(&mut self.sql, &name.0, &name.1)?),
         };
-        Ok((table, self.sql))
+        Ok((table, &mut self.sql))
     }
 }
 
 impl Rows {
     fn ask<T: Send + 'static>(
         &self,
+        question: impl FnOnce(&mut Reader<'_>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (answer, answered) = mpsc::channel();
+        self.0.send(Box::new(move |reader| drop(answer.send(question(reader))))).map_err(|_| disturbed())?;
+        answered.recv().map_err(|_| disturbed())?
+    }
+
+    /// A table that does not exist gives the default, as one without rows does.
+    fn read<T: Default + Send + 'static>(
+        &self,
         range: &RowRange,
         of_catalog: fn(&Catalog, &RowRange) -> T,
         of_table: fn(&Table, &mut dyn Session, &RowRange) -> io::Result<T>,
     ) -> io::Result<T> {
-        if self.tables.binary_search(&range.table).is_err() {
-            return Err(io::Error::other("there is no such table"));
-        }
-        let (range, (answer, answered)) = (range.clone(), mpsc::channel());
-        let request = move |reader: &mut Reader<'_>| {
-            let read = match range.table == TableList::catalog() {
-                true => Ok(of_catalog(&reader.catalog, &range)),
-                false => reader.table(&range.table).and_then(|(table, sql)| of_table(table, sql, &range)),
-            };
-            let _ = answer.send(unless_disturbed(read, reader.is_undisturbed));
-        };
-        self.requests.send(Box::new(request)).map_err(|_| disturbed())?;
-        answered.recv().map_err(|_| disturbed())?
+        let range = range.clone();
+        self.ask(move |reader| {
+            if range.table == TableList::catalog() {
+                return Ok(of_catalog(reader.catalog()?, &range));
+            }
+            let (table, sql) = reader.table(&range.table)?;
+            if table.exists() { of_table(table, sql, &range) } else { Ok(T::default()) }
+        })
     }
 }
 
 impl Snapshot for Rows {
-    fn tables(&self) -> TableList {
-        TableList { digest: 0, tables: self.tables.to_vec() }
+    fn tables(&self) -> io::Result<TableList> {
+        self.ask(|reader| Ok(TableList { digest: 0, tables: reader.tables_with_rows()? }))
+    }
+
+    fn definitions(&self) -> io::Result<Definitions> {
+        self.ask(|reader| {
+            let tables = reader.tables_with_rows()?;
+            let catalog = reader.catalog()?;
+            Ok(tables.iter().map(|table| (table.clone(), catalog.hash_of_definition(table))).collect())
+        })
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
-        self.ask(range, Catalog::digest, Table::digest)
+        self.read(range, Catalog::digest, Table::digest)
+    }
+
+    fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
+        self.read(range, Catalog::digest, Table::sum)
     }
 
     fn first_row(&self, range: &RowRange) -> io::Result<Option<Sample>> {
-        self.ask(range, Catalog::first_row, Table::first_row)
+        self.read(range, Catalog::first_row, Table::first_row)
     }
 }

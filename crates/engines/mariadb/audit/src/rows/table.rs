@@ -1,6 +1,6 @@
 //! Reads one table in the order of its primary key.
 //!
-//! The server hashes each row, so that only keys and hashes leave it, however large the rows. A key is the
+//! The server does the hashing, so that only keys and hashes leave it, however large the rows. A key is the
 //! list of its columns' values. It comes back from the network as the start of the next range, so it is never
 //! put into a statement as it is.
 
@@ -10,10 +10,14 @@ use synod_runtime::{RangeDigest, RowRange, Sample};
 use synod_types::codec;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::sum::RowSum;
 use crate::session::{Row, Session, is_table, literal, quote, text, texts};
 
 /// The most rows in one range of a table whose rows may be megabytes each.
 const MAX_LARGE_ROWS: usize = 256;
+
+/// The rows in the first statement of a sum. Later ones take as many as should fill it, going by the rows so far.
+const FIRST_ROWS: usize = 64;
 
 /// How much of each value is shown to the operator.
 const SHOWN_CHARACTERS: usize = 100;
@@ -56,13 +60,68 @@ impl Table {
         Ok(Self { name: format!("{}.{}", quote(database), quote(table)), key: key.collect(), columns: all })
     }
 
+    pub fn exists(&self) -> bool {
+        !self.columns.is_empty()
+    }
+
+    /// Each piece takes two statements: one finds its last key, and the other sums the rows up to there. The second comes
+    /// within `innodb_old_blocks_time` of the first, so InnoDB does not take the pages for hot ones.
+    pub fn sum(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<RangeDigest> {
+        if self.key.is_empty() {
+            return self.digest(sql, range);
+        }
+        let (name, key) = (&self.name, self.key_values());
+        let values = join(self.columns.iter().map(Column::summed), ", ");
+        let (mut sum, mut last) = (RowSum::default(), None);
+        let mut rows = FIRST_ROWS;
+        while sum.rows < range.rows as u64 && sum.bytes < RangeDigest::ENOUGH_BYTES {
+            rows = rows.min(range.rows - sum.rows as usize);
+            let mut condition = self.rows_after(last.as_deref().or(range.after.as_deref()))?;
+            let from = format!("SELECT {key} FROM {name} WHERE {condition} ORDER BY");
+            let mut end = sql.query(&format!("{from} {} LIMIT {}, 1", self.order(false), rows - 1))?.pop();
+            let is_end_of_table = end.is_none();
+            if is_end_of_table {
+                end = sql.query(&format!("{from} {} LIMIT 1", self.order(true)))?.pop();
+            }
+            let Some(end) = end.map(|key| encode(&key)) else { break };
+            if !is_end_of_table {
+                condition = format!("{condition} AND NOT {}", self.rows_after(Some(&end))?);
+            }
+            let piece = texts(sql, &format!("SELECT synod_sum({values}) FROM {name} WHERE {condition}"))?;
+            let piece = piece.first().and_then(|[text]| RowSum::parse(text));
+            let piece = piece.filter(|piece| piece.rows > 0);
+            sum.add_sum(
+                piece
+                    .ok_or_else(|| io::Error::other(format!("{name} has keys that cannot be found again")))?,
+            );
+            last = Some(end);
+            if is_end_of_table {
+                break;
+            }
+            rows = self.rows_to_fill(sum);
+        }
+        Ok(RangeDigest { rows: sum.rows, hash: sum.hash, last, bytes: sum.bytes })
+    }
+
+    /// How many more rows to read at once. Where some may be megabytes, those so far say little about the next.
+    fn rows_to_fill(&self, sum: RowSum) -> usize {
+        let rows = RangeDigest::ENOUGH_BYTES.saturating_sub(sum.bytes) / (sum.bytes / sum.rows) + 1;
+        let limit = if self.has_large_values() { 4 * MAX_LARGE_ROWS } else { usize::MAX };
+        limit.min(rows as usize)
+    }
+
+    fn has_large_values(&self) -> bool {
+        self.columns.iter().any(Column::is_large)
+    }
+
+    /// The slow way, row by row, which needs nothing of Synod in the server. Stores of earlier builds know no other.
     pub fn digest(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<RangeDigest> {
-        let limit = if self.columns.iter().any(Column::is_large) { MAX_LARGE_ROWS } else { usize::MAX };
+        let limit = if self.has_large_values() { MAX_LARGE_ROWS } else { usize::MAX };
         let rows = self.select(sql, range, range.rows.min(limit), &self.row_hash())?;
         let mut hash = Xxh3::new();
         rows.iter().for_each(|row| hash.update(&encode(row)));
         let last = rows.last().map(|row| encode(&row[..self.key.len()]));
-        Ok(RangeDigest { rows: rows.len() as u64, hash: hash.digest(), last })
+        Ok(RangeDigest { rows: rows.len() as u64, hash: hash.digest(), last, bytes: 0 })
     }
 
     pub fn first_row(&self, sql: &mut dyn Session, range: &RowRange) -> io::Result<Option<Sample>> {
@@ -71,10 +130,20 @@ impl Table {
         let (key, values) = row.split_at(self.key.len());
         if key.is_empty() {
             let name = "unknown, since the table has no primary key".into();
-            return Ok(Some(Sample { key: encode(key), name, row: text(values[0].as_deref()) }));
+            return Ok(Some(Sample {
+                key: encode(key),
+                name,
+                row: text(values[0].as_deref()),
+                is_local: false,
+            }));
         }
         let name = describe(self.key.iter().map(|(column, _)| column), key);
-        Ok(Some(Sample { key: encode(key), name, row: describe(self.columns.iter(), values) }))
+        Ok(Some(Sample {
+            key: encode(key),
+            name,
+            row: describe(self.columns.iter(), values),
+            is_local: false,
+        }))
     }
 
     fn row_hash(&self) -> String {
@@ -100,18 +169,29 @@ impl Table {
                 format!("SELECT CONCAT(COUNT(*), ' rows, with digest ', {sum}) FROM {name}")
             }
             (after, false) => {
-                let condition = after.as_deref().map_or(Some("TRUE".into()), |key| self.is_after(key));
-                let condition =
-                    condition.ok_or_else(|| io::Error::other("that is not a key of this table"))?;
-                let key = join(self.key.iter().map(|(column, _)| column.key_value()), ", ");
-                let order = self.key.iter().map(|(column, is_descending)| {
-                    format!("{name}.{} {}", quote(&column.name), if *is_descending { "DESC" } else { "ASC" })
-                });
-                let order = join(order, ", ");
+                let (key, condition, order) =
+                    (self.key_values(), self.rows_after(after.as_deref())?, self.order(false));
                 format!("SELECT {key}, {values} FROM {name} WHERE {condition} ORDER BY {order} LIMIT {rows}")
             }
         };
         Ok(sql.query(&statement)?)
+    }
+
+    fn key_values(&self) -> String {
+        join(self.key.iter().map(|(column, _)| column.key_value()), ", ")
+    }
+
+    fn order(&self, is_reversed: bool) -> String {
+        let parts = self.key.iter().map(|(column, is_descending)| {
+            let direction = if *is_descending == is_reversed { "ASC" } else { "DESC" };
+            format!("{}.{} {direction}", self.name, quote(&column.name))
+        });
+        join(parts, ", ")
+    }
+
+    fn rows_after(&self, key: Option<&[u8]>) -> io::Result<String> {
+        let Some(key) = key else { return Ok("TRUE".into()) };
+        self.is_after(key).ok_or_else(|| io::Error::other("that is not a key of this table"))
     }
 
     /// The condition for the rows after `key`. It is spelled out column by column, because the server does not
@@ -152,6 +232,11 @@ impl Column {
             (name, _) if self.is_number_in_disguise() => format!("CAST({name} AS UNSIGNED)"),
             (name, _) => name,
         }
+    }
+
+    /// An argument for `synod_sum`. The server would pass an `ENUM` by its name, which two of its values can share.
+    fn summed(&self) -> String {
+        if self.is_number_in_disguise() { self.exact() } else { quote(&self.name) }
     }
 
     /// An expression whose text [`literal`](Self::literal) turns back into the value.

@@ -82,11 +82,23 @@ impl Snapshot {
     /// Sums up the first `max_rows` rows of `range`, in bounded memory. It blocks the calling thread
     /// while it reads the disk.
     pub fn digest(&self, range: &KeyRange, max_rows: usize) -> Result<Digest> {
-        self.walk(range).take(max_rows).try_fold(Digest::default(), |digest, next| {
+        Ok(self.digest_within(range, max_rows, u64::MAX)?.0)
+    }
+
+    /// The same, up to the row with which keys and values reach `max_bytes`. It also returns their size.
+    pub fn digest_within(&self, range: &KeyRange, max_rows: usize, max_bytes: u64) -> Result<(Digest, u64)> {
+        let mut digest = Digest::default();
+        let mut bytes = 0;
+        for next in self.walk(range).take(max_rows) {
             let (key, row) = next?;
+            bytes += (key.as_bytes().len() + row.as_bytes().len()) as u64;
             let hash = xxh3_64_with_seed(row.as_bytes(), xxh3_64_with_seed(key.as_bytes(), digest.hash));
-            Ok(Digest { rows: digest.rows + 1, hash, last: Some(key) })
-        })
+            digest = Digest { rows: digest.rows + 1, hash, last: Some(key) };
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok((digest, bytes))
     }
 
     fn walk(&self, range: &KeyRange) -> impl Iterator<Item = Result<(Key, Row)>> + use<> {

@@ -8,7 +8,7 @@ use synod_cluster::files::{delete, truncate};
 use synod_types::Position;
 
 use super::schema::DISGUISE;
-use super::{as_owner, ask, mariadb};
+use super::{ask, behind_the_logs_back, mariadb};
 use crate::support::*;
 
 const PAGE_BYTES: usize = 16 << 10;
@@ -44,11 +44,6 @@ async fn wait_for_rebuilds(cluster: &Cluster, member: u8, count: usize) {
     let rebuilds = || cluster.output(store(member)).matches("the checkpoint has arrived").count();
     wait_until("a rebuild", async || rebuilds() >= count).await;
     cluster.wait_until_settled().await;
-}
-
-/// Runs statements as the machine's owner, and keeps them out of the log.
-async fn behind_the_logs_back(cluster: &Cluster, member: u8, sql: &str) {
-    as_owner(cluster, member, &format!("SET wsrep_on = OFF, sql_log_bin = OFF; {sql}")).await.ok();
 }
 
 fn overwrite(file: &Path, at: usize, bytes: &[u8]) {

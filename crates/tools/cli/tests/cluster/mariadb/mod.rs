@@ -11,6 +11,7 @@ mod sessions;
 mod settings;
 mod snapshots;
 mod software;
+mod sums;
 mod traps;
 
 use synod_mysql_protocol::client::Connection;
@@ -36,4 +37,9 @@ async fn as_owner(cluster: &Cluster, member: u8, sql: &str) -> Run {
     let dir = cluster.config(member).store.dir;
     let script = r#"cd "$0" && exec mariadb --no-defaults --socket=mariadb.sock -N -e "$1" synod"#;
     run("sh", &["-c", script, dir.to_str().unwrap(), sql]).await
+}
+
+/// Runs statements as the machine's owner, and keeps them out of the log.
+pub async fn behind_the_logs_back(cluster: &Cluster, member: u8, sql: &str) {
+    as_owner(cluster, member, &format!("SET wsrep_on = OFF, sql_log_bin = OFF; {sql}")).await.ok();
 }

@@ -218,26 +218,52 @@ async fn growing_shrinking_and_giving_a_number_to_another_machine() {
 
 #[tokio::test]
 async fn repairing_a_store_that_differs() {
-    let (scene, section) = (Scene::of(5).await, Section::named("Stores that differ"));
-    let (site, [repair]) = (&scene.site, section.blocks());
+    let scene = Scene::on(Site::new(5).comparing_often(), async |_, _| {}).await;
+    let section = Section::named("Stores that differ");
+    let (site, [remove, distrust, start]) = (&scene.site, section.blocks());
     let written = site.cluster.write("CREATE TABLE vault (id INT PRIMARY KEY, gold BIGINT); INSERT INTO vault VALUES (1, 100); SELECT synod_last_commit()").await;
     let position = written.text()[0][0].clone();
-    let member = scene.in_restart_order().await[0];
-    site.cluster.connect(member).await.query("SET synod_read = 'latest'; SELECT * FROM vault").await.unwrap();
-    site.follow(Member(member), &repair[..1]).await;
-    synod_transactions::testing::tamper(
-        &site.path(Member(member), "/var/lib/synod/ledger/store/engine"),
-        DATABASE,
-        "vault",
-    );
-    site.attempt(Member(member), "chown -R synod: /var/lib/synod/ledger/store").await.ok();
-    site.follow(Member(member), &repair[2..]).await;
+    let status = async || site.attempt(Operator, &section.inline("synod status")[0]).await;
+    let tamper = async |members: &[u8]| {
+        for &member in members {
+            let mut session = site.cluster.connect(member).await;
+            session.query("SET synod_read = 'latest'; SELECT * FROM vault").await.unwrap();
+            site.follow(Member(member), &distrust[..1]).await;
+            let rows = site.path(Member(member), "/var/lib/synod/ledger/store/engine");
+            synod_transactions::testing::tamper(&rows, DATABASE, "vault");
+            site.attempt(Member(member), "chown -R synod: /var/lib/synod/ledger/store").await.ok();
+        }
+        for &member in members {
+            site.follow(Member(member), &start).await;
+        }
+    };
 
+    // Four of the five run, so two that are wrong leave no majority.
+    let members = &scene.in_restart_order().await[..2];
+    tamper(members).await;
+    wait_until("status to name the row", async || status().await.stdout.contains("synod.vault, row id = 1"))
+        .await;
+    status().await.fails(1, "members are known to differ");
     let said = site.attempt(Operator, &section.inline("synod verify")[0]).await.fails(1, "the stores differ");
-    assert!(said.stdout.contains(&format!("member {member}")), "{said:?}");
+    assert!(said.stdout.contains(&format!("member {}", members[0])), "{said:?}");
+    for commands in [&distrust, &start] {
+        for &member in members {
+            site.follow(Member(member), commands).await;
+        }
+    }
+    wait_until("the members to agree", async || status().await.code == Some(0)).await;
+
+    // One alone is outvoted.
+    tamper(&members[..1]).await;
+    let tells_of_kept_rows = async || {
+        let said = status().await;
+        said.code == Some(0) && said.stdout.contains(&format!("Member {} keeps rows", members[0]))
+    };
+    wait_until("the member to be rebuilt", async || tells_of_kept_rows().await).await;
     let tail = section.inline("synod tail")[0].replace("POSITION", &position);
     assert!(site.follow(Operator, &[tail]).await.contains("vault"));
-    site.follow(Member(member), &repair).await;
+    site.follow(Member(members[0]), &remove).await;
+    wait_until("status to forget the rows", async || !tells_of_kept_rows().await).await;
     scene.finish(&[1, 2, 3, 4]).await;
 }
 

@@ -53,6 +53,10 @@ impl Site {
         Self { options: "--engine mariadb", ..self }
     }
 
+    pub fn comparing_often(self) -> Self {
+        Self { options: "--set store.compare_interval=1s", ..self }
+    }
+
     /// Sets up a new machine, with the binary and `deploy/` at hand. Any former one is gone.
     pub fn buy(&self, machine: Machine) {
         fs::remove_dir_all(self.path(machine, "")).ok();

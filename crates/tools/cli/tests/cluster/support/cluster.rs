@@ -15,6 +15,9 @@ use super::{BINARY, DATABASE, Home, Link, PASSWORD, Process, USER, eventually, l
 /// Small enough for many clusters to share a small machine.
 const MODEST: [&str; 3] = ["store.memory=64MiB", "store.threads=2", "log.segment_size=4MiB"];
 
+/// A difference that a test plants must stay until it looks, and one that a bug makes must not be mended in silence.
+const NOT_COMPARING: &str = "store.compare_interval=0s";
+
 /// A cluster to be.
 #[must_use]
 pub struct Setup {
@@ -95,7 +98,7 @@ impl Cluster {
     pub fn of(members: u8) -> Setup {
         let setup =
             synod_cluster::Setup::new(BINARY, members).options(&["--user", USER, "--password", PASSWORD]);
-        MODEST.into_iter().fold(Setup { setup, is_proxied: false }, Setup::set)
+        MODEST.into_iter().fold(Setup { setup, is_proxied: false }, Setup::set).set(NOT_COMPARING)
     }
 
     /// The cluster that is, or will be, laid out in a folder within `home`, on its ports.
