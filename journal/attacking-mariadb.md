@@ -73,6 +73,8 @@ rollback. It only drops the event that it is filling, so it takes 8 KiB of rows,
 | Enlist the binlog in the transaction, as `SAVEPOINT` does | Every commit would take two phases |
 | **Enlist it in each statement that locks a table for writing** | Two more of the server's C++ functions. A savepoint in a trigger moves the statement's start, so those are refused |
 
+That is overturned: write sets now [follow InnoDB's own rollbacks](checking-write-sets.md), and are checked against it.
+
 | what else | harm | now |
 |---|---|---|
 | `ALTER TABLE` or `TRUNCATE` that times out on a lock before it is logged | The client got 1205, and the primary alone ran it | It is stopped |

@@ -908,4 +908,9 @@ there is no majority, and makes the same demands of `synod verify` and of the re
 Other tests on real processes turn the comparison off, so that a difference stays until they look for it. Fault runs leave it on, and now also
 fail if a member keeps rows that were outvoted.
 
+### `mariadb::hostile::a_write_set_holds_just_what_the_primary_committed`
+
+It expected 1213 for a commit after a duplicate key with both checks off. InnoDB [no longer undoes](checking-write-sets.md) the earlier
+insert, so the commit must now succeed, and that row must be there. The members are compared as before.
+
 *Check: pending*

@@ -87,6 +87,10 @@ pub fn run(member: &Member, applier: &Applier) {
     while let Some(Job { entries, ending }) = member.queue.take(&member.order, is_in_force) {
         let tip = entries[0].tip;
         match entries[0].record() {
+            Record::WriteSet { flags, .. } if flags == Flags::NOTHING.0 => {
+                block_on(member.order.reached(tip.position.previous()));
+                schema::skip(member, applier, tip);
+            }
             Record::WriteSet { flags, .. } => apply_write_sets(member, applier, &entries, Flags(flags)),
             Record::SchemaChange { events, .. } => schema::apply_change(member, applier, tip, events, ending),
             Record::SchemaResult { change, error, .. } => {

@@ -59,6 +59,10 @@ impl Failure {
         )
     }
 
+    pub fn disk_full() -> Self {
+        Self::new(UNAVAILABLE, "a disk is full, so nothing was committed")
+    }
+
     pub fn too_large() -> Self {
         Self::new(
             TOO_LARGE,

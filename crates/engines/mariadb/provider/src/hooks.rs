@@ -17,7 +17,7 @@ use crate::park::block_on;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, create_select, fitness, reads, schema};
+use crate::{apply, create_select, fitness, reads, schema, sequences, write_sets};
 
 pub struct Hooks {
     member: &'static Member,
@@ -50,7 +50,9 @@ impl Hooks {
         if thread.is_creating_table() && session::with(thread, |local| local.has_made_table()) {
             return Err(create_select::refusal());
         }
-        if session::with(thread, |local| local.unchecked.must_be_serial(thread))? || flags.must_be_serial() {
+        let summary = write_sets::check(self.member, thread, &mut rows.draft)?;
+        // Without its checks, InnoDB does not name a row's parent among the keys.
+        if summary.skips_foreign_keys || flags.must_be_serial() {
             rows.keys.set_serial();
         }
         let offer = Offer::Rows { transaction, keys: &rows.keys, flags };
@@ -119,6 +121,10 @@ impl Provider for Hooks {
         session::with(thread, |local| local.note_commit(tip));
         apply::expect_turn(tip);
         Ok(apply::gtid(tip))
+    }
+
+    fn log_sequence_step(&self, thread: &Thread, table: &[u8], image: &[u8]) -> Result<(), Refusal> {
+        sequences::log_step(self.member, thread, table, image).map_err(|failure| refuse(thread, failure))
     }
 
     fn enter_commit_order(&self, thread: &Thread, seqno: u64) {

@@ -39,11 +39,12 @@ mod reads;
 mod replay;
 mod schema;
 mod sequencer;
+mod sequences;
 mod session;
 mod slots;
 mod snapshots;
 mod spacing;
-mod unchecked;
 mod victims;
+mod write_sets;
 
 wsrep::export_provider!(hooks::Hooks);

@@ -80,6 +80,7 @@ pub struct Counters {
     pub merged: Histogram,
     pub schema_changes: Counter,
     pub aborted: Counter,
+    pub refused_write_sets: Counter,
     pub evicted: Counter,
     pub restored_settings: Counter,
     pub snapshot_waits: Counter,
@@ -124,6 +125,10 @@ impl Member {
                 aborted: counter(
                     "aborted_transactions",
                     "Open transactions aborted by a schema change or KILL",
+                ),
+                refused_write_sets: counter(
+                    "refused_write_sets",
+                    "Transactions rolled back because their write sets were not what InnoDB had changed",
                 ),
                 evicted: counter(
                     "evicted_sessions",
@@ -184,6 +189,7 @@ impl Member {
         let proving = Sql::spawn(&self.server, "synod-probe", |sql| {
             wsrep::return_text(sql, "synod_role()")?;
             wsrep::prove_snapshots(sql)?;
+            wsrep::find_fields(sql)?;
             wsrep::prove_row_checks(sql)
         });
         if let Err(why) =

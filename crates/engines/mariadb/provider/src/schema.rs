@@ -198,7 +198,7 @@ pub fn apply_result(member: &Member, applier: &Applier, tip: Tip, change: Positi
 }
 
 /// Stores a position, and changes nothing else.
-fn skip(member: &Member, applier: &Applier, tip: Tip) {
+pub fn skip(member: &Member, applier: &Applier, tip: Tip) {
     if apply::alone(applier, tip, Flags::NOTHING, &[]).is_err() {
         member.fail(Fault::Disk(format!("the server could not store position {}", tip.position)));
     }

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Loan, Thread};
 
 use crate::conflicts::{Conflicts, Keys};
-use crate::failure::{self, Failure};
+use crate::failure::Failure;
 use crate::ids::Ids;
 use crate::member::{Member, WAIT};
 use crate::park::{PATIENCE, Ticket};
@@ -141,12 +141,16 @@ impl Sequencer {
         }
         session.owe_answer();
         let ticket = Ticket::new();
-        let mut state = self.wait_for_room(thread, &offer)?;
+        let transaction = match offer {
+            Offer::Rows { transaction, .. } => Some(transaction),
+            Offer::SchemaChange => None,
+        };
+        let mut state = self.wait_for_room(thread, transaction)?;
         if session.is_fenced() {
             return Err(Failure::fenced());
         }
         if state.throttle.admit(draft.bytes()).is_err() {
-            return Err(Failure::new(failure::UNAVAILABLE, "a disk is full, so nothing was committed"));
+            return Err(Failure::disk_full());
         }
         let position = state.batches.tip().position.next();
         let payload = match offer {
@@ -172,9 +176,36 @@ impl Sequencer {
         self.wait(Sent { tip, ticket })
     }
 
+    /// Puts a step of a sequence in the log, and returns once it is chosen. The thread's transaction and its ID have no
+    /// part in that.
+    pub fn log_step(&self, thread: &Thread, draft: &mut Draft) -> Result<(), Failure> {
+        // The row is written already, so an applier only stores the position here.
+        let nothing = Bytes::copy_from_slice(Draft::default().write_set(Position(0), Flags::NOTHING.0));
+        // A replica locks the sequence against everything else that uses it.
+        let mut keys = Keys::default();
+        keys.set_serial();
+        let ticket = Ticket::new();
+        let mut state = self.wait_for_room(thread, thread.transaction())?;
+        if state.throttle.admit(draft.bytes()).is_err() {
+            return Err(Failure::disk_full());
+        }
+        let position = state.batches.tip().position.next();
+        let payload = draft.write_set(state.conflicts.add(position, &keys), Flags::PLAIN.0);
+        self.push(state, None, payload, Some(ticket.clone()), None, Some(nothing));
+        match ticket.wait() {
+            Verdict::Chosen => Ok(()),
+            // A step that is chosen after all only leaves a gap.
+            Verdict::Refused | Verdict::Unknown => Err(self.member.not_primary()),
+        }
+    }
+
     /// Takes the commit lock, at a moment when something can be sequenced. Until then the session can still be
     /// aborted, and it must be: the schema change that it waits for may need its locks.
-    fn wait_for_room(&self, thread: &Thread, offer: &Offer) -> Result<MutexGuard<'_, State>, Failure> {
+    fn wait_for_room(
+        &self,
+        thread: &Thread,
+        transaction: Option<u64>,
+    ) -> Result<MutexGuard<'_, State>, Failure> {
         loop {
             let mut state = self.state.lock();
             if state.is_deposed {
@@ -187,8 +218,7 @@ impl Sequencer {
             }
             self.gate.wait_for(&mut state, PATIENCE);
             drop(state);
-            if matches!(offer, Offer::Rows { transaction, .. } if self.member.victims.is_aborted(*transaction))
-            {
+            if transaction.is_some_and(|it| self.member.victims.is_aborted(it)) {
                 return Err(Failure::aborted());
             }
             if session::with(thread, |local| local.session.is_evicted()) {

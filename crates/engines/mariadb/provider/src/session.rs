@@ -19,8 +19,7 @@ use crate::member::Member;
 use crate::one_shot::is_one_shot;
 use crate::sequencer::Reservation;
 use crate::slots::Slot;
-use crate::unchecked::Unchecked;
-use crate::{create_select, determinism, reads};
+use crate::{create_select, determinism, reads, write_sets};
 
 /// The part of a session that other threads look at.
 pub struct Session {
@@ -113,7 +112,6 @@ pub struct Local {
     pub reservation: Option<Reservation>,
     pub last_commit: Position,
     pub freshness: Freshness,
-    pub unchecked: Unchecked,
     /// Whether a `BEGIN` was in force when the last statement ended.
     had_begun: bool,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
@@ -180,7 +178,6 @@ impl Local {
             reservation: None,
             last_commit: Position(0),
             freshness: Freshness::default(),
-            unchecked: Unchecked::default(),
             had_begun: false,
             has_pinned_table: false,
             unconfirmed: None,
@@ -208,7 +205,6 @@ impl Local {
     }
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
-        self.unchecked.observe(thread);
         self.has_pinned_table |= !failed && thread.is_pinning_table();
         self.session.holds_locks.store(self.has_pinned_table || thread.has_locked_tables(), Release);
         // An ID is spent when its transaction ends. One that has written rows is released by the server. These
@@ -362,7 +358,6 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             member.audits.note_error(code);
             determinism::check_error(thread, code);
             with(thread, |local| local.end_unreported_request(thread, false));
-            with(thread, |local| local.unchecked.note_error(thread));
             let correction = with(thread, |local| local.correct(member, thread, code));
             // An error such as a duplicate key tells of the rows, so it is a read.
             let is_read = correction.is_none() && !failure::means_not_committed(code);
@@ -374,6 +369,12 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         }
         Event::StatementEnded { failed, ends_request } => {
             with(thread, |local| local.end_statement(thread, failed, ends_request));
+        }
+        Event::StoppedCommit => {
+            refuse(
+                thread,
+                write_sets::refusal(member, thread, "the server was about to commit it without the log"),
+            );
         }
         Event::Reset => with(thread, |local| {
             (local.reservation, local.last_commit, local.has_pinned_table) = (None, Position(0), false);

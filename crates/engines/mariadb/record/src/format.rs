@@ -16,6 +16,8 @@
 
 use synod_types::Position;
 
+use crate::binlog::{Summary, summarize};
+
 /// Tells these records from those of the stand-in, which start with a small version number.
 const TAG: u8 = b'M';
 const VERSION: u8 = 1;
@@ -126,6 +128,13 @@ impl Draft {
     /// Adds to the body.
     pub fn append(&mut self, bytes: &[u8]) {
         self.0.extend_from_slice(bytes);
+    }
+
+    /// Reads the body as a write set, and cuts off any table maps that no rows follow. `None` if it is malformed.
+    pub fn summarize(&mut self) -> Option<Summary> {
+        let summary = summarize(&self.0[HEADER_BYTES..])?;
+        self.0.truncate(HEADER_BYTES + summary.bytes);
+        Some(summary)
     }
 
     /// The size of the finished payload.

@@ -29,7 +29,7 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 }
 
 /// The server starts with these, and the provider puts back any that changes.
-pub const REQUIRED: [Required; 17] = [
+pub const REQUIRED: [Required; 18] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
@@ -49,6 +49,7 @@ pub const REQUIRED: [Required; 17] = [
     required("binlog_format", "ROW", DIVERGE),
     // With less, a `REPLACE` that leaves columns out resets them on the primary, and keeps them on the replicas.
     required("binlog_row_image", "FULL", DIVERGE),
+    required("log_bin_compress", "0", "write sets could then not be checked, and would be refused"),
     required("binlog_checksum", "CRC32", "binlog readers take it for a description of their stream"),
     required("slave_exec_mode", "STRICT", DIVERGE),
     required("slave_run_triggers_for_rbr", "NO", DIVERGE),

@@ -187,7 +187,15 @@ unsafe impl Sync for Plugin {}
 #[repr(C)]
 pub struct StorageEngine {
     numbers: [u32; 3],
-    transactions: [usize; 14],
+    connections: [usize; 2],
+    pub set_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
+    pub return_to_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
+    pub may_release_locks: Option<unsafe extern "C" fn(*mut Self, Opaque) -> bool>,
+    release_savepoint: usize,
+    pub commit: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
+    commit_in_order: usize,
+    pub roll_back: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
+    two_phases: [usize; 5],
     flush_log: usize,
     checkpoints_and_cursors: [usize; 4],
     pub open_table: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> Opaque>,
@@ -200,7 +208,12 @@ impl StorageEngine {
     /// structure, but a field more or less would shift that pattern.
     pub fn is_laid_out_as_innodb(&self) -> bool {
         let functions = self.open_table.is_some() && self.take_snapshot.is_some();
+        let savepoints = self.set_savepoint.is_some() && self.return_to_savepoint.is_some();
+        let endings = self.commit.is_some() && self.roll_back.is_some();
         functions
+            && savepoints
+            && self.may_release_locks.is_some()
+            && endings
             && self.flush_log != 0
             && self.checkpoints_and_cursors == [0; 4]
             && !self.drop_and_stop.contains(&0)

@@ -34,6 +34,11 @@ pub(crate) fn listen(listener: fn(&Thread, Event), guard: Guard) {
     let _ = (LISTENER.set(listener), GUARD.set(guard));
 }
 
+/// Reports something that the server's interface for audit plugins does not.
+pub(crate) fn tell(thread: &Thread, event: Event) {
+    LISTENER.get().expect("the provider is loaded first")(thread, event);
+}
+
 unsafe extern "C" fn start(_: Opaque) -> c_int {
     // SAFETY: the server starts audit plugins after its storage engines, and before it opens a table of theirs.
     if let Some(Err(why)) = guarded(|| GUARD.get().map(|&guard| unsafe { snapshot::install(guard) })) {

@@ -9,7 +9,9 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use crate::abi::{self, Buffer, Handle, Key, OK, Opaque, Placement, Status, slice};
-use crate::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread, audit, guarded, symbols};
+use crate::{
+    Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread, audit, changes, guarded, symbols,
+};
 
 static PROVIDER: OnceLock<(Server, Box<dyn Any + Send + Sync>)> = OnceLock::new();
 
@@ -128,6 +130,8 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
         }
         // SAFETY: the server loads its provider once, before it has run any SQL.
         unsafe { crate::text::reserve(P::TEXT_FUNCTIONS) };
+        changes::STEP_LOGGER
+            .get_or_init(|| |thread, table, image| provider::<P>().log_sequence_step(thread, table, image));
         audit::listen(
             |thread: &Thread, event: Event| provider::<P>().observe(thread, event),
             |take| provider::<P>().take_snapshot(take),
@@ -218,6 +222,9 @@ unsafe extern "C" fn certify<P: Provider>(
         // SAFETY: the handle is the server's.
         let write_set = unsafe { write_set::<P>(handle) };
         let decision = provider::<P>().certify(&Thread::current(), transaction, write_set, Flags(flags));
+        if decision.is_ok() {
+            changes::note_certified();
+        }
         place(placement, decision, abi::TRANSACTION_FAILED)
     })
 }

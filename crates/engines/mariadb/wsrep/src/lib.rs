@@ -5,7 +5,7 @@
 //!
 //! - It is the wsrep provider (interface 26), which is asked before each commit, and feeds the appliers.
 //! - It is an audit plugin, which is how it hears that sessions and their requests begin and end. As that starts,
-//!   it also puts itself between the server and InnoDB, in order to guard snapshots.
+//!   it also puts itself between the server and InnoDB, in order to guard snapshots and to keep account of changes.
 //! - It exports SQL functions.
 //!
 //! The first two reach the [`Provider`] that [`export_provider!`] names, and [`export_function!`] makes the
@@ -23,6 +23,8 @@
 //!   storage, and not by the kernel's IDs for them. A [`Loan`] relies on that.
 //! - InnoDB's description of itself begins as `abi` says, which is checked and then tried out, and its tables are C++
 //!   objects whose methods have the same places as Aria's. `snapshot` relies on that.
+//! - A handler's third word is its `TABLE`, which begins with its share and its handler. Any other field that `changes`
+//!   needs is found by `fields` at each start.
 //! - The status variable `Compression` points into a session's network state, which begins as `abi` says. A [`Cork`]
 //!   relies on that, and checks it.
 //! - The parser's entries for built-in functions, and its description of a cast, are laid out as `text` says, which is
@@ -33,8 +35,11 @@
 mod abi;
 mod aggregate;
 mod audit;
+mod cache;
+mod changes;
 mod cork;
 mod entry;
+mod fields;
 mod function;
 mod images;
 mod loan;
@@ -43,6 +48,7 @@ mod server;
 mod snapshot;
 mod sql;
 mod symbols;
+mod tally;
 mod text;
 mod thread;
 mod variable;
@@ -55,6 +61,7 @@ pub use aggregate::{add_to_aggregate, aggregate_text, begin_aggregate, clear_agg
 pub use cork::Cork;
 #[doc(hidden)]
 pub use entry::load;
+pub use fields::find_fields;
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};

@@ -71,6 +71,9 @@ pub enum Event {
     AlteringTable,
     /// The statement has dropped a table.
     DroppedTable,
+    /// The server was about to commit changes without [`Provider::certify`]. They are rolled back, and the statement is
+    /// about to fail.
+    StoppedCommit,
     /// The client has asked for a fresh session on the same connection.
     Reset,
     /// It is gone. This may be reported on another thread.
@@ -114,6 +117,11 @@ pub trait Provider: Sized + Send + Sync + 'static {
         write_set: &mut Self::WriteSet,
         flags: Flags,
     ) -> Result<Gtid, Refusal>;
+
+    /// The thread has given a sequence a new row, which no rollback undoes and no write set has. Nobody can use the
+    /// sequence until this returns, and a refusal puts the old row back. `table` and `image` are as
+    /// [`Version::new`](synod_mariadb_record::Version::new) takes them.
+    fn log_sequence_step(&self, thread: &Thread, table: &[u8], image: &[u8]) -> Result<(), Refusal>;
 
     /// Returns when it is the turn of `seqno` to commit, or to have its position stored without its rows.
     fn enter_commit_order(&self, thread: &Thread, seqno: u64);

@@ -11,9 +11,6 @@
 //! The rules for the mode follow InnoDB's. If they were to miss a plain read, InnoDB would take that snapshot
 //! unguarded. If they took a locking read for a plain one, the transaction's snapshot would be older than usual.
 //! They do so for a `SELECT` that reads the row of a sequence, which looks like any other table from here.
-//!
-//! The same methods are the only place that hears of every statement which writes, so they also call
-//! [`Thread::track_statement`].
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_uint};
@@ -24,6 +21,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 use crate::abi::{Opaque, StorageEngine};
+use crate::changes::{self, Change};
 use crate::symbols::{address, symbols};
 use crate::thread::Isolation;
 use crate::{Sql, Thread, guarded};
@@ -82,6 +80,9 @@ methods! {
     fetch_row = "_ZN8ha_maria7rnd_posEPhS0_": fn(*mut u8, Opaque) -> c_int,
     start_index_read = "_ZN8ha_maria10index_initEjb": fn(c_uint, bool) -> c_int,
     start_scan = "_ZN8ha_maria8rnd_initEb": fn(bool) -> c_int,
+    insert_row = "_ZN8ha_maria9write_rowEPKh": fn(Opaque) -> c_int,
+    update_row = "_ZN8ha_maria10update_rowEPKhS1_": fn(Opaque, Opaque) -> c_int,
+    delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
 }
 
 /// The provider's function, which runs its argument.
@@ -167,6 +168,8 @@ pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     HOOKS.set(hooks).map_err(|_| "it is loaded already")?;
     innodb.open_table = Some(open_table);
     innodb.take_snapshot = Some(take_snapshot);
+    // SAFETY: the binlog is a built-in engine too.
+    changes::install(innodb, unsafe { &mut *symbols().binlog_hton.load(Relaxed).cast() });
     Ok(())
 }
 
@@ -184,6 +187,16 @@ fn words_of(name: &str) -> Result<&'static [usize], String> {
 
 fn hooks() -> &'static Hooks {
     HOOKS.get().expect("nothing leads here before it is set")
+}
+
+/// InnoDB's description of itself, as the server has it.
+pub(crate) fn engine() -> *mut StorageEngine {
+    hooks().engine.load(Relaxed)
+}
+
+/// The same, with InnoDB's own functions.
+pub(crate) fn innodb() -> &'static StorageEngine {
+    &hooks().innodb
 }
 
 fn subclass() -> &'static Subclass {
@@ -286,9 +299,6 @@ unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -
         let (error, thread) =
             unsafe { ((subclass().own.external_lock)(table, thread, lock), Thread::new(thread)) };
         HAS_SNAPSHOT.set(false);
-        if error == 0 && lock == libc::F_WRLCK {
-            thread.track_statement();
-        }
         let is_reading = error == 0 && lock == libc::F_RDLCK;
         if is_reading && thread.is_reading_handler() {
             // `HANDLER ... READ` may go on with a scan that an earlier statement started.
@@ -314,7 +324,6 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
             if table.mode() == Mode::PlainForNow && wanted != READ { under_guard(own) } else { own() };
         HAS_SNAPSHOT.set(false);
         if table.mode() != Mode::Plain {
-            thread.track_statement();
             let is_plain =
                 thread.is_selecting() && wanted == READ && thread.isolation() != Isolation::Serializable;
             table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::Locking });
@@ -341,6 +350,32 @@ unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) ->
             0 => crate::images::after_fetch(table, record),
             error => error,
         }
+    })
+}
+
+unsafe extern "C" fn insert_row(table: Opaque, new: Opaque) -> c_int {
+    // SAFETY: see above.
+    unsafe { change_row(table, Change::Insert(new)) }
+}
+
+unsafe extern "C" fn update_row(table: Opaque, old: Opaque, new: Opaque) -> c_int {
+    // SAFETY: see above.
+    unsafe { change_row(table, Change::Update { old, new }) }
+}
+
+unsafe extern "C" fn delete_row(table: Opaque, old: Opaque) -> c_int {
+    // SAFETY: see above.
+    unsafe { change_row(table, Change::Delete(old)) }
+}
+
+unsafe fn change_row(table: Opaque, change: Change) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        changes::change_row(table, change, |change| match change {
+            Change::Insert(new) => (subclass().own.insert_row)(table, new),
+            Change::Update { old, new } => (subclass().own.update_row)(table, old, new),
+            Change::Delete(old) => (subclass().own.delete_row)(table, old),
+        })
     })
 }
 

@@ -1,7 +1,6 @@
 //! The server's state for one connection.
 
 use std::ffi::{CStr, CString, c_char};
-use std::sync::atomic::Ordering::Relaxed;
 
 use crate::abi::Opaque;
 use crate::symbols::symbols;
@@ -35,7 +34,6 @@ const COPIES: [i32; 4] = [CREATE_TABLE, 4, 6, 41];
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
 const BEGUN: i64 = 1 << 20;
 const TABLES_LOCKED: i64 = 1 << 21;
-const NO_FOREIGN_KEY_OR_UNIQUE_CHECKS: i64 = 1 << 26 | 1 << 27;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Isolation {
@@ -164,11 +162,6 @@ impl Thread {
         ask!(self, has_temporary_tables)
     }
 
-    /// Whether both `unique_checks` and `foreign_key_checks` are off.
-    pub fn skips_checks(&self) -> bool {
-        ask!(self, thd_test_options, NO_FOREIGN_KEY_OR_UNIQUE_CHECKS) == NO_FOREIGN_KEY_OR_UNIQUE_CHECKS
-    }
-
     /// The server's number for the open transaction, if there is one.
     pub fn transaction(&self) -> Option<u64> {
         Some(ask!(self, wsrep_thd_transaction_id)).filter(|&number| number != u64::MAX)
@@ -194,18 +187,19 @@ impl Thread {
         ask!(self, begin_snapshot);
     }
 
-    /// Has the server take the current statement's rows out of the write set again, should the statement fail.
-    ///
-    /// The server collects those rows with the code of its binlog. But unless it also keeps a binlog, it does not tell
-    /// that code when a statement is rolled back. A later `COMMIT` would then give the replicas rows that InnoDB has
-    /// undone. So this enlists the binlog in the statement, as the server otherwise does. It is left out of the
-    /// transaction, whose commit would then take two phases. A second call in one statement changes nothing.
-    pub(crate) fn track_statement(&self) {
-        let is_replicated = || ask!(self, wsrep_on) != 0 && ask!(self, wsrep_thd_is_local) != 0;
-        if !self.is_autocommitting() && is_replicated() {
-            ask!(self, mark_statement_start);
-            ask!(self, enlist_engine, false, symbols().binlog_hton.load(Relaxed), 0);
-        }
+    /// Whether the rows that it changes go into write sets of its own.
+    pub(crate) fn is_replicated(&self) -> bool {
+        ask!(self, wsrep_on) != 0 && ask!(self, wsrep_thd_is_local) != 0
+    }
+
+    /// Whether the server is writing a table that it keeps out of write sets, such as its own `gtid_slave_pos`.
+    pub(crate) fn ignores_table(&self) -> bool {
+        ask!(self, ignores_table) != 0
+    }
+
+    /// A bit for each of its settings that is on or off.
+    pub(crate) fn options(&self) -> i64 {
+        ask!(self, thd_test_options, -1)
     }
 
     /// Whether a transaction that `BEGIN` opened is still open.

@@ -8,7 +8,9 @@ mod before;
 mod clock;
 mod cursor;
 mod decimal;
+mod digest;
 mod net;
+mod sequence;
 mod table;
 mod temporal;
 mod text;
@@ -19,11 +21,15 @@ use serde_json::{Map, Value as Json};
 pub use self::before::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
 pub use self::clock::with_clock;
 use self::cursor::{Cursor, bit};
+pub(crate) use self::digest::summarize;
+pub use self::digest::{Digest, Summary, Version};
 pub use self::net::NetChanges;
+pub use self::sequence::sequence_step;
 pub(crate) use self::table::Table;
 
 const HEADER_BYTES: usize = 19;
 const CHECKSUM_BYTES: usize = 4;
+const TABLE_ID_BYTES: usize = 6;
 
 const QUERY: u8 = 2;
 const FORMAT_DESCRIPTION: u8 = 15;
@@ -31,9 +37,14 @@ const TABLE_MAP: u8 = 19;
 const WRITE_ROWS: u8 = 23;
 const UPDATE_ROWS: u8 = 24;
 const DELETE_ROWS: u8 = 25;
+const ANNOTATION: u8 = 160;
 /// Events that change nothing: a commit mark, the text of a statement whose rows follow, a checkpoint, a
 /// GTID and a list of GTIDs.
-const REMARKS: [u8; 5] = [16, 160, 161, 162, 163];
+const REMARKS: [u8; 5] = [16, ANNOTATION, 161, 162, 163];
+
+// Flags of a rows event.
+const ENDS_STATEMENT: u64 = 1;
+const SKIPS_FOREIGN_KEYS: u64 = 2;
 
 /// The columns of a row that an event has, by name.
 pub(crate) type Image = Map<String, Json>;
@@ -78,6 +89,13 @@ fn next_event<'a>(events: &mut Cursor<'a>, trailer: &mut usize) -> Option<Event<
         *trailer = if algorithm == 0 { 0 } else { CHECKSUM_BYTES };
     }
     Some(Event { time, kind, flags, body: &body[..body.len().checked_sub(*trailer)?] })
+}
+
+/// An event as a write set has it.
+fn encode(time: u32, kind: u8, body: &[u8]) -> Vec<u8> {
+    let size = ((HEADER_BYTES + body.len()) as u32).to_le_bytes();
+    let (server, end_and_flags) = ([0; 4], [0; 6]);
+    [&time.to_le_bytes()[..], &[kind], &server, &size, &end_and_flags, body].concat()
 }
 
 /// Shows each change in `bytes` to `visit`, in order. Gives `None` at the first event that it cannot read.

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::cursor::{Cursor, bit};
 use super::table::{Kind, Table};
-use super::{DELETE_ROWS, Event, HEADER_BYTES, REMARKS, TABLE_MAP, UPDATE_ROWS, WRITE_ROWS, events, value};
+use super::{
+    DELETE_ROWS, ENDS_STATEMENT, Event, REMARKS, TABLE_ID_BYTES, TABLE_MAP, UPDATE_ROWS, WRITE_ROWS, encode,
+    events, value,
+};
 
-const TABLE_ID_BYTES: usize = 6;
-
-/// The flags of a rows event. Any other says that a check was off, and must stay with its own statement.
-const ENDS_STATEMENT: u64 = 1;
+/// A flag of a rows event. Any but this and the end of a statement says that a check was off, and must stay with its
+/// own statement.
 const HAS_WHOLE_ROWS: u64 = 8;
 
 /// The combined effect of write sets, between which no table's definition changes.
@@ -176,13 +177,7 @@ impl<'a> NetTable<'a> {
             (0..columns).step_by(8).map(|done| 0xff >> (done + 8).saturating_sub(columns)).collect();
         let (id, flags) = (&self.map.body[..TABLE_ID_BYTES], (ENDS_STATEMENT as u16).to_le_bytes());
         let rows = [id, &flags, &count, &present.repeat(images_in(kind).len()), images].concat();
-        let mut bytes = Vec::new();
-        for (kind, body) in [(TABLE_MAP, self.map.body), (kind, &rows)] {
-            let size = ((HEADER_BYTES + body.len()) as u32).to_le_bytes();
-            let (time, server, end_and_flags) = (self.map.time.to_le_bytes(), [0; 4], [0; 6]);
-            bytes.append(&mut [&time[..], &[kind], &server, &size, &end_and_flags, body].concat());
-        }
-        bytes
+        [encode(self.map.time, TABLE_MAP, self.map.body), encode(self.map.time, kind, &rows)].concat()
     }
 }
 

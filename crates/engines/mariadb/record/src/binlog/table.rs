@@ -72,7 +72,7 @@ pub(super) enum Kind {
 
 impl Kind {
     /// The kind of a column of type `code`, whose parameters come next in `parameters`.
-    fn decode(code: u8, parameters: &mut Cursor<'_>) -> Option<Self> {
+    pub(super) fn decode(code: u8, parameters: &mut Cursor<'_>) -> Option<Self> {
         let mut next = || parameters.byte().map(usize::from);
         Some(match code {
             1 => Self::Integer(1),

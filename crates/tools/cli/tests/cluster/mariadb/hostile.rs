@@ -141,13 +141,13 @@ async fn a_write_set_holds_just_what_the_primary_committed() {
         .await
         .unwrap();
 
-    // The duplicate makes InnoDB undo the first insert too.
+    // In a stock server, the duplicate makes InnoDB undo the first insert too.
     let bulk =
         "CREATE TABLE u (id INT PRIMARY KEY, k INT UNIQUE); SET unique_checks = 0, foreign_key_checks = 0";
     session.query(format!("{bulk}; BEGIN; INSERT INTO u VALUES (1, 1)")).await.unwrap();
     assert_eq!(error_of(&mut session, "INSERT INTO u VALUES (2, 1)").await, Some(1062));
-    assert_eq!(error_of(&mut session, "COMMIT").await, Some(1213));
-    session.query("BEGIN; INSERT INTO u VALUES (3, 3); COMMIT").await.unwrap();
+    session.query("COMMIT; BEGIN; INSERT INTO u VALUES (3, 3); COMMIT").await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id ORDER BY id) FROM u").await, "1,3");
     assert_members_agree(&cluster).await;
 }
 

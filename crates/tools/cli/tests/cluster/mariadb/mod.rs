@@ -7,12 +7,14 @@ mod commits;
 mod copies;
 mod hostile;
 mod schema;
+mod sequences;
 mod sessions;
 mod settings;
 mod snapshots;
 mod software;
 mod sums;
 mod traps;
+mod write_sets;
 
 use synod_mysql_protocol::client::Connection;
 

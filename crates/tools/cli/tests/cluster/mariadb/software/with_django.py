@@ -1,5 +1,6 @@
 """Migrates and uses a Django project, as `mod.rs` describes. Arguments: port, user, password, database."""
 
+import contextlib
 import datetime
 import itertools
 import select
@@ -30,6 +31,12 @@ Customer, Order = apps.get_model("shop.Customer"), apps.get_model("shop.Order")
 
 @transaction.atomic
 def serve(number):
+    # After the failover, this is a connection's first write.
+    Customer.objects.exists()
+    with contextlib.suppress(InterruptedError), transaction.atomic():
+        with transaction.atomic():
+            Customer.objects.create(email=f"regretted{number}@example.com", born=BORN)
+        raise InterruptedError
     customer, is_new = Customer.objects.get_or_create(email=f"{number}@example.com", born=BORN)
     if is_new:
         Order.objects.bulk_create(Order(customer=customer, details={"item": item}) for item in ["tea", "crème"])

@@ -1,0 +1,353 @@
+//! Sees every row that a session has InnoDB change, and every commit, rollback and savepoint.
+//!
+//! The server builds a write set with its binlog's code, which does not always hear what InnoDB undoes. So this module
+//! does three things. It keeps a [`Tally`] of InnoDB's changes, against which the provider holds the write set. It cuts
+//! the write set back itself whenever InnoDB rolls back, so that a write set has rows and nothing else. And it stops a
+//! commit of changes that the provider has not seen.
+//!
+//! Its state is thread-local, and so goes with a [loan](crate::Loan).
+
+use std::cell::RefCell;
+use std::ffi::c_int;
+use std::sync::OnceLock;
+
+use synod_mariadb_record::{Digest, Version};
+
+use crate::abi::{Opaque, StorageEngine};
+use crate::cache::Cache;
+use crate::fields::{self, Fields};
+use crate::snapshot::{engine, innodb};
+use crate::symbols::symbols;
+use crate::tally::Tally;
+use crate::{Event, Refusal, Thread, audit, guarded};
+
+const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
+const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
+
+/// The error of a storage engine that has no more to say. The provider has told the client why.
+const FAILED: c_int = 168;
+
+/// The buffer for a row keeps no more than this between transactions.
+const KEPT_BYTES: usize = 64 << 10;
+
+/// The provider's [`log_sequence_step`](crate::Provider::log_sequence_step).
+pub(crate) type StepLogger = fn(&Thread, &[u8], &[u8]) -> Result<(), Refusal>;
+
+pub(crate) static STEP_LOGGER: OnceLock<StepLogger> = OnceLock::new();
+
+/// A change of one row, with the server's records for it.
+#[derive(Clone, Copy)]
+pub(crate) enum Change {
+    Insert(Opaque),
+    Update { old: Opaque, new: Opaque },
+    Delete(Opaque),
+}
+
+#[derive(Default)]
+struct Transaction {
+    /// The server's number for it, as of its last change.
+    number: Option<u64>,
+    tally: Tally,
+    /// The checks that were off for the last change.
+    skipped_checks: i64,
+    last_insert: Option<Insert>,
+    is_certified: bool,
+}
+
+struct Insert {
+    handler: Opaque,
+    table: Opaque,
+    version: Version,
+    digest_before: Digest,
+}
+
+thread_local! {
+    static TRANSACTION: RefCell<Transaction> = RefCell::default();
+    static IMAGE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A thread whose changes go into write sets. An applier's do not, nor a schema change's.
+struct Session {
+    thread: Thread,
+    fields: &'static Fields,
+}
+
+impl Session {
+    fn of(thread: Thread) -> Option<Self> {
+        let fields = Fields::get()?;
+        thread.is_replicated().then_some(Self { thread, fields })
+    }
+
+    fn undo(&self) -> u64 {
+        self.fields.undo(&self.thread)
+    }
+
+    /// Looks for a rollback that nobody asked InnoDB for, and returns its number of undo records.
+    fn observe(&self) -> u64 {
+        let undo = self.undo();
+        TRANSACTION.with_borrow_mut(|it| {
+            // Another thread rolls back an idle session that is aborted, and a thread serves one session after another.
+            if undo == 0 && it.number != self.thread.transaction() {
+                *it = Transaction::default();
+            }
+            it.tally.observe(undo);
+        });
+        undo
+    }
+
+    /// Gives `mark` the present place in InnoDB's undo log and in the write set.
+    fn mark(&self, mark: fn(&mut Tally, u64, u64)) {
+        let undo = self.observe();
+        let bytes = Cache::of(&self.thread).map_or(0, |cache| cache.end_statement());
+        TRANSACTION.with_borrow_mut(|it| {
+            mark(&mut it.tally, undo, bytes);
+            it.number = self.thread.transaction();
+            it.last_insert = None;
+        });
+    }
+
+    /// Has InnoDB roll back a part of the transaction, and takes the same rows out of the write set.
+    fn roll_back(&self, own: impl FnOnce() -> c_int) -> c_int {
+        self.observe();
+        let error = own();
+        let length = TRANSACTION.with_borrow_mut(|it| {
+            it.last_insert = None;
+            it.tally.roll_back(self.undo())
+        });
+        if let (Some(length), Some(cache)) = (length, Cache::of(&self.thread)) {
+            cache.truncate(length);
+        }
+        error
+    }
+
+    fn forget(&self) {
+        TRANSACTION.take();
+        IMAGE.with_borrow_mut(|image| {
+            image.clear();
+            image.shrink_to(KEPT_BYTES);
+        });
+    }
+
+    /// Has InnoDB change a row under the checks that the write set will name for it.
+    fn with_logged_checks(&self, own: impl FnOnce() -> c_int) -> c_int {
+        // An applier sets its checks once for a statement, and a trigger can change them in the middle of one.
+        let skipped = self.thread.options() & (NO_FOREIGN_KEY_CHECKS | NO_CONSTRAINT_CHECKS);
+        let before = TRANSACTION.with_borrow_mut(|it| std::mem::replace(&mut it.skipped_checks, skipped));
+        if skipped != before
+            && let Some(cache) = Cache::of(&self.thread)
+        {
+            cache.end_statement();
+        }
+        // Without `unique_checks`, InnoDB fills an empty table in bulk. It then names no keys, and has one undo record
+        // for all rows, so that any error undoes them all.
+        self.fields.checking_uniqueness(&self.thread, || {
+            // InnoDB's copy of both settings can be a trigger's. This function copies them again, and changes nothing else.
+            // SAFETY: InnoDB gets its own description, and the current thread.
+            unsafe { innodb().may_release_locks.expect("it was checked")(engine(), self.thread.0) };
+            own()
+        })
+    }
+}
+
+impl Thread {
+    /// The rows that InnoDB will change if it commits the transaction now, apart from cascades. `None` if it has undone
+    /// some without being asked to, so that the transaction must not commit.
+    pub fn changed_rows(&self) -> Option<Digest> {
+        Session::of(Thread(self.0))?.observe();
+        TRANSACTION.with_borrow(|it| it.tally.digest())
+    }
+}
+
+/// The provider has let the current thread's transaction commit.
+pub(crate) fn note_certified() {
+    TRANSACTION.with_borrow_mut(|it| it.is_certified = true);
+}
+
+/// Has InnoDB make `change`, which is what `own` does, and notes it.
+///
+/// # Safety
+/// `handler` must be an open table of InnoDB's, and the records those that the server has passed to it.
+pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Change) -> c_int) -> c_int {
+    // SAFETY: a handler begins with its method table, its share and its `TABLE`.
+    let table = unsafe { *handler.cast::<Opaque>().add(2) };
+    let Some(session) = Session::of(Thread::current()) else {
+        let error = own(change);
+        // SAFETY: the caller vouches for the table.
+        unsafe { fields::search(&Thread::current(), table) };
+        return error;
+    };
+    let before = session.observe();
+    // SAFETY: as above.
+    let name = unsafe { session.fields.name(table) }.filter(|_| !session.thread.ignores_table());
+    let Some(name) = name else { return own(change) };
+    let error = session.with_logged_checks(|| own(change));
+    let after = session.undo();
+    let row = Row { session: &session, table, name };
+    // SAFETY: the caller vouches for the records. The server packs the same ones next.
+    unsafe {
+        match change {
+            // Only a sequence is changed without an undo record.
+            Change::Update { old, new } if error == 0 && after == before => {
+                let logged = row.log_step(new);
+                if logged.is_err() {
+                    // The server goes back to the old value too, and it would not write a row that looks unchanged.
+                    own(Change::Update { old: new, new: old });
+                    return FAILED;
+                }
+            }
+            _ if error == 0 || after > before => row.note(handler, change, after),
+            _ => {}
+        }
+    }
+    error
+}
+
+/// A row that InnoDB has just changed. Each method needs records of that table, with all of their columns.
+struct Row<'a> {
+    session: &'a Session,
+    table: Opaque,
+    name: &'a [u8],
+}
+
+impl Row<'_> {
+    /// Gives `read` the row in `record`, as a rows event would have it.
+    unsafe fn with_image<T>(&self, record: Opaque, read: impl FnOnce(&[u8]) -> T) -> T {
+        let mut image = IMAGE.take();
+        // SAFETY: `max_row_length` is the server's own bound on what `pack_row` writes.
+        let length = unsafe {
+            let columns = self.session.fields.columns(self.table);
+            let room = (symbols().max_row_length)(self.table, columns, record.cast());
+            image.resize(room.max(image.len()), 0);
+            (symbols().pack_row)(self.table, columns, image.as_mut_ptr(), record.cast())
+        };
+        let result = read(&image[..length]);
+        IMAGE.set(image);
+        result
+    }
+
+    unsafe fn version(&self, record: Opaque) -> Version {
+        let checks_foreign_keys = self.session.thread.options() & NO_FOREIGN_KEY_CHECKS == 0;
+        // SAFETY: the caller vouches for the record.
+        unsafe { self.with_image(record, |image| Version::new(self.name, image, checks_foreign_keys)) }
+    }
+
+    unsafe fn note(&self, handler: Opaque, change: Change, undo: u64) {
+        // SAFETY: the caller vouches for the records.
+        let version = |record| unsafe { self.version(record) };
+        TRANSACTION.with_borrow_mut(|it| {
+            it.number = self.session.thread.transaction();
+            let last_insert = it.last_insert.take();
+            it.tally.change(undo, |digest| match change {
+                Change::Insert(new) => {
+                    let version = version(new);
+                    it.last_insert =
+                        Some(Insert { handler, table: self.table, version, digest_before: *digest });
+                    digest.appear(version);
+                }
+                Change::Update { old, new } => {
+                    digest.vanish(version(old));
+                    digest.appear(version(new));
+                }
+                Change::Delete(old) => {
+                    let version = version(old);
+                    // At `READ COMMITTED`, `ha_write_row` looks for a duplicate under a `UNIQUE ... USING HASH` after it
+                    // has inserted the row. If it finds one, it deletes the row through a second handler, and logs neither.
+                    let is_taken_back = |it: &Insert| {
+                        it.table == self.table && it.handler != handler && it.version == version
+                    };
+                    match last_insert.filter(is_taken_back) {
+                        Some(insert) => *digest = insert.digest_before,
+                        None => digest.vanish(version),
+                    }
+                }
+            });
+        });
+    }
+
+    /// Has the provider log a sequence's new row, and keeps that out of the transaction's write set.
+    unsafe fn log_step(&self, record: Opaque) -> Result<(), Refusal> {
+        let log = STEP_LOGGER.get().expect("the provider is loaded first");
+        // SAFETY: the caller vouches for the record. A `TABLE` has its share and then its handler, which is the
+        // `ha_sequence` around InnoDB's. The scan that led here reads no further, and `ha_reset` turns row logging off.
+        unsafe {
+            self.with_image(record, |image| log(&self.session.thread, self.name, image))?;
+            (symbols().reset_handler)(*self.table.cast::<Opaque>().add(1));
+        }
+        Ok(())
+    }
+}
+
+/// Puts this module between the server and those two engines.
+pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
+    innodb.commit = Some(commit);
+    innodb.roll_back = Some(roll_back);
+    innodb.set_savepoint = Some(set_savepoint);
+    innodb.return_to_savepoint = Some(return_to_savepoint);
+    binlog.set_savepoint = Some(ignore_savepoint);
+    binlog.return_to_savepoint = Some(ignore_savepoint);
+}
+
+// The rest is called by the server in place of InnoDB's functions, and passes the server's arguments on to those. That
+// is why each is safe.
+
+/// `is_whole` is false at the end of a statement.
+unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        let own = || innodb().commit.expect("it was checked")(engine, thread, is_whole);
+        let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        session.observe();
+        if !is_whole && !session.thread.is_autocommitting() {
+            let error = own();
+            session.mark(Tally::end_statement);
+            return error;
+        }
+        if TRANSACTION.with_borrow(|it| !it.is_certified && !it.tally.is_empty()) {
+            roll_back(engine, thread, true);
+            audit::tell(&session.thread, Event::StoppedCommit);
+            return FAILED;
+        }
+        session.forget();
+        own()
+    })
+}
+
+unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        let own = || innodb().roll_back.expect("it was checked")(engine, thread, is_whole);
+        let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        if !is_whole && !session.thread.is_autocommitting() {
+            return session.roll_back(own);
+        }
+        session.forget();
+        if let Some(cache) = Cache::of(&session.thread) {
+            cache.truncate(0);
+        }
+        own()
+    })
+}
+
+unsafe extern "C" fn set_savepoint(engine: *mut StorageEngine, thread: Opaque, part: Opaque) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        let own = || innodb().set_savepoint.expect("it was checked")(engine, thread, part);
+        let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        session.mark(Tally::set_savepoint);
+        session.fields.keeping_statement_start(&session.thread, own)
+    })
+}
+
+unsafe extern "C" fn return_to_savepoint(engine: *mut StorageEngine, thread: Opaque, part: Opaque) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        let own = || innodb().return_to_savepoint.expect("it was checked")(engine, thread, part);
+        let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        session.roll_back(|| session.fields.keeping_statement_start(&session.thread, own))
+    })
+}
+
+/// Stands in for the binlog's two functions for savepoints, which would put statements into the write set.
+extern "C" fn ignore_savepoint(_: *mut StorageEngine, _: Opaque, _: Opaque) -> c_int {
+    0
+}

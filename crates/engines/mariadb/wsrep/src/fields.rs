@@ -1,0 +1,203 @@
+//! The few fields of the server's objects that [`changes`](crate::changes) needs, and no function gives.
+//!
+//! Their places vary with the build, so each start finds them: it inserts rows into a temporary table, and sees which
+//! words behave as those fields must. Unless exactly one does for each, the server does not start.
+
+use std::cell::RefCell;
+use std::sync::OnceLock;
+
+use crate::abi::Opaque;
+use crate::symbols::symbols;
+use crate::{Sql, Thread, snapshot};
+
+const DATABASE: &str = "mysql";
+const TABLE: &str = "synod_fields";
+const COLUMNS: u32 = 3;
+/// The rows that the first of the two statements inserts.
+const FIRST_ROWS: u64 = 7;
+
+/// How many words are searched. Transactions lie in a pool of several MiB, and the others are larger than this.
+const TRANSACTION_WORDS: usize = 1024;
+const SESSION_WORDS: usize = 2048;
+const SHARE_WORDS: usize = 160;
+
+/// The size of a `MY_BITMAP`, whose last word begins with its number of bits.
+const BITMAP_WORDS: usize = 4;
+
+/// The option that `unique_checks = 0` sets.
+pub(crate) const NO_UNIQUE_CHECKS: i64 = 1 << 27;
+
+/// Each is a number of words from the object's start.
+pub(crate) struct Fields {
+    /// `trx_t::undo_no`.
+    undo: usize,
+    /// `trx_t::last_stmt_start`.
+    statement_start: usize,
+    /// `THD::variables.option_bits`.
+    options: usize,
+    /// `TABLE_SHARE::table_cache_key`, which has `all_set` before it, and `db` and `table_name` after it.
+    names: usize,
+}
+
+static FIELDS: OnceLock<Fields> = OnceLock::new();
+
+/// The places that have behaved well so far.
+struct Search {
+    rows: u64,
+    undo: Vec<usize>,
+    statement_start: Vec<usize>,
+    options: Vec<usize>,
+    names: Vec<usize>,
+}
+
+thread_local! {
+    static SEARCH: RefCell<Option<Search>> = const { RefCell::new(None) };
+}
+
+/// Finds the fields on which the account of InnoDB's changes rests. Call it before the server is
+/// [ready](crate::Server::set_ready).
+pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
+    let mut run = |statement: &str| sql.query(statement).map(drop).map_err(|error| error.to_string());
+    run(&format!(
+        "CREATE TEMPORARY TABLE {DATABASE}.{TABLE} (i INT PRIMARY KEY, j INT, k INT) ENGINE = InnoDB"
+    ))?;
+    SEARCH.set(Some(Search {
+        rows: 0,
+        undo: (0..TRANSACTION_WORDS).collect(),
+        statement_start: (0..TRANSACTION_WORDS).collect(),
+        options: (0..SESSION_WORDS).collect(),
+        names: (BITMAP_WORDS..SHARE_WORDS).collect(),
+    }));
+    run("BEGIN")?;
+    run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (21), (22), (23), (24), (25), (26), (27)"))?;
+    run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (31), (32), (33)"))?;
+    let search = SEARCH.take().expect("it was set above");
+    run("ROLLBACK")?;
+    run(&format!("DROP TEMPORARY TABLE {DATABASE}.{TABLE}"))?;
+    let only = |name: &str, places: &[usize]| match places {
+        &[place] => Ok(place),
+        _ => Err(format!("{} words behave as its field `{name}` should", places.len())),
+    };
+    let fields = Fields {
+        undo: only("undo_no", &search.undo)?,
+        statement_start: only("last_stmt_start", &search.statement_start)?,
+        options: only("option_bits", &search.options)?,
+        names: only("table_cache_key", &search.names)?,
+    };
+    FIELDS.set(fields).map_err(|_| "its fields were found already".into())
+}
+
+/// Takes the search a step further, if the thread is searching.
+///
+/// # Safety
+/// The thread must just have inserted a row into `table`, which is a `TABLE`.
+pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
+    SEARCH.with_borrow_mut(|search| {
+        let Some(search) = search else { return };
+        search.rows += 1;
+        let rows = search.rows;
+        let start = if rows > FIRST_ROWS { FIRST_ROWS } else { 0 };
+        // SAFETY: the objects are alive and large enough, and a `TABLE` begins with its share. No word is followed as a
+        // pointer. One is changed only if it equals the options, and it is put back at once.
+        unsafe {
+            let transaction = transaction(thread);
+            search.undo.retain(|&place| transaction.add(place).read_volatile() == rows);
+            search.statement_start.retain(|&place| transaction.add(place).read_volatile() == start);
+            let share = *table.cast::<*const usize>();
+            search.names.retain(|&place| {
+                let [key, _, database, database_bytes, name, name_bytes] = *share.add(place).cast();
+                let are_in_key = database == key && name == usize::wrapping_add(key, DATABASE.len() + 1);
+                let columns = *share.add(place - 1).cast::<u32>();
+                are_in_key
+                    && columns == COLUMNS
+                    && database_bytes == DATABASE.len()
+                    && name_bytes == TABLE.len()
+            });
+            let options = thread.options();
+            search.options.retain(|&place| {
+                let word = thread.0.cast::<i64>().add(place);
+                if word.read_volatile() != options {
+                    return false;
+                }
+                word.write_volatile(options ^ NO_UNIQUE_CHECKS);
+                let has_changed = thread.options() != options;
+                word.write_volatile(options);
+                has_changed
+            });
+        }
+    });
+}
+
+/// InnoDB's transaction for the thread, or null if it has never used InnoDB.
+fn transaction(thread: &Thread) -> *mut u64 {
+    // SAFETY: the thread is alive, and so is InnoDB's description.
+    unsafe { (symbols().thd_get_ha_data)(thread.0, snapshot::engine().cast()).cast() }
+}
+
+impl Fields {
+    /// They are unknown only while the server starts, when no client is served.
+    pub fn get() -> Option<&'static Self> {
+        FIELDS.get()
+    }
+
+    /// How many undo records the thread's transaction has.
+    pub fn undo(&self, thread: &Thread) -> u64 {
+        let transaction = transaction(thread);
+        // SAFETY: the search has shown that this word is in the transaction, which is this thread's.
+        if transaction.is_null() { 0 } else { unsafe { *transaction.add(self.undo) } }
+    }
+
+    /// Runs `savepoint`, which InnoDB takes for the start of a statement even inside a trigger or a function. Puts the
+    /// true start back, or a failed statement would keep the rows that it changed before the savepoint.
+    pub fn keeping_statement_start<T>(&self, thread: &Thread, savepoint: impl FnOnce() -> T) -> T {
+        let transaction = transaction(thread);
+        if transaction.is_null() {
+            return savepoint();
+        }
+        // SAFETY: as above. InnoDB can roll back to any number that it has passed between two rows.
+        unsafe {
+            let start = *transaction.add(self.statement_start);
+            let result = savepoint();
+            *transaction.add(self.statement_start) = start.min(self.undo(thread));
+            result
+        }
+    }
+
+    /// Runs `change` with `unique_checks` on.
+    pub fn checking_uniqueness<T>(&self, thread: &Thread, change: impl FnOnce() -> T) -> T {
+        // SAFETY: the search has shown that these are the options, which only this thread changes.
+        unsafe {
+            let options = thread.0.cast::<i64>().add(self.options);
+            let chosen = *options & NO_UNIQUE_CHECKS;
+            *options &= !NO_UNIQUE_CHECKS;
+            let result = change();
+            *options |= chosen;
+            result
+        }
+    }
+
+    /// The server's set of all the table's columns.
+    ///
+    /// # Safety
+    /// `table` must be an open `TABLE`.
+    pub unsafe fn columns(&self, table: Opaque) -> Opaque {
+        // SAFETY: the search has shown where the share has it.
+        unsafe { (*table.cast::<*mut usize>()).add(self.names - BITMAP_WORDS).cast() }
+    }
+
+    /// The database's name and the table's, each followed by a zero. A temporary table has none.
+    ///
+    /// # Safety
+    /// `table` must be a `TABLE` that stays open for as long as the result is used.
+    pub unsafe fn name<'a>(&self, table: Opaque) -> Option<&'a [u8]> {
+        // SAFETY: the search has shown where the share has its key and those names.
+        unsafe {
+            let share = *table.cast::<*const usize>();
+            let [key, key_bytes, _, database_bytes, _, name_bytes]: [usize; 6] =
+                *share.add(self.names).cast();
+            // A temporary table's key goes on with the number of its session.
+            let is_lasting = key_bytes == database_bytes + name_bytes + 2;
+            is_lasting.then(|| std::slice::from_raw_parts(key as *const u8, key_bytes))
+        }
+    }
+}

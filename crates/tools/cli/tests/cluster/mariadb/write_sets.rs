@@ -1,0 +1,229 @@
+//! A write set has exactly what InnoDB changed, and no ordinary program is refused for that.
+
+use synod_mysql_protocol::client::Connection;
+
+use super::schema::assert_no_rows_were_replaced;
+use super::{ask, error_of, mariadb};
+use crate::support::{Cluster, store};
+
+const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY)";
+const ROWS: &str = "SELECT IFNULL(GROUP_CONCAT(id ORDER BY id), '') FROM t";
+
+async fn refusals(cluster: &Cluster) -> f64 {
+    cluster.metric(store(cluster.primary().await), "synod_mariadb_refused_write_sets_total").await
+}
+
+/// The members are the same without a rebuild, and this many write sets were refused.
+pub async fn assert_agreement(cluster: &Cluster, refused: u8) {
+    assert_no_rows_were_replaced(cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+    assert_eq!(refusals(cluster).await, f64::from(refused));
+}
+
+/// Sends the statements between the bars one by one. One that starts with a number must fail with that error.
+pub async fn play(session: &mut Connection, script: &str) {
+    for step in script.split('|').map(str::trim) {
+        let (first, rest) = step.split_once(' ').unwrap_or_default();
+        match first.parse() {
+            Ok(error) => assert_eq!(error_of(session, rest).await, Some(error), "{rest} in {script}"),
+            Err(_) => drop(session.query(step).await.unwrap_or_else(|it| panic!("{step} in {script}: {it}"))),
+        }
+    }
+}
+
+/// Plays `script` on a new connection. Then `t` must have `rows` on every member, and is emptied.
+async fn assert_leaves(cluster: &Cluster, script: &str, rows: &str) {
+    play(&mut cluster.connect_primary().await, script).await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, ROWS).await, rows, "member {member}: {script}");
+    }
+    cluster.write("DELETE FROM t").await;
+}
+
+#[tokio::test]
+async fn savepoints_undo_the_same_rows_on_every_member() {
+    let cluster = mariadb(3).start().await;
+    let programs = "CREATE TABLE u (id INT PRIMARY KEY);
+        CREATE PROCEDURE regret(n INT) BEGIN
+            INSERT t VALUES (n); SAVEPOINT s; INSERT t VALUES (n + 1); SAVEPOINT r; INSERT t VALUES (n + 2);
+            ROLLBACK TO s; INSERT t VALUES (n + 3);
+        END;
+        CREATE TRIGGER g AFTER INSERT ON u FOR EACH ROW CALL regret(NEW.id);
+        CREATE FUNCTION f(n INT) RETURNS INT BEGIN CALL regret(n); RETURN n; END";
+    cluster.write(&format!("{TABLE}; {programs}")).await;
+    let many = "INSERT t SELECT seq FROM seq_100_to_30000";
+    let large =
+        format!("INSERT t VALUES (1) | SAVEPOINT s | {many} | SAVEPOINT r | DELETE FROM t | ROLLBACK TO s");
+    let starts = [
+        "BEGIN",
+        "BEGIN | SELECT * FROM t",
+        "DELETE FROM u | SET autocommit = 0",
+        "BEGIN | CREATE TEMPORARY TABLE scratch (i INT) | INSERT scratch VALUES (1)",
+        "BEGIN | CREATE TEMPORARY TABLE scratch (i INT) ENGINE = MEMORY | INSERT scratch VALUES (1)",
+    ];
+    for (script, rows) in [
+        ("SAVEPOINT s | INSERT t VALUES (1) | ROLLBACK TO s", ""),
+        ("SAVEPOINT s | INSERT t VALUES (1) | ROLLBACK TO s | INSERT t VALUES (1)", "1"),
+        (
+            "SAVEPOINT a | SAVEPOINT b | INSERT t VALUES (1) | ROLLBACK TO b | ROLLBACK TO a | INSERT t VALUES (2)",
+            "2",
+        ),
+        (
+            "SAVEPOINT a | INSERT t VALUES (1) | SAVEPOINT b | ROLLBACK TO a | INSERT t VALUES (2) | ROLLBACK TO a",
+            "",
+        ),
+        (
+            "INSERT t VALUES (1) | SAVEPOINT s | INSERT t VALUES (2) | ROLLBACK TO s | 1062 INSERT t VALUES (3), (1)",
+            "1",
+        ),
+        (
+            "SAVEPOINT s | 1062 INSERT t VALUES (1), (1) | INSERT t VALUES (2) | ROLLBACK TO s | INSERT t VALUES (3)",
+            "3",
+        ),
+        (
+            "INSERT t VALUES (1) | SAVEPOINT `É` | INSERT t VALUES (2) | SET sql_mode = ANSI | ROLLBACK TO \"e\"",
+            "1",
+        ),
+        ("SAVEPOINT s | INSERT t VALUES (1) | SAVEPOINT S | INSERT t VALUES (2) | ROLLBACK TO s", "1"),
+        ("SAVEPOINT s | INSERT t VALUES (1) | RELEASE SAVEPOINT s | 1305 ROLLBACK TO s", "1"),
+        (&large, "1"),
+        (
+            "CALL regret(10) | INSERT u VALUES (20), (30) | DO f(40) | DELETE FROM u",
+            "10,13,20,23,30,33,40,43",
+        ),
+        // The trigger's savepoints are its own, and a statement that fails keeps none of its rows.
+        ("SAVEPOINT s | INSERT u VALUES (10) | ROLLBACK TO s | INSERT t VALUES (1)", "1"),
+        ("INSERT t VALUES (33) | 1062 INSERT u VALUES (10), (20), (30) | INSERT t VALUES (1)", "1,33"),
+    ] {
+        for start in starts {
+            assert_leaves(&cluster, &format!("{start} | {script} | COMMIT"), rows).await;
+        }
+    }
+    assert_leaves(&cluster, "INSERT u VALUES (10), (20) | SELECT f(30)", "10,13,20,23,30,33").await;
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE job (id INT PRIMARY KEY, v INT); INSERT job VALUES (1, 1), (2, 2);
+        CREATE TABLE named (id INT PRIMARY KEY, name TEXT UNIQUE); INSERT named VALUES (1, 'a'), (2, 'b');
+        CREATE FUNCTION rename_to(new TEXT) RETURNS INT BEGIN
+            DECLARE CONTINUE HANDLER FOR 1062 DO 0; UPDATE named SET name = new WHERE id = 2; RETURN 1;
+        END";
+    cluster.write(&format!("{TABLE}; {schema}")).await;
+    let mut other = cluster.connect_primary().await;
+    other.query("BEGIN; SELECT * FROM job WHERE id = 1 FOR UPDATE").await.unwrap();
+    let take = "SELECT * FROM job LIMIT 1 FOR UPDATE SKIP LOCKED";
+    assert_leaves(
+        &cluster,
+        &format!("BEGIN | INSERT t VALUES (1) | {take} | INSERT t VALUES (2) | COMMIT"),
+        "1,2",
+    )
+    .await;
+
+    // Without a lock wait, InnoDB rolls back all that came before the skipped row, and does not tell the server.
+    let mut session = cluster.connect_primary().await;
+    play(&mut session, "SET innodb_lock_wait_timeout = 0 | BEGIN | INSERT t VALUES (1)").await;
+    let _ = session.query(take).await;
+    play(&mut session, "INSERT t VALUES (2) | 1213 COMMIT").await;
+    other.query("ROLLBACK").await.unwrap();
+
+    // The server finds this duplicate after InnoDB has changed the row, and nothing rolls back a part of a function.
+    let swallowed = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED | BEGIN | DO rename_to('a')";
+    assert_leaves(&cluster, &format!("{swallowed} | INSERT t VALUES (1) | 1213 COMMIT"), "").await;
+    // With no other row, the server sees nothing to replicate, and does not ask the provider at all.
+    assert_leaves(&cluster, &format!("{swallowed} | 1213 COMMIT | INSERT t VALUES (3)"), "3").await;
+    assert_eq!(ask(&mut session, "SELECT name FROM named WHERE id = 2").await, "b");
+    assert_agreement(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn every_way_to_change_rows_is_accounted_for() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let file = cluster.folder.path().join("rows.txt");
+    std::fs::write(&file, "20\t20\tx\n1\t21\ty\n").unwrap();
+    let programs = "CREATE TABLE other (id INT PRIMARY KEY, n INT); INSERT other VALUES (1, 1), (2, 2);
+        CREATE TABLE gone (id SERIAL PRIMARY KEY, k INT);
+        CREATE FUNCTION try(n INT) RETURNS INT BEGIN
+            DECLARE CONTINUE HANDLER FOR 1062 DO 0; INSERT t (id, k, s) VALUES (n, n, n), (n, 0, ''); RETURN 1;
+        END";
+    session.query(programs).await.unwrap();
+    let changes = "INSERT t (id, k, s) VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, NULL), (4, 4, REPEAT('d', 20000))
+        | INSERT IGNORE t (id, k, s) VALUES (5, 5, 'a'), (1, 6, 'f'), (7, 7, 'g')
+        | 1062 INSERT t (id, k, s) VALUES (8, 8, 'h'), (2, 2, 'b')
+        | REPLACE t (id, k, s) VALUES (1, 1, 'a'), (2, 9, 'i'), (10, 3, 'g')
+        | INSERT t (id, k, s) VALUES (1, 11, 'k'), (12, 12, 'i'), (13, 13, 'm') ON DUPLICATE KEY UPDATE k = k + 100
+        | UPDATE t SET k = k | UPDATE t SET id = id + 1001 WHERE id > 3 | DO try(30)
+        | UPDATE t, other SET k = k + 1000, n = n + 1 WHERE t.id = other.id
+        | EXECUTE IMMEDIATE 'INSERT t (id, k, s) VALUES (?, ?, ?)' USING 14, 14, 'n'
+        | CREATE OR REPLACE TEMPORARY TABLE copy SELECT id FROM t | UPDATE t JOIN copy USING (id) SET k = -k, copy.id = 0
+        | DELETE t FROM t JOIN other USING (id) WHERE id = 2 | DELETE FROM t ORDER BY s LIMIT 1 RETURNING id";
+    for table in [
+        "UNIQUE (k))",
+        "UNIQUE (s) USING HASH)",
+        "v TEXT AS (CONCAT(s, k)), w INT AS (k + 1), x INT AS (k + 2) STORED, c BLOB COMPRESSED DEFAULT s, KEY (w))",
+        "FULLTEXT (s), b BIT(3) DEFAULT 5, e ENUM ('x') DEFAULT 'x', u UUID DEFAULT UUID(), g POINT DEFAULT POINT(1, 2))",
+        "UNIQUE (k)) WITH SYSTEM VERSIONING",
+        "KEY (k)) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME",
+        "KEY (k)) PARTITION BY HASH (id) PARTITIONS 4",
+    ] {
+        let create = format!("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k INT, s TEXT, {table}");
+        let trigger = "CREATE TRIGGER g BEFORE DELETE ON t FOR EACH ROW INSERT gone (k) VALUES (OLD.k)";
+        play(&mut session, &format!("{create} | {trigger}")).await;
+        for isolation in ["READ COMMITTED", "REPEATABLE READ"] {
+            session.query(format!("SET SESSION TRANSACTION ISOLATION LEVEL {isolation}")).await.unwrap();
+            play(&mut session, &format!("{changes} | DELETE FROM t")).await;
+            play(&mut session, &format!("BEGIN | {changes} | COMMIT | DELETE FROM t")).await;
+        }
+        let load = format!("LOAD DATA INFILE '{}' REPLACE INTO TABLE t (id, k, s)", file.display());
+        super::as_owner(&cluster, cluster.primary().await, &format!("{load}; {load}")).await.ok();
+    }
+    let family = "CREATE TABLE child (id INT PRIMARY KEY, p INT REFERENCES other (id) ON DELETE CASCADE ON UPDATE SET NULL)
+        | INSERT child VALUES (1, 1), (2, 2) | UPDATE other SET id = -1 WHERE id = 1 | DELETE FROM other WHERE id = 2";
+    play(&mut session, family).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn checks_that_are_off_leave_the_same_rows_on_every_member() {
+    let cluster = mariadb(3).start().await;
+    // A stock server fills an empty table in bulk when both checks are off, and any error then undoes all rows.
+    for (script, rows) in [
+        ("INSERT IGNORE t VALUES (1), (2), (2)", "1,2"),
+        ("INSERT IGNORE t SELECT 1 + seq % 3 FROM seq_1_to_9", "1,2,3"),
+        ("BEGIN | INSERT t SELECT 1 | 1062 INSERT t SELECT 1 | INSERT t VALUES (2) | COMMIT", "1,2"),
+    ] {
+        cluster.write("CREATE OR REPLACE TABLE t (id INT PRIMARY KEY)").await;
+        assert_leaves(&cluster, &format!("SET unique_checks = 0, foreign_key_checks = 0 | {script}"), rows)
+            .await;
+    }
+
+    // A trigger's setting ends with the trigger. So parent 1 keeps its child, and the statement's own deletions cascade.
+    let schema = "CREATE TABLE parent (id INT PRIMARY KEY, pad LONGBLOB); CREATE TABLE orphaned LIKE parent;
+        DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY, p INT REFERENCES parent (id) ON DELETE CASCADE,
+            o INT REFERENCES orphaned (id) ON DELETE CASCADE);
+        CREATE TRIGGER g AFTER DELETE ON parent FOR EACH ROW BEGIN SET foreign_key_checks = 0; DELETE FROM orphaned; END;
+        INSERT parent (id) VALUES (2), (3); INSERT orphaned (id) VALUES (1);
+        INSERT t VALUES (1, NULL, 1), (2, 2, NULL), (3, 3, NULL)";
+    cluster.write(schema).await;
+    assert_leaves(&cluster, "DELETE FROM parent", "1").await;
+
+    // The child's deletion names no parent. It is slow to apply, and the frozen replica finds both waiting.
+    let schema = "CREATE TABLE child (id INT PRIMARY KEY, p INT REFERENCES orphaned (id));
+        CREATE TABLE ballast (id INT PRIMARY KEY, pad LONGBLOB)";
+    cluster.write(schema).await;
+    let purge = "FOR i IN 1..5 DO
+        INSERT orphaned (id) VALUES (i); INSERT child VALUES (i, i);
+        SET foreign_key_checks = 0; START TRANSACTION;
+        REPLACE ballast VALUES (1, REPEAT(i, 1000000)); DELETE FROM child;
+        COMMIT; SET foreign_key_checks = 1; DELETE FROM orphaned;
+    END FOR";
+    let mut session = cluster.connect_primary().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    cluster.freeze(store(replica));
+    session.query(purge).await.unwrap();
+    cluster.wake(store(replica));
+    assert_agreement(&cluster, 0).await;
+}

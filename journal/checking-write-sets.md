@@ -1,0 +1,66 @@
+# Holding each write set against InnoDB
+
+**Decision (2027-01-05, holds):** a write set is sequenced only if its rows hash to what InnoDB changed, and the provider cuts it back itself at each rollback.
+
+## The problem
+
+The server builds a write set with its binlog's code, which keeps its own idea of what has been rolled back. Scripts of ordinary SQL showed
+seven ways in which that idea is wrong: a connection's first savepoint, nested rollbacks, a savepoint beside a temporary table or in a trigger,
+an error after a `ROLLBACK TO`, `SKIP LOCKED` without a lock wait, and bulk inserts. Each put rows in the log that the primary did not have,
+or bytes that no replica could apply. No comparison of members mends that afterwards, since the log and a majority agree on the wrong rows.
+We had been fixing such cases [one at a time](attacking-mariadb.md).
+
+## The check
+
+InnoDB's `write_row`, `update_row` and `delete_row` lead through us. Each version of a row that vanishes or appears is packed by the server's
+`pack_row`, hashed with its table's name and the setting of `foreign_key_checks`, and added to a sum. `certify` parses the write set, and must
+arrive at the same sums. InnoDB's `commit` leads through us too, and rolls back changes that `certify` has not passed.
+
+| option | against |
+|---|---|
+| Count rows | It misses a wrong value, a wrong table and a wrong flag |
+| Hash the bytes of events in order, without parsing rows | An update that moves a row to another partition is an insert and a delete in InnoDB |
+| Build the write set ourselves | Nothing would be left to hold it against, and the table maps would be ours to get right |
+| **Two sums of hashes, in any order** | Each row is packed twice. Rows in the wrong order would pass, but nothing reorders them |
+
+Cascades are in neither account. They are the same on every member as long as the flag is, which is why it is hashed.
+
+Every rollback lowers InnoDB's `undo_no`. The tally keeps its sums for the start of the statement and for each savepoint, 48 bytes each, and
+nothing for a row. If `undo_no` falls when nobody has asked for a rollback, the transaction is refused whatever follows: cutting the write set
+to match would commit half of it. `undo_no`, `last_stmt_start`, the session's options and a table's names have no exported accessor, so each
+start finds them by experiment, and ends if it cannot.
+
+## Not refusing good programs
+
+| option for savepoints | against |
+|---|---|
+| Make the server's cache early, enlist InnoDB, and cut each `ROLLBACK TO` out of the write set | Four cures for four cases, and it must match names as the server does, where `É` is `e` and a trigger has names of its own |
+| **Silence the binlog's savepoints, and cut the cache where InnoDB has rolled back to** | Five more of the server's functions |
+
+Write sets now hold no statements at all, so anything but table maps and rows is malformed. The same cut serves a failed statement, so the
+binlog is no longer enlisted in each one.
+
+- InnoDB takes a savepoint in a trigger for the start of the statement, so a failed statement kept its earlier rows. We put the start back.
+- With both checks off, InnoDB fills an empty table in bulk, with one undo record for all rows. It now never sees `unique_checks` off.
+- An applier takes `foreign_key_checks` from a statement's first event, and InnoDB's copy could be left over from a trigger. Before each row InnoDB copies it again,
+  and a change ends the statement in the write set. So nothing is refused for that. Such a write set names no parents, and is applied alone.
+- At `READ COMMITTED` the server inserts a row, finds a duplicate under a hashed key, and deletes it through a second handler, without logging either. That pair cancels.
+
+## Sequences
+
+A step is not rolled back, and was carried in the write set of whichever transaction took it. So a rollback or a failed statement lost it, and two
+transactions could commit their steps in the wrong order.
+
+| option | against |
+|---|---|
+| Put the sequence's latest row in every write set | A client that has only selected a value has committed nothing |
+| Log the step, and let the session go on at once | The same client could be answered before the step is chosen |
+| **Log the step under the sequence's lock, and wait until it is chosen** | One step for each round of the log |
+
+The record is an ordinary write set, so replicas, restores and binlog readers needed no change. The primary writes the row first and stores the
+position afterwards, so a crash leaves the row ahead of the log at worst, which is a gap.
+
+## Wrong guesses
+
+- We expected to need a note for each changed row. InnoDB only ever rolls back to a savepoint, to a statement's start, or to nothing.
+- We expected to refuse a change of `foreign_key_checks` within a statement. Ending the statement there is less code.
