@@ -118,6 +118,7 @@ impl Rounds {
                     Ok(()) => *self.member.keeper.last_round.lock() = Instant::now(),
                     Err(error) => tracing::warn!("cannot check on the server: {error}"),
                 }
+                sql.reopen();
                 due = Instant::now() + ROUND;
             }
             let rest = due.saturating_duration_since(Instant::now());

@@ -50,16 +50,18 @@ impl Sql {
     ) -> std::io::Result<std::thread::JoinHandle<T>> {
         assert!(server.has_started(), "SQL needs a server that has started");
         std::thread::Builder::new().name(name.into()).spawn(|| {
-            let service = symbols().sql_service_handler;
-            // SAFETY: this thread is new to the server, and `drop` undoes these steps in the opposite order.
-            let mut sql = unsafe {
-                assert_eq!((symbols().my_thread_init)(), 0, "out of memory");
-                let client = (service.init)(null_mut());
-                assert!(!client.is_null() && !(service.connect_locally)(client).is_null(), "out of memory");
-                Self(client)
-            };
-            work(&mut sql)
+            // SAFETY: this thread is new to the server, and `drop` undoes this.
+            assert_eq!(unsafe { (symbols().my_thread_init)() }, 0, "out of memory");
+            work(&mut Self(connect()))
         })
+    }
+
+    /// Starts a new session in place of this one. The server's `loc_advanced_command` frees what it took for a statement
+    /// only when the session ends, so one that lasts must call this now and then.
+    pub fn reopen(&mut self) {
+        // SAFETY: the client is open, and another takes its place.
+        unsafe { (symbols().sql_service_handler.close)(self.0) };
+        self.0 = connect();
     }
 
     /// Runs one statement, and returns all of its rows. `None` is NULL.
@@ -94,6 +96,17 @@ impl Sql {
     pub fn cells(&mut self, statement: &str) -> Result<Vec<String>, SqlError> {
         let cells = self.query(statement)?.into_iter().flatten();
         Ok(cells.map(|cell| String::from_utf8_lossy(&cell.unwrap_or_default()).into()).collect())
+    }
+}
+
+/// Opens a client, on a thread that the server knows.
+fn connect() -> Opaque {
+    let service = symbols().sql_service_handler;
+    // SAFETY: the first call makes the client that the second connects.
+    unsafe {
+        let client = (service.init)(null_mut());
+        assert!(!client.is_null() && !(service.connect_locally)(client).is_null(), "out of memory");
+        client
     }
 }
 
