@@ -1,7 +1,12 @@
 //! Makes reads strong where the server does not ask for that.
 //!
-//! It asks before most statements, but not before `SET`, `DO`, `CALL`, `IF`, `HANDLER` or `LOCK TABLES`. And it never
-//! asks again on a connection that has been reset or has changed its user, which is what many pools do after each use.
+//! The rule: a session that wants strong reads uses no table unless a majority has confirmed this member's position
+//! since its request or its transaction began. [`before_table`] holds every statement to that, by what the session has
+//! really waited for.
+//!
+//! The server asks before most statements, but not before `SET`, `DO`, `CALL`, `IF`, `HANDLER` or `LOCK TABLES`, nor
+//! within a transaction, however that was opened. And it never asks again on a connection that has been reset or has
+//! changed its user, which is what many pools do after each use.
 
 use synod_mariadb_server::tokens;
 use wsrep::Thread;
@@ -88,9 +93,10 @@ fn names_objects_unasked(request: &[u8]) -> bool {
 
 /// A statement is about to use a table.
 pub fn before_table(member: &Member, thread: &Thread) {
-    let has_server_asked = (thread.is_plain_statement() || thread.has_begun())
-        && session::with(thread, |local| !local.freshness.was_reset);
-    if !has_server_asked && let Err(failure) = catch_up(member, thread) {
+    // A one-shot request is confirmed by its commit, or else before it is answered.
+    if !session::with(thread, |local| local.is_confirmed_later())
+        && let Err(failure) = catch_up(member, thread)
+    {
         session::refuse(thread, failure);
         thread.interrupt();
     }
@@ -99,8 +105,14 @@ pub fn before_table(member: &Member, thread: &Thread) {
 fn catch_up(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let may_be_stale =
         session::with(thread, |local| local.session.is_remote && !local.freshness.is_fresh(thread));
-    if may_be_stale && !thread.is_changing_schema() && thread.wants_strong_reads() {
+    if !may_be_stale || thread.is_changing_schema() {
+        return Ok(());
+    }
+    if thread.wants_strong_reads() {
         reads::wait_for_latest(member, thread)?;
+    } else {
+        // Not even a local read is answered from rows that the member has yet to serve.
+        session::with(thread, |local| local.session.admission(member))?;
     }
     Ok(())
 }

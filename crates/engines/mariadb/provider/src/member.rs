@@ -220,6 +220,7 @@ impl Member {
         let (mut roles, mut is_ready) = (runtime.watch_role(), false);
         while roles.wait_for(|role| *role != Role::Recovering).await.is_ok() {
             let Ok(admission) = runtime.admit() else { continue };
+            self.sessions.admit(&admission);
             if !std::mem::replace(&mut is_ready, true) {
                 self.server.set_ready();
             }

@@ -28,6 +28,8 @@ pub struct Session {
     /// A session on the socket file is the machine owner's, or a backup's, and outlives a change of role.
     pub is_remote: bool,
     admission: OnceLock<Admission<MariaDb>>,
+    /// It is remote, and is no longer waiting for this member's promotion.
+    wants_role: AtomicBool,
     is_fenced: AtomicBool,
     /// It may hold a lock that the server does not break for a schema change or an applier.
     holds_locks: AtomicBool,
@@ -94,6 +96,13 @@ pub struct Sessions(Mutex<HashMap<u64, Arc<Session>>>);
 impl Sessions {
     pub fn matching(&self, condition: impl Fn(&Session) -> bool) -> Vec<Arc<Session>> {
         self.0.lock().values().filter(|session| condition(session)).cloned().collect()
+    }
+
+    /// Gives the role that has just begun to the sessions that were opened while there was none, so that they end with it.
+    pub fn admit(&self, admission: &Admission<MariaDb>) {
+        for session in self.matching(|session| session.wants_role.load(SeqCst)) {
+            session.admission.get_or_init(|| admission.clone());
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -166,6 +175,7 @@ impl Local {
             user: thread.user(),
             is_remote: thread.is_remote(),
             admission: OnceLock::new(),
+            wants_role: false.into(),
             is_fenced: false.into(),
             holds_locks: false.into(),
             is_evicted: false.into(),
@@ -198,6 +208,10 @@ impl Local {
 
     pub fn has_made_table(&self) -> bool {
         self.request.has_made_table
+    }
+
+    pub fn is_confirmed_later(&self) -> bool {
+        self.unconfirmed.is_some()
     }
 
     pub fn take_slot(&mut self) -> Option<Slot<'static>> {
@@ -313,7 +327,8 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 // The thread that it would displace may hold a latch, or be the one that commits for all.
                 wsrep::never_preempt();
                 member.wait_for_promotion();
-                // While the member recovers this fails, and the session takes its role at its first use.
+                session.wants_role.store(true, SeqCst);
+                // While the member recovers this fails, and `Sessions::admit` gives the session its role.
                 let _ = session.admission(member);
             }
         }

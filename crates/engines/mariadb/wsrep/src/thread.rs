@@ -9,8 +9,6 @@ const SELECT: i32 = 0;
 const CREATE_TABLE: i32 = 1;
 const CREATE_INDEX: i32 = 2;
 const ALTER_TABLE: i32 = 3;
-/// `UPDATE`, `INSERT`, `INSERT ... SELECT` and `DELETE`.
-const WRITES: std::ops::RangeInclusive<i32> = 4..=7;
 const TRUNCATE: i32 = 8;
 const DROP_TABLE: i32 = 9;
 const SHOW_VARIABLES: i32 = 15;
@@ -119,12 +117,6 @@ impl Thread {
     /// Whether the current statement is a `TRUNCATE`.
     pub fn is_truncating_table(&self) -> bool {
         ask!(self, thd_sql_command) == TRUNCATE
-    }
-
-    /// Whether the current statement is a plain `SELECT`, `INSERT`, `UPDATE` or `DELETE`.
-    pub fn is_plain_statement(&self) -> bool {
-        let command = ask!(self, thd_sql_command);
-        command == SELECT || WRITES.contains(&command)
     }
 
     /// Whether the current statement is a `DROP TABLE` or a `DROP DATABASE`.

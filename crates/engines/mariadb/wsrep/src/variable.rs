@@ -2,9 +2,10 @@
 
 use std::ffi::CStr;
 use std::ptr::null;
+use std::sync::OnceLock;
 
 use crate::Thread;
-use crate::abi::Buffer;
+use crate::abi::{Buffer, Opaque};
 use crate::symbols::symbols;
 
 const SESSION: i32 = 1;
@@ -34,7 +35,6 @@ impl Variable {
         Self { name: "system_versioning_alter_history", storage: Storage::Text },
     ];
 
-    const SYNC_WAIT: Self = Self { name: "wsrep_sync_wait", storage: Storage::Bytes(4) };
     const SQL_MODE: Self = Self { name: "sql_mode", storage: Storage::Text };
     const TIME_ZONE: Self = Self { name: "time_zone", storage: Storage::Text };
     const CHARACTER_SET: Self = Self { name: "character_set_client", storage: Storage::Text };
@@ -74,8 +74,19 @@ impl Variable {
 impl Thread {
     /// Whether the session's `wsrep_sync_wait` covers reads.
     pub fn wants_strong_reads(&self) -> bool {
-        let mask = Variable::SYNC_WAIT.read(self, SESSION);
-        mask.try_into().is_ok_and(|mask| u32::from_ne_bytes(mask) & 1 != 0)
+        const NAME: &str = "wsrep_sync_wait";
+        // A local read asks this for each table, so it takes none of the server's global locks.
+        static VARIABLE: OnceLock<usize> = OnceLock::new();
+        let (server, no_prefix) = (symbols(), Buffer { start: null(), length: 0 });
+        // SAFETY: a built-in variable lives as long as the process. This one is a `uint`, and only the current thread
+        // changes its session's value.
+        let mask = unsafe {
+            let find = || (server.find_variable)(self.0, NAME.as_ptr(), NAME.len(), false) as usize;
+            let variable = *VARIABLE.get_or_init(find);
+            assert_ne!(variable, 0, "MariaDB 10.11 has `{NAME}`");
+            (server.variable_value)(variable as Opaque, self.0, SESSION, &no_prefix).cast::<u32>().read()
+        };
+        mask & 1 != 0
     }
 
     /// Whether the session's `sql_mode` includes `mode`.

@@ -295,3 +295,31 @@ async fn no_kind_of_statement_reads_stale_rows_unless_the_session_asks_for_that(
         assert_eq!(session.receive().await.unwrap().error.map(|error| error.code), Some(1205), "{read}");
     }
 }
+
+/// Each of these opens a transaction, or fails to, without a majority's word.
+#[tokio::test]
+async fn a_transaction_that_began_unconfirmed_reads_no_stale_rows() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(TABLE).await;
+    let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    let mut sessions = Vec::new();
+    for opening in [
+        "SET autocommit = 0; SHOW VARIABLES WHERE Value = (SELECT MAX(v) FROM t)",
+        "SET autocommit = 0; SHOW STATUS WHERE Value = (SELECT MAX(v) FROM t)",
+        "SET autocommit = 0; SET @v = (SELECT MAX(v) FROM t)",
+        "SET wsrep_sync_wait = 0; BEGIN; SET wsrep_sync_wait = DEFAULT",
+    ] {
+        sessions.push((opening, cluster.connect(replica).await));
+    }
+    cluster.freeze(log(replica));
+    cluster.write("UPDATE t SET v = 7").await;
+    for (opening, session) in &mut sessions {
+        session.send(*opening);
+        session.send("SELECT v FROM t");
+        session.flush().await.unwrap();
+    }
+    for (opening, session) in &mut sessions {
+        session.receive().await.unwrap();
+        assert_eq!(session.receive().await.unwrap().error.map(|error| error.code), Some(1205), "{opening}");
+    }
+}

@@ -1,7 +1,9 @@
 //! What a session is told: Synod's functions, its errors, and its end.
 
+use synod_mysql_protocol::client::Connection;
+
 use super::{ask, error_of, mariadb};
-use crate::support::wait_until;
+use crate::support::{eventually, log, store, wait_until};
 
 #[tokio::test]
 async fn ids_positions_and_roles_are_as_on_the_stand_in() {
@@ -113,4 +115,20 @@ async fn show_is_a_strong_read_unless_it_is_about_the_server_itself() {
     cluster.kill_member(primary);
     assert_eq!(ask(&mut replica, "SHOW GLOBAL STATUS LIKE 'Uptime'").await, "Uptime");
     assert_eq!(ask(&mut replica, "SHOW VARIABLES LIKE 'read_only'").await, "read_only");
+}
+
+#[tokio::test]
+async fn a_session_that_was_opened_during_recovery_ends_with_the_role_that_follows() {
+    let cluster = mariadb(3).start().await;
+    let member = cluster.others(cluster.primary().await)[0];
+    cluster.kill_member(member);
+    cluster.restart(store(member)).await;
+    let mut session =
+        eventually("a session", async || Connection::open(&cluster.options(member)).await.ok()).await;
+    assert_eq!(ask(&mut session, "SELECT synod_role()").await, "recovering");
+    cluster.restart(log(member)).await;
+    wait_until("a role", async || ask(&mut session, "SELECT synod_role()").await == "replica").await;
+    cluster.wait_until_settled().await;
+    cluster.synod(&format!("switchover --to {member}")).await.ok();
+    wait_until("the session to end", async || session.query("SELECT synod_role()").await.is_err()).await;
 }
