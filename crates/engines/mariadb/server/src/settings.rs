@@ -57,7 +57,7 @@ pub const REQUIRED: [Required; 18] = [
 ];
 
 /// Options that an operator's file must not name. One that ends in `_` stands for all that start so.
-const FORBIDDEN: [(&str, &str); 28] = [
+const FORBIDDEN: [(&str, &str); 29] = [
     ("wsrep_", "Synod is the server's wsrep provider"),
     ("grant_tables", BYPASS),
     ("log_bin", "the server's own binlog would take over the commit order"),
@@ -82,6 +82,7 @@ const FORBIDDEN: [(&str, &str); 28] = [
     ("aria_log_dir_path", FOLDER),
     ("thread_handling", "a commit keeps its thread while it waits for the log"),
     ("read_only", "it follows the member's role"),
+    ("temp_pool", "two of Synod's own sessions could then crash the server"),
     ("init_file", OWN),
     ("plugin_dir", OWN),
     ("name_resolve", OWN),
@@ -139,6 +140,9 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("wsrep_cluster_address", &"gcomm://synod");
     set("wsrep_node_address", &"127.0.0.1");
     set("innodb_autoinc_lock_mode", &2);
+    // The provider's own sessions all have connection ID 0. Without this the server names an internal temporary table
+    // by that ID, and crashes when two of them make one at once.
+    set("temp_pool", &1);
     set("read_only", &1);
     set("user", &owner);
     set("datadir", &path(&synod_runtime::engine_folder(config)));
