@@ -170,6 +170,8 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("wsrep_slave_threads", &store.thread_count().min(4));
     // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
     set("binlog_row_metadata", &"FULL");
+    // Nothing needs a statement's text beside its rows, and it may hold a key, as `AES_ENCRYPT` does.
+    set("binlog_annotate_row_events", &0);
     set("log_bin_trust_function_creators", &1);
     set("max_connections", &store.max_connections.min(100_000));
     set("back_log", &4096);
