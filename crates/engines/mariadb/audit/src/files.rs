@@ -3,6 +3,7 @@
 //! InnoDB notices a missing file or a bad page only when a statement needs it, and then fails that statement
 //! and carries on. A member could serve such errors for ever, and count as a copy of the data meanwhile.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -44,6 +45,10 @@ const REREAD_AFTER: Duration = Duration::from_millis(100);
 /// `ALTER TABLE ... DISCARD TABLESPACE` has removed the table's file on purpose.
 const TABLESPACE_DISCARDED: u32 = 1814;
 
+/// Names are in the form of paths. InnoDB's own tables, and those of an unfinished ALTER, are left out.
+const TABLES: &str = "SELECT name, space FROM information_schema.innodb_sys_tables
+                      WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'";
+
 /// Names a file that InnoDB's own list of tables calls for, and that is empty or not in `datadir`. The answer means
 /// nothing if a schema change ran meanwhile.
 pub fn find_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
@@ -59,10 +64,7 @@ pub fn find_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Op
 }
 
 fn first_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
-    // Names are in the form of paths. InnoDB's own tables, and those of an unfinished ALTER, are left out.
-    let tables = "SELECT name, space FROM information_schema.innodb_sys_tables
-                  WHERE name LIKE '%/%' AND name NOT LIKE '%/#sql%' AND name NOT LIKE BINARY '%/FTS\\_%'";
-    for [name, space] in texts(sql, tables)? {
+    for [name, space] in texts(sql, TABLES)? {
         let exists = |file: &str| {
             unless_dropped(datadir.join(file).metadata()).map(|found| found.is_some_and(|it| it.len() > 0))
         };
@@ -79,6 +81,13 @@ fn first_missing_file(sql: &mut dyn Session, datadir: &Path) -> io::Result<Optio
 }
 
 fn is_discarded(sql: &mut dyn Session, path: &str) -> io::Result<bool> {
+    let table = table_at(sql, path)?;
+    let read = sql.query(&format!("SELECT 1 FROM {table} LIMIT 1"));
+    Ok(read.is_err_and(|error| error.code == TABLESPACE_DISCARDED))
+}
+
+/// The quoted name of the table that InnoDB knows by `path`.
+fn table_at(sql: &mut dyn Session, path: &str) -> io::Result<String> {
     let mut names = Vec::new();
     for part in path.split('/') {
         let decode = format!(
@@ -87,8 +96,34 @@ fn is_discarded(sql: &mut dyn Session, path: &str) -> io::Result<bool> {
         );
         names.extend(texts(sql, &decode)?.iter().map(|[name]| quote(name)));
     }
-    let read = sql.query(&format!("SELECT 1 FROM {} LIMIT 1", names.join(".")));
-    Ok(read.is_err_and(|error| error.code == TABLESPACE_DISCARDED))
+    Ok(names.join("."))
+}
+
+/// Has the server read the tables whose files [`find_damaged_page`] passes over, and names the first that it cannot read.
+/// Some damage shows only in the server's messages. The reading goes through the buffer pool and cannot be paced, so it is not for a server that has clients.
+pub fn find_unreadable_table(sql: &mut dyn Session, datadir: &Path) -> io::Result<Option<String>> {
+    let mut passed_over = BTreeSet::new();
+    for [name, space] in texts(sql, TABLES)? {
+        let file = if space == "0" { "ibdata1".into() } else { format!("{name}.ibd") };
+        let Some(file) = unless_dropped(File::open(datadir.join(file)))? else { continue };
+        let mut start = [0; FLAGS_AT + USUAL_FLAGS.len()];
+        file.read_exact_at(&mut start, 0)?;
+        if is_of_another_format(&start) {
+            passed_over.insert(name.split_once("#P#").map_or(&*name, |(table, _partition)| table).to_owned());
+        }
+    }
+    for path in passed_over {
+        let table = table_at(sql, &path)?;
+        // The check walks every index, and only the checksum reads the long values too.
+        let is_checked = texts(sql, &format!("CHECK TABLE {table}"))
+            .is_ok_and(|rows| rows.last().is_some_and(|[_, _, _, verdict]| verdict == "OK"));
+        let is_summed = texts(sql, &format!("CHECKSUM TABLE {table}"))
+            .is_ok_and(|rows| rows.iter().all(|[_, checksum]| !checksum.is_empty()));
+        if !is_checked || !is_summed {
+            return Ok(Some(table));
+        }
+    }
+    Ok(None)
 }
 
 /// Reads InnoDB's files in `datadir`, and names the first page whose checksum is wrong. Files with compressed

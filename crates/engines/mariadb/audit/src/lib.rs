@@ -1,7 +1,7 @@
 //! Looks a MariaDB server over, and changes nothing.
 //!
 //! - [`serve_snapshot`] gives the rows, definitions and accounts at one position, to compare with other members'.
-//! - [`find_missing_file`] and [`find_damaged_page`] are the scrub.
+//! - [`find_missing_file`] and [`find_damaged_page`] are the scrub, and a restore adds [`find_unreadable_table`].
 //! - [`tables_with_exact_keys`] says where replicas may apply transactions side by side, and
 //!   [`tables_of_independent_rows`] where a restore may skip all but the last version of a row.
 //! - [`check_tables`] names what cannot be replicated, before a database is adopted.
@@ -19,7 +19,7 @@ mod session;
 
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
-pub use files::{find_damaged_page, find_missing_file, write_pages};
+pub use files::{find_damaged_page, find_missing_file, find_unreadable_table, write_pages};
 pub use keys::{stored_columns, tables_of_independent_rows, tables_with_exact_keys};
 pub use rows::{RowSum, Rows, begin_snapshot, prepare_session, serve_snapshot};
 pub use session::{QueryError, Row, Session};

@@ -37,6 +37,7 @@ mod park;
 mod queue;
 mod reads;
 mod replay;
+mod replay_accounts;
 mod schema;
 mod sequencer;
 mod sequences;

@@ -6,6 +6,7 @@
 
 use std::error::Error;
 
+use synod_mariadb_audit::find_unreadable_table;
 use synod_mariadb_audit::tables_of_independent_rows;
 use synod_mariadb_record::{Draft, NetChanges, Record};
 use synod_mariadb_server::Feed;
@@ -29,7 +30,7 @@ const SHARE_BYTES: usize = 256 << 10;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
-/// Applies all that comes from `feed`, makes it durable, and answers with the rows' tip.
+/// Reads every page of the rows, applies all that comes from `feed`, makes it durable, and answers with the rows' tip.
 pub async fn run(member: &'static Member, feed: Feed) -> Result<()> {
     let replay = Replay { member, independent: None, summed: Position(0) };
     tokio::select! {
@@ -49,6 +50,7 @@ struct Replay {
 
 impl Replay {
     fn run(mut self, mut feed: Feed) -> Result<()> {
+        read_all_pages(self.member)?;
         let (member, mut tip) = (self.member, self.member.order.tip());
         let (mut window, mut bytes) = (Vec::new(), 0);
         while let Some(batch) = feed.receive::<Batch>()? {
@@ -127,6 +129,20 @@ impl Replay {
             block_on(self.member.queue.wait_for_room());
             self.member.queue.push(entries);
         }
+    }
+}
+
+/// The archive's checksums cannot show damage that the copy had before it was archived. The scrub is the one that a
+/// member runs, and that would make the restored cluster set its rows aside.
+fn read_all_pages(member: &'static Member) -> Result<()> {
+    audit::scrub(member, &mut |_| true)?;
+    if let Some(fault) = member.fault.get() {
+        return Err(fault.clone().into());
+    }
+    let reading = audit::in_session(member, "synod-scrub", |sql| find_unreadable_table(sql, ".".as_ref()))?;
+    match reading.join().expect("a panic ends the process")? {
+        Some(table) => Err(format!("table {table} is damaged").into()),
+        None => Ok(()),
     }
 }
 

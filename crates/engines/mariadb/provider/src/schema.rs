@@ -24,7 +24,7 @@ use crate::member::Member;
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
 use crate::spacing::Spacing;
-use crate::{apply, determinism, session};
+use crate::{apply, determinism, replay_accounts, session};
 
 /// The errors that come from the session and not from the statement, so that an applier would not get them. The server
 /// logs a statement before it has looked for most of these, and then fails it before it has changed anything.
@@ -179,8 +179,16 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
         return skip(member, applier, tip);
     }
     start(member, tip, events);
-    let errors = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
-    let errors = errors.map_or(Vec::new(), |description| error_numbers(&description));
+    let run = || {
+        let failure = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
+        failure.map_or(Vec::new(), |description| error_numbers(&description))
+    };
+    let errors = match ending {
+        Some(ending) if member.is_replaying => {
+            replay_accounts::run_with_definers(Member::get(), ending.error, run)
+        }
+        _ => run(),
+    };
     if let Some(ending) = ending {
         compare(member, tip.position, &errors, ending.error);
     }
@@ -207,6 +215,12 @@ pub fn skip(member: &Member, applier: &Applier, tip: Tip) {
 
 fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
     if !(errors.contains(&expected) || (errors.is_empty() && expected == 0)) {
+        if member.is_replaying && replay_accounts::differ_in_accounts(errors, expected) {
+            return tracing::warn!(
+                "the statement at position {change} has ended otherwise than on the primary, as it does if it names a \
+                 configured user who was added or removed after the backup; check the accounts that it names"
+            );
+        }
         let why = format!(
             "the schema change at position {change} ended with errors {errors:?} here, and with {expected} on the \
              primary, where 0 is success"

@@ -12,7 +12,7 @@ use synod_types::Position;
 
 use crate::error::at;
 use crate::launch::owner;
-use crate::{Error, Founding, Marker, Stamp, definitions, programs};
+use crate::{Error, Founding, Marker, Stamp, definitions, options, programs};
 
 /// Where `--prepare` leaves the position of the rows, if they have one.
 const POSITION_FILE: &str = "xtrabackup_galera_info";
@@ -46,6 +46,8 @@ pub fn checkpoint(config: &Config, dir: &Path) -> Result<Position, Error> {
     }
     // With these, whoever starts on the copy notices a definition that was damaged here. There may be none yet.
     let _ = fs::copy(datadir.join(definitions::CHECKSUMS), draft.join(definitions::CHECKSUMS));
+    let options = config.store.dir.join(options::RECORD);
+    fs::copy(&options, draft.join(options::RECORD)).map_err(at(&options))?;
     sync_tree(&draft).and_then(|()| fs::rename(&draft, dir)).map_err(at(dir))?;
     Ok(position)
 }

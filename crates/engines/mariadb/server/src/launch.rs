@@ -10,7 +10,7 @@ use synod_runtime::{Folder, sync_tree};
 
 use crate::error::at;
 use crate::programs::LIBRARY;
-use crate::{Error, Founding, Marker, Programs, Stamp, definitions, settings, users};
+use crate::{Error, Founding, Marker, Options, Programs, Stamp, definitions, options, settings, users};
 
 /// The environment variable from which the provider learns the path of the member's configuration.
 pub const CONFIG_VARIABLE: &str = "SYNOD_STORE_CONFIG";
@@ -59,15 +59,32 @@ impl Launcher<'_> {
         let (programs, folder) = self.take_folder()?;
         let recovered = self.recover(&programs, &folder.engine())?;
         let stamp = recovered.map_err(|output| Error::Server { task: "recover the rows", output })?;
-        Ok(self.member(&programs, stamp))
+        self.disable_events(&programs)?;
+        let script = self.path("init.sql");
+        fs::write(&script, users::functions_script()).map_err(at(&script))?;
+        let mut server = self.member(&programs, stamp);
+        server.arg(format!("--init-file={}", script.display()));
+        Ok(server)
+    }
+
+    /// Stores the events as a replica does. As it starts, the server drops an enabled event whose time has passed, and the
+    /// log may yet alter or drop that one. Nor should a restored cluster begin to run the old one's jobs unasked.
+    fn disable_events(&self, programs: &Programs) -> Result<(), Error> {
+        let script = self.path("tmp/events.sql");
+        let statement = "UPDATE mysql.event SET status = 'SLAVESIDE_DISABLED', modified = modified WHERE status = 'ENABLED';\n";
+        fs::write(&script, statement).map_err(at(&script))?;
+        let mut server = self.server(programs);
+        server.args(["--bootstrap", "--wsrep-on=OFF", "--skip-log-error", "--enforce-storage-engine="]);
+        server.arg("--innodb-buffer-pool-load-at-startup=0").stdin(File::open(&script).map_err(at(&script))?);
+        succeed("disable the scheduled events", self.run(server)?).map(drop)
     }
 
     fn take_folder(&self) -> Result<(Programs, Folder), Error> {
         let programs = Programs::find(self.config, self.binary)?;
         self.check_series(&programs)?;
-        self.check_options(&programs)?;
+        let options = self.check_options(&programs)?;
         let folder = Folder::take(&self.config.store.dir, self.config.cluster)?;
-        self.write_files(&programs)?;
+        self.write_files(&programs, options)?;
         Ok((programs, folder))
     }
 
@@ -92,26 +109,28 @@ impl Launcher<'_> {
     }
 
     /// Has the server read the operator's file, so that its groups and includes count as they will later.
-    fn check_options(&self, programs: &Programs) -> Result<(), Error> {
-        let Some(file) = &self.config.mariadb.options_file else { return Ok(()) };
+    fn check_options(&self, programs: &Programs) -> Result<Option<Options>, Error> {
+        let Some(file) = &self.config.mariadb.options_file else { return Ok(None) };
         File::open(file).map_err(at(file))?;
         let mut print = Command::new(&programs.server);
         print.args([&format!("--defaults-file={}", file.display()), "--print-defaults"]);
         let printed = succeed("read `mariadb.options_file`", self.run(print)?)?.stdout;
         let printed = String::from_utf8_lossy(&printed).replace('\n', " ");
-        for option in printed.split(" --").skip(1).map(str::trim) {
+        let options: Vec<String> = printed.split(" --").skip(1).map(|it| it.trim().into()).collect();
+        for option in &options {
             if let Some(why) = settings::objection(option) {
                 return Err(Error::Forbidden { file: file.clone(), option: option.into(), why });
             }
         }
-        Ok(())
+        Ok(Some(Options::new(&options)))
     }
 
-    fn write_files(&self, programs: &Programs) -> Result<(), Error> {
+    fn write_files(&self, programs: &Programs, options: Option<Options>) -> Result<(), Error> {
         let owner = owner();
         let write = |name, text| fs::write(self.path(name), text).map_err(at(&self.path(name)));
         write("my.cnf", settings::option_file(self.config, &self.config.store.dir, &owner))?;
         write("init.sql", users::script(self.config, &owner))?;
+        write(options::RECORD, options.map(|it| it.to_string()).unwrap_or_default())?;
         make_empty(&self.path("tmp"))?;
         make_empty(&self.path("plugins"))?;
         programs.link_plugins(&self.path("plugins"))

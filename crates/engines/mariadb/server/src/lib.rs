@@ -7,6 +7,7 @@
 //! my.cnf         the server's settings; written at each start, like the next two
 //! init.sql       the member's users and SQL functions
 //! plugins/       links to the server's own plugins, and to Synod's library
+//! synod-options.cnf   the operator's options as they were at the start, for backups
 //! mariadb.sock   where the system user who runs the store logs in, with all privileges
 //! tmp/           the server's temporary files
 //! ```
@@ -21,6 +22,7 @@ mod footprint;
 mod founding;
 mod launch;
 mod marker;
+mod options;
 mod programs;
 mod replay;
 pub mod settings;
@@ -36,6 +38,7 @@ pub use footprint::Footprint;
 pub use founding::Founding;
 pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};
 pub use marker::Marker;
+pub use options::Options;
 pub use programs::Programs;
 pub use replay::Feed;
 pub use stamp::Stamp;

@@ -2,6 +2,9 @@
 //!
 //! The server is started as for a member, but with no network and no log node. Its provider reads batches from
 //! the standard input instead, gives them to the usual appliers, and answers with the tip that the rows have reached.
+//!
+//! A logged statement must end here as it did on the primary. So nothing that a statement could notice is set otherwise
+//! than on a replica: only the network, the number of appliers, and how soon InnoDB writes to its disk.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -73,7 +76,7 @@ impl Launcher<'_> {
         command.args(["--skip-networking", &format!("--wsrep-slave-threads={appliers}")]);
         // A restore that is cut short starts again from the backup, so nothing has to survive a crash.
         command.args(["--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0"]);
-        command.arg("--event-scheduler=DISABLED").env(VARIABLE, "1");
+        command.env(VARIABLE, "1");
 
         let log = self.config.store.dir.join("replay.out");
         let (ours, theirs) = UnixStream::pair().map_err(at(&log))?;
@@ -85,15 +88,36 @@ impl Launcher<'_> {
 
         let tip = converse(Feed { socket: ours, received: Vec::new() }, batches).ok().flatten();
         let is_clean = stop(&mut server, if tip.is_some() { Signal::TERM } else { Signal::KILL });
-        tip.filter(|_| is_clean).ok_or_else(|| {
-            let messages = fs::read_to_string(&log).unwrap_or_default();
-            let complaints: Vec<_> = messages.lines().filter(|line| !line.contains("[Note]")).collect();
-            Error::Server {
-                task: "replay the log",
-                output: complaints[complaints.len().saturating_sub(10)..].join("\n"),
-            }
-        })
+        let messages = fs::read(&log).unwrap_or_default();
+        let messages = String::from_utf8_lossy(&messages);
+        let Some(tip) = tip.filter(|_| is_clean) else {
+            let complaints: Vec<_> = messages.lines().filter(|line| is_complaint(line)).collect();
+            let output = complaints[complaints.len().saturating_sub(10)..].join("\n");
+            return Err(Error::Server { task: "replay the log", output });
+        };
+        if let Some(line) = messages.lines().find(|line| is_of_a_damaged_page(line)) {
+            return Err(Error::Server { task: "read all of the rows", output: line.into() });
+        }
+        // These are the provider's own, and the file is deleted with the scratch folder.
+        let mut warnings: Vec<_> =
+            messages.lines().filter_map(|line| Some(line.split_once(" WARN ")?.1)).collect();
+        warnings.dedup();
+        for warning in warnings {
+            tracing::warn!("{warning}");
+        }
+        Ok(tip)
     }
+}
+
+/// The server's notes may run over several lines, so it is not enough to leave out those with `[Note]`.
+fn is_complaint(line: &str) -> bool {
+    ["ERROR", "error:", " WARN "].iter().any(|sign| line.contains(sign))
+}
+
+/// If a page of a long compressed value is damaged, InnoDB gives the query what comes before that page, and no error.
+/// It only writes such a line.
+fn is_of_a_damaged_page(line: &str) -> bool {
+    line.contains("[ERROR] InnoDB:") && line.contains("page") && line.contains("corrupt")
 }
 
 fn converse(mut feed: Feed, mut batches: impl Iterator<Item = Batch>) -> io::Result<Option<Tip>> {

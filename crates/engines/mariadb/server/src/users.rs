@@ -10,6 +10,9 @@ use crate::programs::LIBRARY;
 /// there is dropped.
 const MARK: &str = "'$.synod_configured'";
 
+const SESSION: &str =
+    "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', character_set_client = utf8mb4";
+
 const FUNCTIONS: [(&str, &str); 7] = [
     ("synod_last_commit", "INTEGER"),
     ("synod_position", "INTEGER"),
@@ -24,7 +27,7 @@ const FUNCTIONS: [(&str, &str); 7] = [
 pub(crate) fn script(config: &Config, owner: &str) -> String {
     let owner = format!("{}@'localhost'", quote(owner));
     let mut statements = vec![
-        "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', character_set_client = utf8mb4".into(),
+        SESSION.into(),
         format!("CREATE OR REPLACE USER {owner} IDENTIFIED VIA unix_socket"),
         format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
         format!(
@@ -39,14 +42,20 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
         // The configuration allows this only on loopback. The empty name matches every other.
         statements.extend(account("", "", Access::Admin, true));
     }
-    statements.extend(
-        FUNCTIONS.map(|(name, kind)| {
-            format!("CREATE OR REPLACE FUNCTION {name} RETURNS {kind} SONAME '{LIBRARY}'")
-        }),
-    );
-    statements
-        .push(format!("CREATE OR REPLACE AGGREGATE FUNCTION synod_sum RETURNS STRING SONAME '{LIBRARY}'"));
+    statements.extend(functions());
     statements.into_iter().map(|statement| statement + ";\n").collect()
+}
+
+/// The script for a server that replays, which makes the functions alone.
+pub(crate) fn functions_script() -> String {
+    [SESSION.into()].into_iter().chain(functions()).map(|statement| statement + ";\n").collect()
+}
+
+fn functions() -> impl Iterator<Item = String> {
+    let create =
+        |(name, kind)| format!("CREATE OR REPLACE FUNCTION {name} RETURNS {kind} SONAME '{LIBRARY}'");
+    let sum = format!("CREATE OR REPLACE AGGREGATE FUNCTION synod_sum RETURNS STRING SONAME '{LIBRARY}'");
+    FUNCTIONS.into_iter().map(create).chain([sum])
 }
 
 /// Rights are given on all databases by a pattern, and not globally, because a more exact entry can then take

@@ -1,0 +1,69 @@
+//! The operator's options, as they travel with a backup.
+//!
+//! Some decide whether the rows can be read at all, such as `innodb_page_size`. Others decide how a schema change in the
+//! log ends, such as `lower_case_table_names`, or a plugin that an account logs in with. So a restore needs them too.
+
+use std::fmt::{self, Write};
+use std::path::Path;
+use std::{fs, io};
+
+use crate::Error;
+use crate::error::at;
+
+/// The file that has them, both in the store's folder and in a checkpoint.
+pub(crate) const RECORD: &str = "synod-options.cnf";
+
+/// Options whose names end so are left out, since a backup must not hold the key to itself or to anything else.
+const SECRETS: [&str; 4] = ["password", "filekey", "token", "secret"];
+
+/// The text of an option file that includes no other.
+pub struct Options(String);
+
+impl Options {
+    /// What a restore calls the file that it writes them to.
+    pub const FILE: &str = "my.cnf";
+
+    /// From options that are each written as `name` or `name=value`.
+    pub(crate) fn new(options: &[String]) -> Self {
+        let mut text = String::from("[mariadbd]\n");
+        for option in options {
+            let written = match option.split_once('=') {
+                Some((name, _)) if SECRETS.iter().any(|secret| name.to_lowercase().ends_with(secret)) => {
+                    writeln!(text, "# {name} is a secret, so it was left out.")
+                }
+                Some((name, value)) => {
+                    writeln!(text, "{name} = \"{}\"", value.replace('\\', r"\\").replace('"', "\\\""))
+                }
+                None => writeln!(text, "{option}"),
+            };
+            written.expect("writing to a string cannot fail");
+        }
+        Self(text)
+    }
+
+    /// Takes them out of the checkpoint in `dir`, if it has any.
+    pub fn take(dir: &Path) -> Result<Option<Self>, Error> {
+        let path = dir.join(RECORD);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text.map_err(at(&path))?,
+        };
+        fs::remove_file(&path).map_err(at(&path))?;
+        Ok((!text.is_empty()).then_some(Self(text)))
+    }
+
+    /// The file for a server that replays with that much `memory`. It may run on a small machine, or beside a member
+    /// whose log files it must not write to.
+    pub fn for_replay(&self, memory: u64) -> String {
+        let size = memory.max(32 << 20);
+        format!(
+            "{self}innodb_buffer_pool_size = {size}\nskip_log_error\nslow_query_log = 0\ngeneral_log = 0\n"
+        )
+    }
+}
+
+impl fmt::Display for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
