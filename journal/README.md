@@ -68,6 +68,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [keeping-the-lease](keeping-the-lease.md): when a store renews, and when it lets go
 - [checkpoints](checkpoints.md): rebuilding a store, and comparing stores
 - [backups](backups.md): how the log waits for an archive, what the archive looks like, and how it is replayed
+- [restorable](restorable.md): a verify that restores, a catalog in two files, and a replay that is like a replica
 
 ## SQL and clients
 

@@ -28,6 +28,7 @@ later the last act emptied the disk of another, which was the only witness. That
 **A catalog, and not just a listing.** A listing cannot show that the last segment is gone, or tell a backup that lost its last file from
 one that was never finished. One catalog, changed by compare-and-swap, settles both, and also orders two archivers and a prune among
 themselves with no lease. S3 has conditional writes. `object_store` has none for a folder, so there a file lock stands in.
+*One file was too few: it is [now kept twice](restorable.md#the-catalog-is-kept-twice).*
 
 **Pieces, and not multipart uploads.** A checkpoint's files are put end to end and cut into 8 MiB. An upload in parts cannot be resumed
 through `object_store`, and leaves invisible garbage when it is killed. With pieces, a listing says where to go on. The transfer between peers could not be

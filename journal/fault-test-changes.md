@@ -914,3 +914,11 @@ It expected 1213 for a commit after a duplicate key with both checks off. InnoDB
 insert, so the commit must now succeed, and that row must be there. The members are compared as before.
 
 *Check: pending*
+
+### The archive's tests of lost files, once the catalog is kept twice
+
+`each_missing_cut_altered_or_swapped_file_is_found_and_never_restored` demanded that a restore is refused without the catalog. It now demands
+that it succeeds without either of its files, and still that the harm is found. Counts of files are one higher. The test of `prune` has
+an empty piece where it had a missing one. Two cluster tests follow the new words of `list`.
+
+*Check: pending.*

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use synod_types::ClusterId;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::copies::{CATALOG, cluster_of};
 use crate::{Catalog, Error, Place, Result};
 
 const MAGIC: &[u8; 8] = b"SynodArc";
@@ -19,7 +20,6 @@ const MAGIC: &[u8; 8] = b"SynodArc";
 /// Raised only for a change that an older build must not pass over. It covers the bodies too.
 const VERSION: u32 = 1;
 
-const CATALOG: &str = "catalog";
 pub(crate) const BACKUPS: &str = "backups";
 pub(crate) const LOG: &str = "log";
 
@@ -39,11 +39,7 @@ pub struct Archive {
 impl Archive {
     /// The archive in `place`, whichever cluster's it is.
     pub async fn open(place: Place) -> Result<Self> {
-        let Some(sealed) = place.get(CATALOG).await? else {
-            require_unused(&place).await?;
-            return Err(Error::NoArchive(place.name().into()));
-        };
-        let cluster = unseal(&place, CATALOG, &sealed)?.0;
+        let cluster = cluster_of(&place).await?;
         Ok(Self { place, cluster })
     }
 
@@ -54,17 +50,22 @@ impl Archive {
         first: impl AsyncFnOnce() -> Result<Catalog>,
     ) -> Result<Self> {
         let archive = match Self::open(place.clone()).await {
-            Err(Error::NoArchive(_)) => {
-                let sealed = seal(cluster, CATALOG, &to_json(&first().await?));
-                place.update(CATALOG, |found| Ok(found.is_none().then(|| sealed.clone()))).await?;
-                Self::open(place).await?
-            }
+            Err(Error::NoArchive(_)) => match first().await {
+                Ok(catalog) => {
+                    let sealed = seal(cluster, CATALOG, &to_json(&catalog));
+                    place.update(CATALOG, async |found| Ok(found.is_none().then(|| sealed.clone()))).await?;
+                    Self::open(place).await?
+                }
+                // The reason may be that another process has begun the archive meanwhile.
+                Err(refusal) => Self::open(place).await.map_err(|_| refusal)?,
+            },
             opened => opened?,
         };
         if archive.cluster != cluster {
             let place = archive.place.name().into();
             return Err(Error::Foreign { place, found: archive.cluster, expected: cluster });
         }
+        archive.settled_catalog().await?;
         Ok(archive)
     }
 
@@ -73,22 +74,9 @@ impl Archive {
         self.cluster
     }
 
-    /// What it holds now.
-    pub async fn catalog(&self) -> Result<Catalog> {
-        self.read_json(CATALOG).await
-    }
-
-    /// Changes the catalog atomically, and returns it. `change` must be harmless to repeat.
-    pub(crate) async fn update(&self, mut change: impl FnMut(&mut Catalog)) -> Result<Catalog> {
-        let mut latest = None;
-        let swap = |sealed| {
-            let old: Catalog = self.parse(CATALOG, &self.body_of(CATALOG, sealed)?)?;
-            let new = latest.insert(old.clone());
-            change(new);
-            Ok((*new != old).then(|| seal(self.cluster, CATALOG, &to_json(new))))
-        };
-        self.place.update(CATALOG, swap).await?;
-        Ok(latest.expect("an update that succeeds has read the catalog"))
+    /// Its folder, unless it is in a bucket.
+    pub fn folder(&self) -> Option<&std::path::Path> {
+        self.place.folder()
     }
 
     pub(crate) async fn write(&self, file: &str, body: Vec<u8>) -> Result<()> {
@@ -109,6 +97,10 @@ impl Archive {
         self.parse(file, &self.read(file).await?)
     }
 
+    pub(crate) fn unseal_json<T: DeserializeOwned>(&self, file: &str, sealed: Option<Bytes>) -> Result<T> {
+        self.parse(file, &self.body_of(file, sealed)?)
+    }
+
     pub(crate) fn damaged(&self, file: &str, why: &'static str) -> Error {
         Error::Damaged { file: self.place.describe(file), why }
     }
@@ -126,22 +118,11 @@ impl Archive {
     }
 }
 
-/// Files without a catalog are what is left of an archive, which a new one must not be mixed into.
-async fn require_unused(place: &Place) -> Result<()> {
-    let is_used = !place.list(BACKUPS).await?.is_empty() || !place.list(LOG).await?.is_empty();
-    // Another process may have begun the archive since the caller looked.
-    if is_used && place.get(CATALOG).await?.is_none() {
-        Err(Error::Missing(place.describe(CATALOG)))
-    } else {
-        Ok(())
-    }
-}
-
-fn to_json(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn to_json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("plain data encodes")
 }
 
-fn seal(cluster: ClusterId, file: &str, body: &[u8]) -> Bytes {
+pub(crate) fn seal(cluster: ClusterId, file: &str, body: &[u8]) -> Bytes {
     let header = to_json(&Header { cluster, file: file.into() });
     let [version, length] = [VERSION, header.len() as u32].map(u32::to_le_bytes);
     let mut sealed =
@@ -150,7 +131,7 @@ fn seal(cluster: ClusterId, file: &str, body: &[u8]) -> Bytes {
     sealed.into()
 }
 
-fn unseal(place: &Place, file: &str, sealed: &[u8]) -> Result<(ClusterId, Vec<u8>)> {
+pub(crate) fn unseal(place: &Place, file: &str, sealed: &[u8]) -> Result<(ClusterId, Vec<u8>)> {
     let damaged = |why| Error::Damaged { file: place.describe(file), why };
     let (checked, _) = sealed
         .split_last_chunk()

@@ -1,6 +1,4 @@
-//! What an archive holds, and so what it can restore.
-
-use std::ops::RangeInclusive;
+//! What has been put into an archive.
 
 use serde::{Deserialize, Serialize};
 use synod_types::{ArchiveState, MemberId, Position, Timestamp, Tip};
@@ -19,6 +17,9 @@ pub struct Catalog {
     pub backups: Vec<Backup>,
     /// In the order of the log, with a gap between any two.
     pub log: Vec<Stretch>,
+    /// How often it has been changed. This tells which of its two files is newer.
+    #[serde(default)]
+    pub(crate) revision: u64,
     #[serde(flatten)]
     pub(crate) unknown: Unknown,
 }
@@ -76,38 +77,20 @@ impl Stretch {
 }
 
 impl Catalog {
-    /// The backups that can be restored.
+    /// The backups that were finished.
     pub fn whole_backups(&self) -> impl DoubleEndedIterator<Item = &Backup> {
         self.backups.iter().filter(|backup| backup.is_whole)
     }
 
-    /// The positions that can be restored from `backup`.
-    pub fn reach_of(&self, backup: &Backup) -> RangeInclusive<Position> {
+    /// The last position to which the log was archived without a gap after `backup`.
+    pub(crate) fn reach_of(&self, backup: &Backup) -> Position {
         let stretch = self.log.iter().find(|stretch| stretch.continues(backup.position));
-        backup.position..=stretch.map_or(backup.position, Stretch::through)
+        stretch.map_or(backup.position, Stretch::through)
     }
 
-    /// All the positions that can be restored, in order.
-    pub fn restorable(&self) -> Vec<RangeInclusive<Position>> {
-        let mut ranges: Vec<_> = self.whole_backups().map(|backup| self.reach_of(backup)).collect();
-        ranges.sort_by_key(|range| *range.start());
-        // Those that lie in one stretch of the log have the same end.
-        ranges.dedup_by_key(|range| *range.end());
-        ranges
-    }
-
-    /// The same in words.
-    pub fn describe_restorable(&self) -> String {
-        let describe = |range: RangeInclusive<Position>| match range.into_inner() {
-            (first, last) if first == last => format!("position {first}"),
-            (first, last) => format!("positions {first} to {last}"),
-        };
-        match Vec::from_iter(self.restorable().into_iter().map(describe)).join(", and ") {
-            ranges if ranges.is_empty() => {
-                "the archive has no whole backup, so it can restore nothing".into()
-            }
-            ranges => format!("the archive can restore {ranges}"),
-        }
+    /// Where the archived log ends, if it has begun.
+    pub(crate) fn archived(&self) -> Option<Position> {
+        self.log.last().map(Stretch::through)
     }
 
     /// Whether the log that is being archived continues none of the backups.
@@ -125,7 +108,7 @@ impl Catalog {
     pub(crate) fn state(&self) -> ArchiveState {
         let last = self.log.iter().filter_map(|stretch| stretch.last).next_back();
         ArchiveState {
-            archived: self.log.last().map(Stretch::through),
+            archived: self.archived(),
             current_at: last.map(|last| last.time).unwrap_or_default(),
             backed_up_at: self.whole_backups().map(|backup| backup.taken_at).max(),
             has_gap: self.has_gap(),

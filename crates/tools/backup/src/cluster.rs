@@ -23,9 +23,13 @@ pub(crate) async fn open_archive(remote: &Remote, place: Place) -> Result<Archiv
     if remote.credentials.identity() != Identity::Admin {
         return Err(synod_client::Error::NotAdministrator(remote.credentials.identity()).into());
     }
+    let name = place.name().to_owned();
     let first = async || {
         let poll = remote.poll(ANSWER_WITHIN).await;
-        best_log_node(&poll)?;
+        // A new archive under the same name would let the cluster trim what the real one lacks.
+        if best_log_node(&poll)?.1.view.membership.archives().contains_key(&name) {
+            return Err(Error::Emptied(name));
+        }
         let engine = poll.members().find_map(|(_, seen)| Some(seen.store.as_ref().ok()?.engine.clone()));
         let engine = engine.ok_or_else(|| Error::unreachable("no store answers; `synod status` says why"))?;
         Ok(Catalog {
@@ -45,6 +49,18 @@ pub(crate) fn best_log_node(poll: &ClusterPoll) -> Result<(&Client, &Status)> {
 pub(crate) async fn ask<T>(question: impl Future<Output = Result<T, synod_client::Error>>) -> Result<T> {
     let silent = |_| Error::unreachable("a log node gives no answer, or has no majority");
     Ok(timeout(SILENCE, question).await.map_err(silent)??)
+}
+
+/// Fails if the place holds less of the log than the cluster was told, as a snapshot of it does.
+pub(crate) async fn check_place(poll: &ClusterPoll, archive: &Archive) -> Result<()> {
+    let place = archive.place.name();
+    let known = best_log_node(poll)?.1.view.membership.archives().get(place);
+    let Some(reported) = known.and_then(|known| known.archived) else { return Ok(()) };
+    // The catalog is read after the poll, so an archiver that goes on meanwhile cannot make it look behind.
+    if archive.catalog().await?.archived() < Some(reported) {
+        return Err(Error::Behind { place: place.into(), reported });
+    }
+    Ok(())
 }
 
 /// Fails unless the cluster's log passes through all of `tips`, as far as its epoch table and its length can tell.

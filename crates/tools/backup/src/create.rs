@@ -64,6 +64,7 @@ impl Job<'_> {
     async fn attempt(&mut self) -> Result<Backup> {
         let catalog = self.archive.catalog().await?;
         let poll = self.remote.poll(ANSWER_WITHIN).await;
+        cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         let (backup, mut download) = match self.resume(&catalog, &poll).await? {
             Some(resumed) => resumed,

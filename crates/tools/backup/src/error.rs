@@ -33,6 +33,21 @@ pub enum Error {
     #[error("the archived log is missing from position {first} to {last}")]
     MissingLog { first: Position, last: Position },
     #[error(
+        "the catalog is out of date: the place has files of the log up to position {0}, which it does not count. Put \
+         the newest `catalog` or `catalog-copy` back, or name a point that it does count"
+    )]
+    StaleCatalog(Position),
+    #[error(
+        "the cluster has an archive in {0}, but that place is empty. Is its file system mounted? To begin a new \
+         archive there, run `synod backup release` first"
+    )]
+    Emptied(String),
+    #[error(
+        "the log was archived to {place} up to position {reported}, but what is there now ends earlier. Is the right \
+         file system mounted? To go on from what is there, run `synod backup release` first"
+    )]
+    Behind { place: String, reported: Position },
+    #[error(
         "the archive holds a transaction at position {0} that the cluster has given up, as `synod member force` \
          may. It is left as it is, and can still restore that history. Back up to a new place, and \
          `synod backup release` this one"
@@ -60,6 +75,8 @@ pub enum Error {
          shows. `synod txn` tells which"
     )]
     UnknownTransaction(TxnId),
+    #[error("nothing was pruned, since the oldest backup that would stay cannot be restored: {0}")]
+    Unproven(String),
     #[error("there is no whole backup named {0}; `synod backup list` shows the names")]
     UnknownBackup(String),
 }

@@ -78,9 +78,10 @@ impl Archiver<'_> {
     async fn session(&self) -> Result<()> {
         // An archiver outlives its certificate. If the files are being replaced just now, the next session reads them.
         let _ = self.remote.credentials.reload();
-        let mut catalog = self.archive.catalog().await?;
+        let mut catalog = self.archive.settled_catalog().await?;
         let polled_at = Timestamp::now();
         let poll = self.remote.poll(ANSWER_WITHIN).await;
+        cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         let (_, best) = cluster::best_log_node(&poll)?;
         if catalog.log.is_empty() {
@@ -96,7 +97,7 @@ impl Archiver<'_> {
         }
         let stretch = catalog.log.last().expect("a stretch has begun");
         let known = best.view.membership.archives().get(self.archive.place.name());
-        self.publish(&catalog, known.map(|known| known.current_at).unwrap_or(polled_at));
+        self.publish(&catalog, known.map(|known| known.current_at).unwrap_or(polled_at))?;
         if best.view.primary.is_some() && poll.head() <= stretch.through() {
             self.note_idle(polled_at);
         }
@@ -148,7 +149,7 @@ impl Archiver<'_> {
         let (after, through) = (batches[0].after().position, batches[batches.len() - 1].through());
         Segment::write(&self.archive, batches).await?;
         let catalog = self.archive.update(|catalog| catalog.extend(after, through)).await?;
-        self.publish(&catalog, Timestamp::default());
+        self.publish(&catalog, Timestamp::default())?;
         Ok(catalog.log.last().is_some_and(|stretch| stretch.last == Some(through)))
     }
 
@@ -157,7 +158,7 @@ impl Archiver<'_> {
         loop {
             let before = self.state.borrow().archived;
             sleep(self.interval + SILENCE).await;
-            self.publish(&self.archive.catalog().await?, Timestamp::default());
+            self.publish(&self.archive.settled_catalog().await?, Timestamp::default())?;
             if self.state.borrow().archived == before {
                 return Ok(());
             }
@@ -168,12 +169,12 @@ impl Archiver<'_> {
     async fn skip(&self, archived: Position, oldest: Position) -> Result<()> {
         let begin = |catalog: &mut Catalog| {
             // Otherwise another archiver has got further, and perhaps in time.
-            if catalog.state().archived == Some(archived) {
+            if catalog.archived() == Some(archived) {
                 catalog.begin_stretch(oldest);
             }
         };
         let catalog = self.archive.update(begin).await?;
-        if catalog.state().archived == Some(oldest) {
+        if catalog.archived() == Some(oldest) {
             let advice = if catalog.has_gap() {
                 "; nothing later can be restored until `synod backup create` has run"
             } else {
@@ -188,13 +189,18 @@ impl Archiver<'_> {
     }
 
     /// Has the cluster told of `catalog`. The archive is known to have been current at `current_at`.
-    fn publish(&self, catalog: &Catalog, current_at: Timestamp) {
+    fn publish(&self, catalog: &Catalog, current_at: Timestamp) -> Result<()> {
+        // The archived log never gets shorter, so the place has been exchanged under this process.
+        if let Some(reported) = self.state.borrow().archived.filter(|it| catalog.archived() < Some(*it)) {
+            return Err(Error::Behind { place: self.archive.place.name().into(), reported });
+        }
         self.state.send_if_modified(|state| {
             let new = catalog.state();
             let new =
                 ArchiveState { current_at: new.current_at.max(state.current_at).max(current_at), ..new };
             std::mem::replace(state, new) != new
         });
+        Ok(())
     }
 
     /// Without this, the first transaction after a quiet hour would look an hour late until it is archived.

@@ -6,7 +6,7 @@ use synod_types::{Batch, Position, Timestamp, Tip, Txn, TxnId};
 
 use crate::archive::LOG;
 use crate::segment::{Link, Segment, link};
-use crate::{Archive, Catalog, Error, Result, Stretch};
+use crate::{Archive, Backup, Catalog, Coverage, Error, Result, Stretch};
 
 /// What to restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,24 +28,81 @@ pub struct Inventory {
     pub catalog: Catalog,
     /// The segments that the catalog counts, in order.
     pub(crate) segments: Vec<Segment>,
-    /// The first and last position of each part of the log that the catalog counts, and that has no segment.
+    /// The first and last position of each part of the log that the catalog counts, and whose segment is lost.
     pub(crate) holes: Vec<(Position, Position)>,
+    /// How far the listed segments reach, if they show that both of the catalog's files are out of date.
+    pub(crate) uncounted: Option<Position>,
+    /// The names of the backups of which a file is known to be missing or damaged.
+    pub(crate) incomplete: Vec<String>,
+    /// All that has been found wrong so far.
+    pub problems: Vec<Error>,
 }
 
 impl Inventory {
     /// Reads the catalog, and lists the log.
     pub async fn read(archive: Archive) -> Result<Self> {
         // In this order, all that the catalog counts is in the listing, even while an archiver goes on.
-        let catalog = archive.catalog().await?;
+        let reading = archive.read_catalog().await?;
         let listed = archive.place.list(LOG).await?;
-        let by_end =
+        let by_end: BTreeMap<Link, Segment> =
             listed.iter().filter_map(|file| Segment::parse(file)).map(|it| (it.through, it)).collect();
-        let mut inventory =
-            Self { archive, catalog: catalog.clone(), segments: Vec::new(), holes: Vec::new() };
-        catalog.log.iter().rev().for_each(|stretch| inventory.trace_back(stretch, &by_end));
+        // An archiver writes a segment only from where the catalog ends, or once ended.
+        let end = archive.catalog().await?.archived();
+        let uncounted = by_end.values().filter(|it| Some(it.after.0) > end).map(|it| it.through.0).max();
+
+        let mut inventory = Self {
+            archive,
+            catalog: reading.catalog.clone(),
+            segments: Vec::new(),
+            holes: Vec::new(),
+            uncounted,
+            incomplete: Vec::new(),
+            problems: Vec::from_iter(reading.flaw),
+        };
+        for stretch in reading.catalog.log.iter().rev() {
+            inventory.trace_back(stretch, &by_end);
+        }
         inventory.segments.reverse();
         inventory.holes.reverse();
+        inventory
+            .problems
+            .extend(inventory.holes.iter().map(|&(first, last)| Error::MissingLog { first, last }));
+        inventory.problems.extend(uncounted.map(Error::StaleCatalog));
         Ok(inventory)
+    }
+
+    /// The archive that it is of.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// The backups against which nothing is known, from the newest rows to the oldest.
+    pub fn backups(&self) -> Vec<&Backup> {
+        let mut backups: Vec<_> =
+            self.catalog.whole_backups().filter(|it| !self.incomplete.contains(&it.name())).collect();
+        backups.sort_by_key(|backup| std::cmp::Reverse((backup.position, backup.taken_at)));
+        backups
+    }
+
+    /// The last position to which the log follows `backup` with no gap, and no file that is known to be lost.
+    pub fn reach_of(&self, backup: &Backup) -> Position {
+        let later_holes = self.holes.iter().filter(|(_, last)| *last > backup.position);
+        let ends = later_holes.map(|(first, _)| first.previous().max(backup.position));
+        ends.fold(self.catalog.reach_of(backup), Position::min)
+    }
+
+    /// The positions for which it has a backup and the log. Only a restore shows that their files are of any use.
+    pub fn coverage(&self) -> Coverage {
+        self.backups().into_iter().map(|backup| backup.position..=self.reach_of(backup)).collect()
+    }
+
+    /// The same in words.
+    pub fn describe_coverage(&self) -> String {
+        let coverage = self.coverage();
+        if coverage.ranges().is_empty() {
+            return "the archive has no whole backup, so it can restore nothing".into();
+        }
+        format!("the archive covers {coverage}")
     }
 
     /// Follows the running checksum from the end of `stretch` to its start. That passes over the segments which an
@@ -73,15 +130,7 @@ impl Inventory {
     pub async fn locate(&self, point: Point) -> Result<Position> {
         match point {
             Point::Position(position) => Ok(position),
-            Point::Latest => {
-                let backups = self.catalog.whole_backups().map(|backup| backup.position);
-                let end =
-                    backups.chain(self.catalog.log.iter().map(Stretch::through)).max().unwrap_or_default();
-                if self.catalog.restorable().iter().any(|range| range.contains(&end)) {
-                    return Ok(end);
-                }
-                Err(Error::EndNotRestorable { end, held: self.catalog.describe_restorable() })
-            }
+            Point::Latest => self.end(),
             Point::Time(time) => self.last_at(time).await,
             Point::Before(id) => {
                 for segment in self.segments.iter().rev().filter(|segment| segment.may_hold(id)) {
@@ -95,6 +144,19 @@ impl Inventory {
                 Err(Error::UnknownTransaction(id))
             }
         }
+    }
+
+    /// The end is what the catalog says, whatever files there are. So the loss of the newest is an error.
+    fn end(&self) -> Result<Position> {
+        if let Some(listed) = self.uncounted {
+            return Err(Error::StaleCatalog(listed));
+        }
+        let backups = self.catalog.whole_backups().map(|backup| backup.position);
+        let end = backups.chain(self.catalog.archived()).max().unwrap_or_default();
+        if !self.coverage().contains(end) {
+            return Err(Error::EndNotRestorable { end, held: self.describe_coverage() });
+        }
+        Ok(end)
     }
 
     /// What `look` makes of the transaction at `position`, if that is archived.

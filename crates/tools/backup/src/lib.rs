@@ -5,7 +5,7 @@
 //! and the log from there to it has no gap.
 //!
 //! ```text
-//! catalog                  which backups and which stretches of the log it holds
+//! catalog, catalog-copy    which backups and which stretches of the log it holds
 //! backups/NAME/manifest    the checkpoint's files
 //! backups/NAME/00000000    their bytes, end to end, in pieces of one size
 //! log/...                  segments, whose names say what is in them
@@ -18,8 +18,11 @@
 //!   counting it before it is deleted. So a file that it counts and that cannot be read is damage.
 //! - Segments are chained by the log's running checksum, and the engine checks that they continue its rows.
 //!
-//! [`create`] and [`follow`] write an archive. An [`Inventory`] reads one, to [verify](Inventory::verify) it or to
-//! [plan](Inventory::plan) a restore. This crate knows no engine, so applying the log is left to its caller.
+//! The catalog is kept twice, so the loss of any one file costs only the points that need that file's rows or log.
+//!
+//! [`create`] and [`follow`] write an archive. An [`Inventory`] reads one, to look for lost files or to
+//! [plan](Inventory::plan) a restore. This crate knows no engine, so it is for its caller to apply the log, and to say
+//! what is restorable.
 //! Nothing is encrypted, and the checksums do not stop a forger: that is for the place's own access control.
 
 #![forbid(unsafe_code)]
@@ -27,6 +30,8 @@
 mod archive;
 mod catalog;
 mod cluster;
+mod copies;
+mod coverage;
 mod create;
 mod error;
 mod follow;
@@ -44,6 +49,7 @@ mod verify;
 pub use archive::Archive;
 pub use catalog::{Backup, Catalog, Stretch};
 pub use cluster::release;
+pub use coverage::Coverage;
 pub use create::create;
 pub use error::{Error, Result};
 pub use follow::follow;

@@ -76,6 +76,10 @@ impl Place {
         &self.name
     }
 
+    pub(crate) fn folder(&self) -> Option<&std::path::Path> {
+        self.folder.as_deref()
+    }
+
     pub(crate) async fn put(&self, file: &str, bytes: Bytes) -> Result<()> {
         self.store.put(&Path::from(file), bytes.into()).await.map(drop).map_err(|error| self.failure(error))
     }
@@ -89,12 +93,12 @@ impl Place {
     pub(crate) async fn update(
         &self,
         file: &str,
-        mut change: impl FnMut(Option<Bytes>) -> Result<Option<Bytes>>,
+        mut change: impl AsyncFnMut(Option<Bytes>) -> Result<Option<Bytes>>,
     ) -> Result<()> {
         let _lock = self.lock_folder().await?;
         for _ in 0..MAX_SWAPS {
             let (old, version) = self.get_with_version(file).await?.unzip();
-            let Some(new) = change(old)? else { return Ok(()) };
+            let Some(new) = change(old).await? else { return Ok(()) };
             let mode = match self.folder {
                 Some(_) => PutMode::Overwrite,
                 None => version.map_or(PutMode::Create, PutMode::Update),

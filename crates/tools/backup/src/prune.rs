@@ -1,16 +1,17 @@
 //! Dropping old backups, and the log that only they needed.
 //!
 //! Whole backups are dropped from the oldest on, and the log is cut at the oldest that stays. So every position from
-//! that backup on can be restored as before.
+//! that backup on can be restored as before. No backup is dropped until that one has been restored on trial, since
+//! only the engine can tell whether its rows are sound.
 
-use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::time::Duration;
 
 use synod_types::{Position, Timestamp};
 
 use crate::archive::{BACKUPS, LOG};
 use crate::segment::Segment;
-use crate::{Archive, Backup, Catalog, Error, Result};
+use crate::{Archive, Backup, Catalog, Error, Inventory, RestorePlan, Result};
 
 /// What must stay restorable. The newest backup always does.
 #[derive(Clone, Copy, Debug)]
@@ -27,35 +28,42 @@ pub struct Pruned {
     pub backups: usize,
     /// How many files, including any that an interrupted command had left.
     pub files: usize,
-    /// What stays.
-    pub catalog: Catalog,
 }
 
-/// Drops what `keep` does not cover. It refuses if the oldest backup that would stay lacks a file.
-pub async fn prune(archive: &Archive, keep: Keep) -> Result<Pruned> {
+/// Drops what `keep` does not cover, if `restore` succeeds on the oldest backup that stays.
+pub async fn prune<E: Display>(
+    archive: &Archive,
+    keep: Keep,
+    restore: impl AsyncFnOnce(&Inventory, &RestorePlan) -> Result<(), E>,
+) -> Result<Pruned> {
     // A backup is entered in the catalog before its files are written. So with the listing first, a file that the
     // catalog does not know is not of one that has just begun.
-    let backup_files = BTreeSet::from_iter(archive.place.list(BACKUPS).await?);
+    let backup_files = archive.place.list(BACKUPS).await?;
     let log_files = archive.place.list(LOG).await?;
-    let before = archive.catalog().await?;
-    let catalog = match oldest_kept(&before, keep) {
-        Some(oldest) => {
-            require_files(archive, oldest).await?;
-            archive.update(|catalog| drop_before(catalog, oldest)).await?
-        }
-        None => before.clone(),
-    };
+    let inventory = Inventory::read(archive.clone()).await?;
+    if let Some(listed) = inventory.uncounted {
+        return Err(Error::StaleCatalog(listed));
+    }
+    let before = &inventory.catalog;
+    let Some(oldest) = oldest_kept(before, keep) else { return Ok(Pruned { backups: 0, files: 0 }) };
+    if before.whole_backups().any(|backup| is_older(backup, oldest)) {
+        let trial = restore(&inventory, &inventory.plan(oldest, oldest.position)?).await;
+        trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
+    }
+    let catalog = archive.update(|catalog| drop_before(catalog, oldest)).await?;
 
+    // Files of later rows than the catalog knows of may be a backup that it has forgotten, so they stay.
+    let newest = catalog.backups.iter().map(|backup| backup.position).max().unwrap_or_default();
     let folders: Vec<_> = catalog.backups.iter().map(|backup| backup.folder() + "/").collect();
+    let is_unused = |file: &String| {
+        position_of(file).is_some_and(|it| it <= newest) && !folders.iter().any(|it| file.starts_with(it))
+    };
     let start = catalog.log.first().map_or(Position(0), |stretch| stretch.after);
-    let unused = backup_files
-        .into_iter()
-        .filter(|file| is_backup_file(file) && !folders.iter().any(|it| file.starts_with(it)));
-    let old =
-        log_files.into_iter().filter(|file| Segment::parse(file).is_some_and(|it| it.through.0 <= start));
-    let files: Vec<_> = unused.chain(old).collect();
+    let is_old = |file: &String| Segment::parse(file).is_some_and(|it| it.through.0 <= start);
+    let files: Vec<_> =
+        backup_files.into_iter().filter(is_unused).chain(log_files.into_iter().filter(is_old)).collect();
     let backups = before.backups.iter().filter(|it| !folders.contains(&(it.folder() + "/"))).count();
-    let pruned = Pruned { backups, files: files.len(), catalog };
+    let pruned = Pruned { backups, files: files.len() };
     archive.place.delete(files).await?;
     [BACKUPS, LOG].into_iter().for_each(|folder| archive.place.remove_stale_drafts(folder));
     Ok(pruned)
@@ -75,16 +83,12 @@ fn oldest_kept(catalog: &Catalog, keep: Keep) -> Option<&Backup> {
     backups.get(index).copied()
 }
 
-async fn require_files(archive: &Archive, backup: &Backup) -> Result<()> {
-    let held = BTreeSet::from_iter(archive.place.list(&backup.folder()).await?);
-    let mut files = backup.pieces().map(|(file, _)| file).chain([backup.manifest_file()]);
-    files
-        .find(|file| !held.contains(file))
-        .map_or(Ok(()), |file| Err(Error::Missing(archive.place.describe(&file))))
+fn is_older(backup: &Backup, other: &Backup) -> bool {
+    (backup.position, backup.taken_at) < (other.position, other.taken_at)
 }
 
 fn drop_before(catalog: &mut Catalog, oldest: &Backup) {
-    catalog.backups.retain(|it| (it.position, it.taken_at) >= (oldest.position, oldest.taken_at));
+    catalog.backups.retain(|it| !is_older(it, oldest));
     // The last stretch stays even if it ends before the backup, since an archiver goes on from there.
     let last = catalog.log.pop();
     catalog.log.retain(|stretch| stretch.through() > oldest.position);
@@ -94,10 +98,13 @@ fn drop_before(catalog: &mut Catalog, oldest: &Backup) {
     }
 }
 
-/// Whatever else somebody keeps in the folder is left alone.
-fn is_backup_file(file: &str) -> bool {
-    let [_, backup, name] = file.split('/').collect::<Vec<_>>()[..] else { return false };
-    let is_number = |text: &str, radix| u64::from_str_radix(text, radix).is_ok();
-    backup.split_once('-').is_some_and(|(position, id)| is_number(position, 10) && is_number(id, 16))
-        && (name == "manifest" || is_number(name, 10))
+/// The position of the backup that `file` belongs to. Whatever else somebody keeps in the folder has none.
+fn position_of(file: &str) -> Option<Position> {
+    let [_, backup, name] = file.split('/').collect::<Vec<_>>()[..] else { return None };
+    let (position, id) = backup.split_once('-')?;
+    u64::from_str_radix(id, 16).ok()?;
+    if name != "manifest" {
+        name.parse::<u64>().ok()?;
+    }
+    position.parse().ok().map(Position)
 }

@@ -26,21 +26,37 @@ pub struct RestorePlan {
 }
 
 impl Inventory {
-    /// Plans to restore `position` from the backup with that `name`, or else from the one that is closest.
-    pub fn plan(&self, position: Position, name: Option<&str>) -> Result<RestorePlan> {
-        let catalog = &self.catalog;
-        let named = || catalog.whole_backups().filter(|it| name.is_none_or(|name| it.name() == name));
-        if let Some(name) = name.filter(|_| named().next().is_none()) {
-            return Err(Error::UnknownBackup(name.into()));
+    /// The whole backup with that name.
+    pub fn backup(&self, name: &str) -> Result<&Backup> {
+        self.backups()
+            .into_iter()
+            .find(|it| it.name() == name)
+            .ok_or_else(|| Error::UnknownBackup(name.into()))
+    }
+
+    /// The backups from which the log reaches `position`, the closest first. There is at least one.
+    pub fn backups_for(&self, position: Position) -> Result<Vec<&Backup>> {
+        let mut backups = self.backups();
+        backups.retain(|it| it.position <= position);
+        // If the closest does not reach it, no older one does.
+        self.plan(backups.first().ok_or_else(|| self.not_covered(position))?, position)?;
+        backups.retain(|it| position <= self.reach_of(it));
+        Ok(backups)
+    }
+
+    /// Plans to restore `position` from `backup`.
+    pub fn plan(&self, backup: &Backup, position: Position) -> Result<RestorePlan> {
+        if position < backup.position || position > self.catalog.reach_of(backup) {
+            return Err(self.not_covered(position));
         }
-        let backup =
-            named().filter(|it| catalog.reach_of(it).contains(&position)).max_by_key(|it| it.position);
-        let backup =
-            backup.ok_or_else(|| Error::NotRestorable { position, held: catalog.describe_restorable() })?;
         self.require_log(backup.position, position)?;
         let is_needed = |it: &&Segment| backup.position.max(it.after.0) < position.min(it.through.0);
         let segments = self.segments.iter().filter(is_needed).cloned().collect();
         Ok(RestorePlan { archive: self.archive.clone(), backup: backup.clone(), position, segments })
+    }
+
+    fn not_covered(&self, position: Position) -> Error {
+        Error::NotRestorable { position, held: self.describe_coverage() }
     }
 }
 

@@ -94,7 +94,8 @@ impl Fixture {
     /// The position of the backup that was used, and the tip of the log that was sent after it.
     async fn restore(&self, point: Point) -> Result<(u64, Option<Tip>)> {
         let (inventory, target) = (self.inventory().await?, TempDir::new().unwrap());
-        let plan = inventory.plan(inventory.locate(point).await?, None)?;
+        let position = inventory.locate(point).await?;
+        let plan = inventory.plan(inventory.backups_for(position)?[0], position)?;
         plan.fetch_rows(target.path()).await?;
         assert_eq!(
             ["a", "empty", "d/b"].map(|name| fs::read(target.path().join(name)).unwrap()).concat(),
@@ -115,8 +116,21 @@ impl Fixture {
     }
 
     async fn is_whole(&self) -> bool {
-        let Ok(inventory) = self.inventory().await else { return false };
-        inventory.verify().await.is_empty()
+        let Ok(mut inventory) = self.inventory().await else { return false };
+        inventory.read_log(Position(0)).await;
+        for backup in inventory.catalog.backups.clone() {
+            inventory.read_backup(&backup).await;
+        }
+        inventory.problems.is_empty()
+    }
+
+    async fn prune(&self, keep: Keep) -> Result<Pruned> {
+        let restore = async |_: &Inventory, plan: &RestorePlan| plan.fetch_rows(TempDir::new()?.path()).await;
+        prune(&self.archive, keep, restore).await
+    }
+
+    fn path(&self, file: &str) -> PathBuf {
+        self.dir.path().join(file)
     }
 
     async fn files(&self) -> Vec<PathBuf> {
@@ -174,7 +188,7 @@ async fn the_rows_that_a_cluster_was_founded_with_are_not_taken_for_those_of_an_
 async fn each_missing_cut_altered_or_swapped_file_is_found_and_never_restored() {
     let fixture = Fixture::new().await;
     let files = fixture.files().await;
-    assert_eq!(files.len(), 13);
+    assert_eq!(files.len(), 14);
     for (index, file) in files.iter().enumerate() {
         let whole = fs::read(file).unwrap();
         let mut altered = whole.clone();
@@ -183,10 +197,11 @@ async fn each_missing_cut_altered_or_swapped_file_is_found_and_never_restored() 
         for damage in [None, Some(whole[..whole.len() - 1].to_vec()), Some(altered), Some(other)] {
             damage.map_or_else(|| fs::remove_file(file), |bytes| fs::write(file, bytes)).unwrap();
             assert!(!fixture.is_whole().await, "{file:?}");
-            // Between them, these two need every file but the first segment.
+            // Between them, these two need every file but the first segment and one of the catalog's.
             let is_refused =
                 fixture.restore(at(24)).await.is_err() || fixture.restore(Point::Latest).await.is_err();
-            assert_eq!(is_refused, !file.ends_with(first_segment(&fixture).await), "{file:?}");
+            let spare = [&first_segment(&fixture).await, "catalog", "catalog-copy"];
+            assert_eq!(is_refused, !spare.iter().any(|spare| file.ends_with(spare)), "{file:?}");
             fs::write(file, &whole).unwrap();
         }
     }
@@ -227,12 +242,12 @@ async fn a_gap_is_never_crossed_and_a_new_backup_heals_it() {
     assert!(matches!(fixture.restore(Point::Time(Timestamp(450))).await, Err(Error::TimeNotArchived(_))));
 
     fixture.back_up(52).await;
-    let catalog = fixture.archive.catalog().await.unwrap();
+    let inventory = fixture.inventory().await.unwrap();
     assert_eq!(
-        catalog.describe_restorable(),
-        "the archive can restore positions 10 to 40, and positions 52 to 60"
+        inventory.describe_coverage(),
+        "the archive covers positions 10 to 40, and positions 52 to 60"
     );
-    assert!(!catalog.has_gap());
+    assert!(!inventory.catalog.has_gap());
     assert_eq!(fixture.reached(Point::Latest).await, 60);
 }
 
@@ -258,12 +273,13 @@ async fn pruning_keeps_every_point_that_it_lists_and_the_files_of_others() {
     fs::write(fixture.dir.path().join("backups/notes.txt"), "not Synod's").unwrap();
     let day = Duration::from_secs(86_400);
     for (keep, oldest, files) in [
-        (Keep::Window(day * 36_500), 10, 22),
-        (Keep::Backups(3), 25, 17),
-        (Keep::Backups(2), 55, 11),
-        (Keep::Window(day), 70, 6),
+        (Keep::Window(day * 36_500), 10, 23),
+        (Keep::Backups(3), 25, 18),
+        (Keep::Backups(2), 55, 12),
+        (Keep::Window(day), 70, 7),
     ] {
-        let restorable = prune(&fixture.archive, keep).await.unwrap().catalog.restorable();
+        fixture.prune(keep).await.unwrap();
+        let restorable = fixture.inventory().await.unwrap().coverage().ranges().to_vec();
         assert_eq!((restorable[0].start().0, fixture.files().await.len()), (oldest, files));
         for position in restorable.iter().flat_map(|range| range.start().0..=range.end().0) {
             assert_eq!(fixture.reached(at(position)).await, position);
@@ -279,16 +295,65 @@ async fn pruning_keeps_every_point_that_it_lists_and_the_files_of_others() {
 async fn a_backup_that_was_begun_before_the_window_and_ended_in_it_does_not_cover_it() {
     let fixture = Fixture::new().await;
     fixture.archive.update(|catalog| catalog.backups[1].witness.time = Timestamp::now()).await.unwrap();
-    assert_eq!(prune(&fixture.archive, Keep::Window(Duration::from_secs(3600))).await.unwrap().backups, 0);
+    assert_eq!(fixture.prune(Keep::Window(Duration::from_secs(3600))).await.unwrap().backups, 0);
 }
 
 #[tokio::test]
-async fn a_good_backup_is_not_pruned_for_one_that_lacks_a_file() {
+async fn a_good_backup_is_not_pruned_for_one_that_cannot_be_restored() {
     let fixture = Fixture::new().await;
-    fs::remove_file(fixture.dir.path().join("backups/25-0000000000000000/00000001")).unwrap();
-    assert!(matches!(prune(&fixture.archive, Keep::Backups(1)).await, Err(Error::Missing(_))));
-    let older = fixture.inventory().await.unwrap().plan(Position(40), Some("10-0000000000000000")).unwrap();
-    older.fetch_rows(TempDir::new().unwrap().path()).await.unwrap();
+    fs::write(fixture.path("backups/25-0000000000000000/00000001"), "").unwrap();
+    assert!(matches!(fixture.prune(Keep::Backups(1)).await, Err(Error::Unproven(_))));
+    assert_eq!(fixture.files().await.len(), 14);
+    assert_eq!(fixture.reached(at(24)).await, 24);
+}
+
+#[tokio::test]
+async fn an_older_version_of_either_catalog_file_loses_nothing_and_the_next_change_mends_it() {
+    for file in ["catalog", "catalog-copy"] {
+        let fixture = Fixture::new().await;
+        let older = fs::read(fixture.path(file)).unwrap();
+        fixture.add(history(41..=50)).await;
+        fixture.back_up(45).await;
+        fs::write(fixture.path(file), older).unwrap();
+        assert_eq!(fixture.restore(Point::Latest).await.unwrap().0, 45);
+
+        fixture.add(history(51..=60)).await;
+        assert!(fixture.is_whole().await);
+        let other = if file == "catalog" { "catalog-copy" } else { "catalog" };
+        fs::remove_file(fixture.path(other)).unwrap();
+        assert_eq!(fixture.restore(Point::Latest).await.unwrap(), (45, Some(history(1..=60).through())));
+    }
+}
+
+/// The files were copied in the wrong order, say.
+#[tokio::test]
+async fn if_both_catalog_files_are_older_the_end_is_refused_and_nothing_is_pruned() {
+    let fixture = Fixture::new().await;
+    let older = ["catalog", "catalog-copy"].map(|file| (file, fs::read(fixture.path(file)).unwrap()));
+    fixture.add(history(41..=50)).await;
+    fixture.add(history(51..=60)).await;
+    for (file, bytes) in older {
+        fs::write(fixture.path(file), bytes).unwrap();
+    }
+    assert!(matches!(fixture.restore(Point::Latest).await, Err(Error::StaleCatalog(Position(60)))));
+    assert!(matches!(fixture.prune(Keep::Backups(1)).await, Err(Error::StaleCatalog(_))));
+    assert!(!fixture.is_whole().await);
+    assert_eq!(fixture.reached(at(40)).await, 40);
+}
+
+#[tokio::test]
+async fn an_archive_from_before_the_catalog_had_a_copy_is_read_and_gets_one() {
+    let fixture = Fixture::new().await;
+    let mut old: serde_json::Value = fixture.archive.read_json("catalog").await.unwrap();
+    old.as_object_mut().unwrap().remove("revision").unwrap();
+    fixture.archive.write_json("catalog", &old).await.unwrap();
+    fs::remove_file(fixture.path("catalog-copy")).unwrap();
+    assert!(fixture.is_whole().await);
+    assert_eq!(fixture.reached(Point::Latest).await, 40);
+
+    fixture.archive.settled_catalog().await.unwrap();
+    fs::remove_file(fixture.path("catalog")).unwrap();
+    assert_eq!(fixture.reached(Point::Latest).await, 40);
 }
 
 #[tokio::test]
@@ -298,7 +363,9 @@ async fn another_cluster_may_not_write_there_even_once_the_catalog_is_lost() {
     let begin =
         async || Archive::open_or_begin(place.clone(), ClusterId(8), async || Ok(Catalog::default())).await;
     assert!(matches!(begin().await, Err(Error::Foreign { .. })));
-    fs::remove_file(fixture.dir.path().join("catalog")).unwrap();
+    fs::remove_file(fixture.path("catalog")).unwrap();
+    assert!(matches!(begin().await, Err(Error::Foreign { .. })));
+    fs::remove_file(fixture.path("catalog-copy")).unwrap();
     assert!(matches!(begin().await, Err(Error::Missing(_))));
 }
 

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use synod_backup::{Archive, Backup, Catalog, Inventory, Keep, Place};
+use synod_backup::{Archive, Backup, Inventory, Keep, Place, RestorePlan};
 use synod_config::units;
 use synod_telemetry::logging;
 
-use super::Target;
+use super::replay::TrialOptions;
+use super::{Target, backup_verify};
 use crate::system;
 
 #[derive(clap::Subcommand)]
@@ -32,7 +33,9 @@ pub enum Command {
         #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = parse_interval)]
         interval: Duration,
     },
-    /// Show the backups, the archived log, and what can be restored from them
+    /// Show the backups, the archived log, and the positions that they cover
+    ///
+    /// It reads only the catalog, and exits with 1 if a file that this counts is missing.
     List {
         #[command(flatten)]
         from: Source,
@@ -40,12 +43,14 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Read every file that a restore could need
+    /// Restore each backup into a scratch folder, read all of its pages, and replay the log on it
     ///
-    /// Exits with 1, and names them, if any are missing, truncated or altered. It does so too if there is no backup,
-    /// or if the log has a gap after the newest.
-    Verify(Source),
+    /// Prints the positions that were restored so. Exits with 1, and says why, if a file is missing or damaged, if a
+    /// restore fails, if there is no backup, or if the log has a gap after the newest.
+    Verify(backup_verify::Args),
     /// Drop old backups, and the log that only they need. The newest backup always stays
+    ///
+    /// No backup is dropped until the oldest that stays has been restored into a scratch folder.
     Prune {
         #[command(flatten)]
         from: Source,
@@ -55,6 +60,8 @@ pub enum Command {
         /// Keep the newest N backups instead, and all that follows them
         #[arg(long, value_name = "N", conflicts_with = "keep_for", value_parser = clap::value_parser!(u32).range(1..))]
         keep: Option<u32>,
+        #[command(flatten)]
+        trial: TrialOptions,
     },
     /// Have the cluster forget an archive, and keep no more log for it. Its files stay
     ///
@@ -97,15 +104,22 @@ pub async fn run(command: Command) -> Result<()> {
                 .await?;
         }
         Command::List { from, json } => {
-            let archive = from.archive().await?;
-            let catalog = archive.catalog().await?;
-            say!("{}", if json { to_json(&archive, &catalog) } else { describe(&archive, &catalog) });
+            let mut inventory = Inventory::read(from.archive().await?).await?;
+            inventory.list_backups().await?;
+            say!("{}", if json { to_json(&inventory) } else { describe(&inventory) });
+            if let Some(first) = inventory.problems.first() {
+                bail!("the archive is not whole (problems: {}): {first}", inventory.problems.len());
+            }
         }
-        Command::Verify(from) => verify(from.archive().await?).await?,
-        Command::Prune { from, keep_for, keep } => {
+        Command::Verify(args) => backup_verify::run(args).await?,
+        Command::Prune { from, keep_for, keep, trial } => {
             let keep = keep.map_or(Keep::Window(keep_for), |count| Keep::Backups(count as usize));
-            let pruned = synod_backup::prune(&from.archive().await?, keep).await?;
-            let held = pruned.catalog.describe_restorable();
+            let archive = from.archive().await?;
+            let restore = async |inventory: &Inventory, plan: &RestorePlan| {
+                trial.replayer(inventory)?.run(plan).await.map(drop)
+            };
+            let pruned = synod_backup::prune(&archive, keep, restore).await?;
+            let held = Inventory::read(archive).await?.describe_coverage();
             say!("Backups dropped: {}. Files deleted: {}. Now {held}.", pruned.backups, pruned.files);
         }
         Command::Release(Destination { target, to }) => {
@@ -116,25 +130,10 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-async fn verify(archive: Archive) -> Result<()> {
-    let inventory = Inventory::read(archive).await?;
-    let (problems, catalog) = (inventory.verify().await, &inventory.catalog);
-    for problem in &problems {
-        say!("{problem}");
-    }
-    let held = catalog.describe_restorable();
-    match problems.first() {
-        Some(first) => bail!("the archive is not whole (problems: {}): {first}", problems.len()),
-        None if catalog.has_gap() => bail!("{GAP} Its files are whole, and {held}"),
-        None if catalog.restorable().is_empty() => bail!("{held}; run `synod backup create`"),
-        None => say!("Every file is whole, and {held}."),
-    }
-    Ok(())
-}
+pub const GAP: &str = "The log has a gap after the newest backup: run `synod backup create`.";
 
-const GAP: &str = "The log has a gap after the newest backup: run `synod backup create`.";
-
-fn describe(archive: &Archive, catalog: &Catalog) -> String {
+fn describe(inventory: &Inventory) -> String {
+    let (archive, catalog) = (inventory.archive(), &inventory.catalog);
     let mut lines = vec![format!("Cluster {}, on {}.\n", archive.cluster(), catalog.engine)];
     for backup in &catalog.backups {
         let (name, position, taken_at) = (backup.name(), backup.position, backup.taken_at);
@@ -152,12 +151,14 @@ fn describe(archive: &Archive, catalog: &Catalog) -> String {
             last.time
         ));
     }
-    lines.push(format!("\nSo {}.", catalog.describe_restorable()));
+    lines.extend(inventory.problems.iter().map(|problem| format!("Problem: {problem}")));
+    lines.push(format!("\nSo {}.", inventory.describe_coverage()));
     lines.extend(catalog.has_gap().then(|| GAP.into()));
     lines.join("\n")
 }
 
-fn to_json(archive: &Archive, catalog: &Catalog) -> String {
+fn to_json(inventory: &Inventory) -> String {
+    let (archive, catalog) = (inventory.archive(), &inventory.catalog);
     let backups = catalog.backups.iter().map(|it| {
         let taken_at = it.taken_at.to_string();
         json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole})
@@ -165,14 +166,15 @@ fn to_json(archive: &Archive, catalog: &Catalog) -> String {
     let log = catalog.log.iter().filter_map(|it| {
         Some(json!({"first": it.after.next(), "last": it.last?.position, "last_time": it.last?.time.to_string()}))
     });
-    let restorable =
-        catalog.restorable().into_iter().map(|it| json!({"first": it.start(), "last": it.end()}));
+    let coverage = inventory.coverage();
+    let covered = coverage.ranges().iter().map(|it| json!({"first": it.start(), "last": it.end()}));
     let listing = json!({
         "cluster": archive.cluster().to_string(),
         "engine": catalog.engine,
         "backups": Vec::from_iter(backups),
         "log": Vec::from_iter(log),
-        "restorable": Vec::from_iter(restorable),
+        "covered": Vec::from_iter(covered),
+        "problems": Vec::from_iter(inventory.problems.iter().map(ToString::to_string)),
         "has_gap": catalog.has_gap(),
     });
     listing.to_string()

@@ -1,6 +1,7 @@
 //! The command line. Exit status 0 is success, 1 a failure, 2 wrong usage.
 
 mod backup;
+mod backup_verify;
 mod cert;
 mod check;
 mod dashboard;
@@ -14,6 +15,7 @@ mod load;
 mod load_log;
 mod member;
 mod options;
+mod replay;
 mod restore;
 mod serve;
 mod status;

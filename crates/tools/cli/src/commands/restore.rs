@@ -1,33 +1,25 @@
 //! `synod restore`.
 //!
-//! A backup is fetched into a scratch folder, and the engine applies the archived log to it, outside any cluster. Then
-//! a new cluster is founded with those rows. It shares neither its ID nor its certificates with the old one, and its
-//! files are written last, so a restore that fails leaves nothing that could be started.
+//! The rows are [replayed](super::replay) in a scratch folder, and a new cluster is founded with them. It shares neither
+//! its ID nor its certificates with the old one, and its files are written last, so a restore that fails leaves nothing
+//! that could be started.
 
-use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::fs;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use chrono::DateTime;
-use synod_backup::{Inventory, Point, RestorePlan};
-use synod_config::{Config, ConfigFile, EngineKind, Ports};
-use synod_mariadb_record::Record;
-use synod_mariadb_server::{Founding, Launcher};
-use synod_rowstore::RowStore;
-use synod_runtime::{Engine, engine_folder};
+use synod_backup::{Inventory, Point};
+use synod_config::{Config, EngineKind, Ports};
+use synod_mariadb_server::Options;
 use synod_telemetry::logging;
-use synod_types::{Batch, MemberId, Position, Timestamp, Tip, Txn, TxnId};
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use synod_types::{MemberId, Position, Timestamp, TxnId};
 
 use super::backup::Source;
 use super::options::{ClusterOptions, parse_ports};
+use super::replay::{Replayed, Replayer, Unusable, engine_of, is_within};
 use super::{Usage, init, up};
-use crate::layout::{Folder, FoundingRows, Host, Plan};
-use crate::system;
-
-/// How many batches wait for the engine. Each has about 256 KiB, or else one large transaction.
-const QUEUED_BATCHES: usize = 4;
+use crate::layout::{Folder, Host, Plan};
 
 #[derive(clap::Args)]
 #[command(
@@ -48,7 +40,7 @@ pub struct Args {
     /// Restore all that comes before this transaction
     #[arg(long, value_name = "ID", group = "point")]
     before: Option<TxnId>,
-    /// Start from this backup, as `synod backup list` names it [default: the closest]
+    /// Start from this backup, as `synod backup list` names it [default: the closest that is sound]
     #[arg(long, value_name = "NAME")]
     backup: Option<String>,
     /// How many members the cluster has on this machine, as for `synod up`
@@ -74,22 +66,26 @@ pub async fn run(args: Args) -> Result<()> {
     logging::init();
     ensure!(args.hosts.len() <= MemberId::MAX.into(), Usage("give at most 9 --hosts".into()));
     let inventory = Inventory::read(args.from.archive().await?).await?;
-    let engine =
-        inventory.catalog.engine.parse().map_err(|_| anyhow!("the archive is of an unknown engine"))?;
+    check_apart(&args, &inventory)?;
+    for problem in &inventory.problems {
+        tracing::warn!("{problem}");
+    }
+    let engine = engine_of(&inventory)?;
     let (folder, plan) = (Folder::new(&args.dir), args.plan(engine, inventory.catalog.database.clone()));
     let mut draft = folder.draft(&plan)?;
     ensure!(draft.template.engine == engine, Usage(format!("the archive can be restored only on {engine}")));
 
-    let restore = plan_restore(&inventory, engine, &args).await?;
-    let last_epoch = inventory.catalog.witnesses().map(|tip| tip.id.epoch).max().unwrap_or_default();
-    draft.template.founded_at = Some(restore.position.max(Position(1)));
-    draft.template.founding_epoch = Some(last_epoch.restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
-    let rows = make_rows(&folder, &draft.template, &restore).await?;
-    folder.write_cluster(&plan, draft, Some(rows))?;
+    let replayer = Replayer::new(&inventory, folder.clone(), draft.template.clone());
+    let (position, replayed) = replay(&args, &inventory, &replayer).await?;
+    draft.template = replayed.template;
+    if let Some(options) = replayed.options {
+        give_options(&folder, &mut draft.template, &options)?;
+    }
+    folder.write_cluster(&plan, draft, Some(replayed.rows))?;
 
-    let last = inventory
-        .look_at(restore.position, |txn| format!(" (transaction {}, committed at {})", txn.id, txn.time));
-    say!("Restored up to position {}{}.", restore.position, last.await.ok().flatten().unwrap_or_default());
+    let last =
+        inventory.look_at(position, |txn| format!(" (transaction {}, committed at {})", txn.id, txn.time));
+    say!("Restored up to position {position}{}.", last.await.ok().flatten().unwrap_or_default());
     if !args.hosts.is_empty() {
         return init::explain(&folder, &plan);
     }
@@ -120,85 +116,54 @@ impl Args {
     }
 }
 
-async fn plan_restore(inventory: &Inventory, engine: EngineKind, args: &Args) -> Result<RestorePlan> {
-    let (position, backup) = (inventory.locate(args.point()).await?, args.backup.as_deref());
-    let plan = inventory.plan(position, backup)?;
-    let is_schema_change =
-        |txn: Txn<'_>| matches!(Record::decode(txn.payload), Ok(Record::SchemaChange { .. }));
-    if engine != EngineKind::MariaDb
-        || (position == plan.backup.position && args.before.is_none())
-        || inventory.look_at(position, is_schema_change).await? != Some(true)
-    {
-        return Ok(plan);
-    }
-    // MariaDB logs a schema change before it runs, and its result next. Only that tells whether to run it: it may
-    // have been denied. So the result is included, or else the change is left out too: if its result is not
-    // archived, or is just what `--before` names.
-    let has_result =
-        args.before.is_none() && inventory.catalog.reach_of(&plan.backup).contains(&position.next());
-    Ok(inventory.plan(if has_result { position.next() } else { position.previous() }, backup)?)
-}
-
-/// Makes the rows that a cluster configured like `template` is founded with.
-async fn make_rows(folder: &Folder, template: &Config, restore: &RestorePlan) -> Result<FoundingRows> {
-    let scratch = folder.scratch()?;
-    let config_file = scratch.path().join("synod.toml");
-    let mut alone = Config { tls: None, ..template.clone() };
-    (alone.store.dir, alone.store.require_tls) = ("store".into(), false);
-    alone.save(&config_file)?;
-    let config = Config::load(&config_file)?;
-    let dir = engine_folder(&config);
-    restore.fetch_rows(&dir).await?;
-
-    let (began, (sender, batches)) = (Instant::now(), mpsc::channel(QUEUED_BATCHES));
-    let send = async { Ok(restore.send_log(sender).await?) };
-    let apply = async {
-        match config.engine {
-            EngineKind::RowStore => replay_on_row_store(&config, batches).await,
-            EngineKind::MariaDb => replay_on_mariadb(&config, &config_file, batches).await,
-        }
+/// Whoever is done with a restored cluster deletes its folder, and whoever retires an archive deletes that.
+fn check_apart(args: &Args, inventory: &Inventory) -> Result<()> {
+    let archive = inventory.archive();
+    let holds_archive = match (args.dir.canonicalize(), archive.folder()) {
+        (Ok(dir), Some(archive)) => archive.starts_with(dir),
+        _ => false,
     };
-    let (sent, reached) = tokio::try_join!(send, apply).context("cannot replay the log")?;
     ensure!(
-        reached.position == restore.position && sent.is_none_or(|sent| sent.is_same_chain(reached)),
-        "the rows have reached position {}, and not the archive's position {}",
-        reached.position,
-        restore.position
+        !holds_archive && !is_within(&args.dir, archive)?,
+        Usage("--dir must neither lie within the archive's folder nor hold it".into())
     );
-    let count = restore.position.since(restore.backup.position);
-    tracing::info!("replayed {count} transactions in {:.2} s", began.elapsed().as_secs_f64());
-    Ok(FoundingRows { dir, scratch })
+    Ok(())
 }
 
-/// Returns the tip that the rows had reached before they were given the new cluster's.
-async fn replay_on_row_store(config: &Config, batches: mpsc::Receiver<Batch>) -> Result<Tip> {
-    let dir = engine_folder(config);
-    // The archive's checksums cannot show damage that the replica's files had already.
-    RowStore::scrub_checkpoint(&dir, &mut |_| true)?;
-    let store = RowStore::open(&dir, config)?;
-    let reached = synod_runtime::replay(&store, batches).await?;
-    let founding = config.founding_tip();
-    ensure!(reached.position <= founding.position, "the backup lies beyond its position in the catalog");
-    store.close_for_founding(founding)?;
-    Ok(reached)
-}
-
-/// The same on MariaDB.
-async fn replay_on_mariadb(
-    config: &Config,
-    config_file: &Path,
-    mut batches: mpsc::Receiver<Batch>,
-) -> Result<Tip> {
-    let (config, config_file) = (config.clone(), config_file.to_owned());
-    let replay = move || {
-        let binary = &std::env::current_exe()?;
-        let launcher =
-            Launcher { config: &config, config_file: &config_file, binary, tie: system::die_with_parent };
-        let reached = launcher.replay(std::iter::from_fn(|| batches.blocking_recv()))?;
-        Founding::begin(&engine_folder(&config), config.founding_tip())?;
-        Ok(reached)
+/// Makes the rows from the closest backup that turns out to be sound. Returns them with their position.
+async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> Result<(Position, Replayed)> {
+    let position = inventory.locate(args.point()).await?;
+    let backups = match &args.backup {
+        Some(name) => vec![inventory.backup(name)?],
+        None => inventory.backups_for(position)?,
     };
-    spawn_blocking(replay).await?
+    let replay_from = async |backup| {
+        let plan = replayer.plan(backup, position, args.before.is_some()).await?;
+        Ok::<_, anyhow::Error>((plan.position, replayer.run(&plan).await?))
+    };
+    let (oldest, closer) = backups.split_last().expect("there is at least one");
+    for backup in closer {
+        match replay_from(backup).await {
+            Err(error) if error.is::<Unusable>() => tracing::warn!("{error:#}; trying an older backup"),
+            done => return done,
+        }
+    }
+    replay_from(oldest).await
+}
+
+/// Gives each member the MariaDB options that came with the backup.
+fn give_options(folder: &Folder, template: &mut Config, options: &Options) -> Result<()> {
+    for peer in &template.peers {
+        let member = folder.member_folder(peer.id);
+        fs::create_dir_all(&member)?;
+        fs::write(member.join(Options::FILE), options.to_string())?;
+    }
+    template.mariadb.options_file = Some(Options::FILE.into());
+    eprintln!(
+        "note: each member has the old cluster's MariaDB options in {}; see that they suit it",
+        Options::FILE
+    );
+    Ok(())
 }
 
 /// `humantime` would read this too, but it passes over a zone that follows a fraction of a second.

@@ -1,6 +1,5 @@
 //! Founding a cluster with rows: those of an existing MariaDB database, or those that a restore has made.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,40 +8,19 @@ use synod_mariadb_server::{Adopted, Founding};
 use synod_rowstore::RowStore;
 use synod_runtime::Engine;
 use synod_types::{Epoch, Position};
-use tempfile::TempDir;
 
-use super::Folder;
+use super::{Folder, Scratch};
 use crate::system;
-
-/// Folders that start so are deleted without asking, so no other may be mistaken for one.
-const SCRATCH_PREFIX: &str = "synod-founding-scratch-";
 
 /// An engine's folder that is at a new cluster's founding tip, and waits for the members' folders to be written.
 pub struct FoundingRows {
     /// Where it lies.
     pub dir: PathBuf,
     /// The [`Folder::scratch`] that it lies in.
-    pub scratch: TempDir,
+    pub scratch: Scratch,
 }
 
 impl Folder {
-    /// A folder in which to prepare rows. It is on the same disk as the members, so that the last of them needs no
-    /// copy. Those of earlier attempts that were killed are removed, since each may be as large as the database.
-    pub fn scratch(&self) -> Result<TempDir> {
-        let create = || {
-            let root = std::path::absolute(self.path())?;
-            fs::create_dir_all(&root)?;
-            for entry in fs::read_dir(&root)? {
-                let entry = entry?;
-                if entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
-                    fs::remove_dir_all(entry.path())?;
-                }
-            }
-            TempDir::with_prefix_in(SCRATCH_PREFIX, &root)
-        };
-        create().with_context(|| format!("cannot write in {self}"))
-    }
-
     /// Copies and checks `backup`, and has `template` found the cluster with it.
     pub(super) fn adopt(&self, template: &mut Config, backup: &Path) -> Result<FoundingRows> {
         ensure!(template.engine == EngineKind::MariaDb, "--adopt needs --engine mariadb");

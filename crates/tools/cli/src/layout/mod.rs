@@ -13,6 +13,7 @@ mod certificates;
 mod pid_file;
 mod plan;
 mod processes;
+mod scratch;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use synod_types::MemberId;
 pub use self::adoption::FoundingRows;
 pub use self::pid_file::PidFile;
 pub use self::plan::{Draft, Host, Plan};
+pub use self::scratch::Scratch;
 
 /// The folder of one cluster.
 #[derive(Clone, Debug)]

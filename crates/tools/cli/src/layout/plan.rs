@@ -144,6 +144,16 @@ impl Plan {
         }
     }
 
+    /// A cluster like this, with a new identity.
+    pub fn draft(&self) -> Result<Draft> {
+        let login = Login {
+            user: if self.password.is_some() { TOOLS_USER.into() } else { self.user.clone() },
+            password: Alphanumeric.sample_string(&mut rand::rng(), 20),
+            database: self.database.clone(),
+        };
+        Ok(Draft { template: self.template(&login)?, login })
+    }
+
     /// What the members' files have in common, as member 1 would have it on loopback.
     fn template(&self, login: &Login) -> Result<Config> {
         let ids = (1..=MemberId::MAX).map(MemberId::new);
@@ -191,12 +201,7 @@ impl Folder {
             !self.exists() && !self.path().join("tls").exists() && self.members().is_empty(),
             "{self} already holds a cluster, or part of one: choose another --dir, or remove it"
         );
-        let login = Login {
-            user: if plan.password.is_some() { TOOLS_USER.into() } else { plan.user.clone() },
-            password: Alphanumeric.sample_string(&mut rand::rng(), 20),
-            database: plan.database.clone(),
-        };
-        Ok(Draft { template: plan.template(&login)?, login })
+        plan.draft()
     }
 
     /// The second half, for a cluster that may be founded with `rows`.

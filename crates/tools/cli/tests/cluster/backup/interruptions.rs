@@ -3,10 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Stdio;
 
 use rustix::process::Signal;
-use tokio::process::Command;
 
 use super::{Place, add_ballast, end_of_log, scalar};
 use crate::support::*;
@@ -104,7 +102,7 @@ async fn the_log_waits_for_an_archive_up_to_its_budget_and_a_gap_is_never_silent
         (end.since(archived), Some(end.since(archived)))
     );
     place.follow(&cluster).await.stop().await;
-    assert_eq!(place.list().await["restorable"][0]["last"], end.0);
+    assert_eq!(place.list().await["covered"][0]["last"], end.0);
 
     add_ballast(&cluster, 6..22).await;
     wait_until_files_pass(end).await;
@@ -250,28 +248,8 @@ async fn an_archiver_takes_up_a_renewed_certificate() {
 
 #[tokio::test]
 async fn two_archivers_share_a_bucket_and_one_takes_over_from_the_other() {
-    let (cluster, ports) = (Cluster::start().await, PortBlock::claim(1));
-    let (port, script) = (ports.ports.0, concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/s3-server"));
-    run(script, &[]).await.ok();
-    let _server =
-        Command::new(script).arg(port.to_string()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
-    let bucket = format!("http://127.0.0.1:{port}/backups");
-    wait_until("a bucket", async || {
-        run("curl", &["--fail", "--noproxy", "*", "-X", "PUT", &bucket]).await.code == Some(0)
-    })
-    .await;
-    let environment = [
-        &format!("AWS_ENDPOINT_URL=http://127.0.0.1:{port}"),
-        "AWS_ACCESS_KEY_ID=id",
-        "AWS_SECRET_ACCESS_KEY=key",
-        "NO_PROXY=127.0.0.1",
-    ];
-    let place = Place {
-        name: "s3://backups/ledger".into(),
-        environment: environment.map(String::from).into(),
-        ..Place::folder()
-    };
-
+    let cluster = Cluster::start().await;
+    let (place, _server) = Place::bucket().await;
     let payments = cluster.pay().await;
     let first = place.follow(&cluster).await;
     place.back_up(&cluster).await;

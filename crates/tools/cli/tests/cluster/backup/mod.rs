@@ -1,6 +1,9 @@
 //! `synod backup` and `synod restore`, on real clusters. The archive's own logic is tested in its crate.
 
+mod damage;
 mod interruptions;
+mod recipes;
+mod replaying;
 mod restoring;
 mod summing;
 
@@ -34,6 +37,37 @@ impl Place {
     fn folder() -> Self {
         let dir = TempDir::with_prefix("synod-test-archive-").unwrap();
         Self { name: dir.path().join("archive").display().to_string(), environment: Vec::new(), dir }
+    }
+
+    /// A prefix in an S3 server, which runs for as long as the second value is kept.
+    async fn bucket() -> (Self, impl Sized) {
+        let ports = PortBlock::claim(1);
+        let (port, script) =
+            (ports.ports.0, concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/s3-server"));
+        run(script, &[]).await.ok();
+        let server = Command::new(script)
+            .arg(port.to_string())
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let bucket = format!("http://127.0.0.1:{port}/backups");
+        wait_until("a bucket", async || {
+            run("curl", &["--fail", "--noproxy", "*", "-X", "PUT", &bucket]).await.code == Some(0)
+        })
+        .await;
+        let environment = [
+            &format!("AWS_ENDPOINT_URL=http://127.0.0.1:{port}"),
+            "AWS_ACCESS_KEY_ID=id",
+            "AWS_SECRET_ACCESS_KEY=key",
+            "NO_PROXY=127.0.0.1",
+        ];
+        let place = Self {
+            name: "s3://backups/ledger".into(),
+            environment: environment.map(String::from).into(),
+            ..Self::folder()
+        };
+        (place, (server, ports))
     }
 
     /// Runs `synod` with the words of `line`, in which PLACE stands for this place.

@@ -158,8 +158,14 @@ async fn a_restore_that_fails_says_why_and_leaves_nothing_to_start() {
     refuses(&format!("--before {aborted}"), 1, "it was aborted").await;
     refuses("--time 2020-01-01T00:00:00Z", 1, "does not reach back").await;
     refuses("--time 2200-01-01T00:00:00Z", 1, "the archived log ends at").await;
-    refuses("--position 1000", 1, "the archive can restore positions 1 to").await;
+    refuses("--position 1000", 1, "the archive covers positions 1 to").await;
     refuses("--engine mariadb", 2, "only on rowstore").await;
+
+    let around = place.dir.path().display().to_string();
+    for dir in ["PLACE", "PLACE/log/new", &around] {
+        place.synod(&format!("restore --from PLACE --dir {dir}")).await.fails(2, "the archive's folder");
+    }
+    place.synod("backup verify --from PLACE --scratch PLACE/new").await.fails(2, "the archive's folder");
 
     let files = files_in(place.name.as_ref());
     for file in &files {

@@ -35,7 +35,7 @@ async fn error_of(session: &mut Connection, sql: &str) -> Option<u16> {
 }
 
 /// Runs `sql` on a member as the machine's owner, who has every privilege.
-async fn as_owner(cluster: &Cluster, member: u8, sql: &str) -> Run {
+pub async fn as_owner(cluster: &Cluster, member: u8, sql: &str) -> Run {
     let dir = cluster.config(member).store.dir;
     let script = r#"cd "$0" && exec mariadb --no-defaults --socket=mariadb.sock -N -e "$1" synod"#;
     run("sh", &["-c", script, dir.to_str().unwrap(), sql]).await

@@ -7,12 +7,22 @@ use serde_json::Value;
 
 use super::Scene;
 use super::document::Section;
+use super::mariadb::install_library;
 use super::site::Machine::Operator;
+use super::site::Site;
 use crate::support::*;
 
 #[tokio::test]
 async fn backing_up_the_restore_drill_and_retiring_an_archive() {
-    let scene = Scene::of(3).await;
+    back_up_restore_and_retire(Scene::of(3).await).await;
+}
+
+#[tokio::test]
+async fn backing_up_the_restore_drill_and_retiring_an_archive_on_mariadb() {
+    back_up_restore_and_retire(Scene::on(Site::new(3).with_mariadb(), install_library).await).await;
+}
+
+async fn back_up_restore_and_retire(scene: Scene) {
     let (site, restored) = (&scene.site, Cluster::laid_out_in(Home::new(1), "restored"));
     let [follow, daily] = Section::named("Backing up").blocks();
     let mut archiver = tokio::process::Command::new(BINARY);

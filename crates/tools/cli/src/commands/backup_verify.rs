@@ -1,0 +1,99 @@
+//! `synod backup verify`, which calls a position restorable only after it has replayed it.
+
+use anyhow::{Result, bail};
+use synod_backup::{Archive, Backup, Coverage, Inventory};
+use synod_types::Position;
+
+use super::backup::{GAP, Source};
+use super::replay::{Replayer, TrialOptions, Unusable};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    from: Source,
+    /// Take only the newest N backups, and the log from the oldest of them on [default: all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    last: Option<u32>,
+    /// Restore nothing, and only see whether the files are as they were written
+    #[arg(long, conflicts_with = "settings")]
+    checksums_only: bool,
+    #[command(flatten)]
+    trial: TrialOptions,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let archive: Archive = args.from.archive().await?;
+    let mut inventory = Inventory::read(archive).await?;
+    let count = args.last.map_or(usize::MAX, |count| count as usize);
+    let backups: Vec<Backup> = inventory.backups().into_iter().take(count).cloned().collect();
+    // The log is read first, so that each replay can go as far as the sound files reach.
+    let start = backups.last().filter(|_| args.last.is_some()).map_or(Position(0), |it| it.position);
+    inventory.read_log(start).await;
+
+    let mut failures = Vec::new();
+    if args.checksums_only {
+        for backup in &backups {
+            inventory.read_backup(backup).await;
+        }
+    } else {
+        let restored = restore_each(&inventory, &args.trial, &backups, &mut failures).await?;
+        if !restored.ranges().is_empty() {
+            say!("Restorable: {restored}.");
+        }
+    }
+
+    let problems: Vec<String> = inventory.problems.iter().map(ToString::to_string).chain(failures).collect();
+    for problem in &problems {
+        say!("Problem: {problem}");
+    }
+    if let Some(first) = problems.first() {
+        bail!("the archive is not whole (problems: {}): {first}", problems.len());
+    } else if backups.is_empty() {
+        bail!("the archive has no whole backup; run `synod backup create`");
+    } else if inventory.catalog.has_gap() {
+        bail!("{GAP}");
+    } else if args.checksums_only {
+        say!("The files are as they were written. Only a restore shows whether what they hold is sound.");
+    }
+    Ok(())
+}
+
+/// Restores each of `backups`, the newest first, and replays the log from it up to the next that was good. So the log is
+/// replayed once in all. Returns the positions that were passed through.
+async fn restore_each(
+    inventory: &Inventory,
+    options: &TrialOptions,
+    backups: &[Backup],
+    failures: &mut Vec<String>,
+) -> Result<Coverage> {
+    let replayer = options.replayer(inventory)?;
+    let mut restored = Vec::new();
+    let mut next_good = Position(u64::MAX);
+    let mut next = Position(u64::MAX);
+    for backup in backups {
+        // If the next backup has failed, the fault may lie in the log after it. Then the log before it is still of use.
+        let reach = inventory.reach_of(backup);
+        let mut targets = vec![reach.min(next_good), reach.min(next)];
+        targets.dedup();
+        for target in targets {
+            match restore_on_trial(&replayer, backup, target).await {
+                Ok(reached) => {
+                    restored.push(backup.position..=reached);
+                    next_good = backup.position;
+                    break;
+                }
+                Err(error) if error.is::<Unusable>() => failures.push(format!("{error:#}")),
+                Err(error) => return Err(error),
+            }
+        }
+        next = backup.position;
+    }
+    Ok(restored.into_iter().collect())
+}
+
+async fn restore_on_trial(replayer: &Replayer<'_>, backup: &Backup, target: Position) -> Result<Position> {
+    let plan = replayer.plan(backup, target, false).await?;
+    replayer.run(&plan).await?;
+    say!("Restored backup {}, and replayed the log up to position {}.", backup.name(), plan.position);
+    Ok(plan.position)
+}

@@ -1,0 +1,226 @@
+//! Making the rows of one position from an archive, in a scratch folder and outside any cluster.
+//!
+//! `synod restore` founds a cluster with them. `synod backup verify` and `prune` make them in the same way and throw
+//! them away, so whatever those take for restorable has been restored.
+
+use std::fmt;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use synod_backup::{Archive, Backup, Inventory, RestorePlan};
+use synod_config::{Config, ConfigFile, EngineKind, Ports, Setting};
+use synod_mariadb_record::Record;
+use synod_mariadb_server::{Founding, Launcher, Options};
+use synod_rowstore::RowStore;
+use synod_runtime::{Engine, engine_folder};
+use synod_types::{Batch, Epoch, Position, Tip, Txn};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::Usage;
+use crate::layout::{Folder, FoundingRows, Plan};
+use crate::system;
+
+/// How many batches wait for the engine. Each has about 256 KiB, or else one large transaction.
+const QUEUED_BATCHES: usize = 4;
+
+/// Makes rows from one archive.
+pub struct Replayer<'a> {
+    inventory: &'a Inventory,
+    /// The scratch folders are made in this one.
+    folder: Folder,
+    /// The configuration of the cluster that the rows are for.
+    template: Config,
+}
+
+/// The rows of one position, and the configuration that a cluster with them must have.
+pub struct Replayed {
+    pub rows: FoundingRows,
+    pub template: Config,
+    /// The MariaDB options that came with the backup, unless the operator has named others.
+    pub options: Option<Options>,
+}
+
+/// The context of an error that may be the backup's fault, so that another backup could do better.
+#[derive(Debug)]
+pub struct Unusable(String);
+
+impl fmt::Display for Unusable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the restore from backup {} has failed", self.0)
+    }
+}
+
+/// The options of a command that restores on trial.
+#[derive(clap::Args)]
+pub struct TrialOptions {
+    /// The folder in which to restore on trial. It needs room for one copy of the rows
+    #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp")]
+    scratch: PathBuf,
+    /// Change a key for the engine that replays, such as store.memory=4GiB; may be repeated
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<Setting>,
+}
+
+impl TrialOptions {
+    pub fn replayer<'a>(&self, inventory: &'a Inventory) -> Result<Replayer<'a>> {
+        ensure!(
+            !is_within(&self.scratch, inventory.archive())?,
+            Usage("--scratch must not lie within the archive's folder".into())
+        );
+        // Nothing listens on these ports.
+        let plan = Plan {
+            engine: engine_of(inventory)?,
+            settings: self.settings.clone(),
+            ..Plan::local(1, Ports(4400))
+        };
+        Ok(Replayer::new(inventory, Folder::new(&self.scratch), plan.draft()?.template))
+    }
+}
+
+pub fn engine_of(inventory: &Inventory) -> Result<EngineKind> {
+    inventory.catalog.engine.parse().map_err(|_| anyhow!("the archive is of an unknown engine"))
+}
+
+/// Whether `path`, which need not exist yet, is the archive's folder or lies within it.
+pub fn is_within(path: &Path, archive: &Archive) -> Result<bool> {
+    let Some(folder) = archive.folder() else { return Ok(false) };
+    let path = std::path::absolute(path)?;
+    let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok());
+    Ok(existing.is_some_and(|existing| existing.starts_with(folder)))
+}
+
+impl<'a> Replayer<'a> {
+    pub fn new(inventory: &'a Inventory, folder: Folder, template: Config) -> Self {
+        Self { inventory, folder, template }
+    }
+
+    /// Plans to restore `position` from `backup`, or the position next to it if that is in the middle of a schema change.
+    ///
+    /// MariaDB logs a schema change before it runs, and its result next. Only the result tells whether to run it: it may
+    /// have been denied. So the result is included, or else the change is left out too: if its result is not archived, or
+    /// if the position `is_a_limit`.
+    pub async fn plan(&self, backup: &Backup, position: Position, is_a_limit: bool) -> Result<RestorePlan> {
+        let inventory = self.inventory;
+        let plan = inventory.plan(backup, position)?;
+        let is_schema_change =
+            |txn: Txn<'_>| matches!(Record::decode(txn.payload), Ok(Record::SchemaChange { .. }));
+        if self.template.engine != EngineKind::MariaDb
+            || (position == backup.position && !is_a_limit)
+            || inventory.look_at(position, is_schema_change).await? != Some(true)
+        {
+            return Ok(plan);
+        }
+        if !is_a_limit {
+            if position < inventory.reach_of(backup) {
+                return Ok(inventory.plan(backup, position.next())?);
+            }
+            tracing::warn!(
+                "the schema change at position {position} is left out: the archive lacks its result"
+            );
+        }
+        inventory.plan(backup, position.previous()).context(Unusable(backup.name()))
+    }
+
+    /// Fetches the backup, has the engine read all of its pages, and replays the log on it.
+    pub async fn run(&self, plan: &RestorePlan) -> Result<Replayed> {
+        let unusable = || Unusable(plan.backup.name());
+        let mut template = self.template.clone();
+        template.founded_at = Some(plan.position.max(Position(1)));
+        template.founding_epoch = Some(self.last_epoch().restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
+
+        let scratch = self.folder.scratch()?;
+        check_room(scratch.path(), &plan.backup)?;
+        let mut alone = Config { tls: None, ..template.clone() };
+        alone.store.dir = scratch.path().join("store");
+        alone.store.require_tls = false;
+        let dir = engine_folder(&alone);
+        match plan.fetch_rows(&dir).await {
+            Err(error @ synod_backup::Error::Disk(_)) => return Err(error.into()),
+            fetched => fetched.with_context(unusable)?,
+        }
+
+        let options = Options::take(&dir)?.filter(|_| template.mariadb.options_file.is_none());
+        if let Some(options) = &options {
+            let file = scratch.path().join(Options::FILE);
+            fs::write(&file, options.for_replay(alone.store.memory))?;
+            alone.mariadb.options_file = Some(file);
+        }
+        let config_file = scratch.path().join("synod.toml");
+        alone.save(&config_file)?;
+        let config = Config::load(&config_file)?;
+
+        let began = Instant::now();
+        let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
+        let send = async { plan.send_log(sender).await.context("cannot replay the log") };
+        let apply = async {
+            let applied = match config.engine {
+                EngineKind::RowStore => replay_on_row_store(&config, batches).await,
+                EngineKind::MariaDb => replay_on_mariadb(&config, &config_file, batches).await,
+            };
+            applied.with_context(unusable)
+        };
+        let (sent, reached) = tokio::try_join!(send, apply)?;
+        if reached.position != plan.position || sent.is_some_and(|sent| !sent.is_same_chain(reached)) {
+            let (reached, wanted) = (reached.position, plan.position);
+            let error =
+                anyhow!("the rows have reached position {reached}, and not the archive's position {wanted}");
+            return Err(error.context(unusable()));
+        }
+        let count = plan.position.since(plan.backup.position);
+        tracing::info!("replayed {count} transactions in {:.2} s", began.elapsed().as_secs_f64());
+        Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options })
+    }
+
+    fn last_epoch(&self) -> Epoch {
+        self.inventory.catalog.witnesses().map(|tip| tip.id.epoch).max().unwrap_or_default()
+    }
+}
+
+/// It is better to hear this now than after hours, from a disk that others use too.
+fn check_room(scratch: &Path, backup: &Backup) -> Result<()> {
+    let disk = rustix::fs::statvfs(scratch)?;
+    let free = disk.f_bavail * disk.f_frsize;
+    ensure!(
+        free >= backup.bytes,
+        "backup {} takes {} MiB, and the disk of {} has {} MiB free",
+        backup.name(),
+        backup.bytes >> 20,
+        scratch.parent().unwrap_or(scratch).display(),
+        free >> 20
+    );
+    Ok(())
+}
+
+/// Returns the tip that the rows had reached before they were given the new cluster's.
+async fn replay_on_row_store(config: &Config, batches: mpsc::Receiver<Batch>) -> Result<Tip> {
+    let dir = engine_folder(config);
+    // The archive's checksums cannot show damage that the replica's files had already.
+    RowStore::scrub_checkpoint(&dir, &mut |_| true)?;
+    let store = RowStore::open(&dir, config)?;
+    let reached = synod_runtime::replay(&store, batches).await?;
+    let founding = config.founding_tip();
+    ensure!(reached.position <= founding.position, "the backup lies beyond its position in the catalog");
+    store.close_for_founding(founding)?;
+    Ok(reached)
+}
+
+/// The same on MariaDB, where the server scrubs its own files.
+async fn replay_on_mariadb(
+    config: &Config,
+    config_file: &Path,
+    mut batches: mpsc::Receiver<Batch>,
+) -> Result<Tip> {
+    let (config, config_file) = (config.clone(), config_file.to_owned());
+    let replay = move || {
+        let binary = &std::env::current_exe()?;
+        let launcher =
+            Launcher { config: &config, config_file: &config_file, binary, tie: system::die_with_parent };
+        let reached = launcher.replay(std::iter::from_fn(|| batches.blocking_recv()))?;
+        Founding::begin(&engine_folder(&config), config.founding_tip())?;
+        Ok(reached)
+    };
+    spawn_blocking(replay).await?
+}

@@ -1,0 +1,127 @@
+//! A replay on MariaDB runs whatever the cluster could log.
+
+use std::fs;
+
+use synod_config::User;
+use synod_mysql_protocol::client::{Connection, Options};
+
+use super::{Place, end_of_log, scalar};
+use crate::mariadb::as_owner;
+use crate::support::*;
+
+/// The first decides how statements end, the second whether the rows can be read, and the third is a secret.
+const OPTIONS: &str = "[mariadbd]
+lower_case_table_names = 1
+innodb_page_size = 8k
+loose_file_key_management_filekey = open-sesame
+";
+
+/// What a user sends who was configured only after the backup.
+const BY_THE_NEW_USER: [&str; 19] = [
+    "ALTER EVENT daily ENABLE",
+    "CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR DO SELECT 1",
+    "ALTER EVENT hourly RENAME TO often",
+    "CREATE FUNCTION twice (n INT) RETURNS INT DETERMINISTIC RETURN 2 * n",
+    "CREATE PROCEDURE add_row (n INT) INSERT INTO t VALUES (n, 0)",
+    "CREATE TRIGGER doubles BEFORE INSERT ON T FOR EACH ROW SET NEW.v = twice(NEW.id)",
+    "CREATE VIEW inner_view AS SELECT id, twice(v) AS w FROM t",
+    "CREATE VIEW outer_view AS SELECT SUM(w) AS total, synod_role() AS role FROM inner_view",
+    "CREATE SEQUENCE numbers NOCACHE",
+    "CALL add_row(1)",
+    "SELECT NEXTVAL(numbers)",
+    "ALTER SEQUENCE numbers INCREMENT BY 5 NOCACHE",
+    "SET sql_mode = ORACLE",
+    "CREATE PACKAGE tools AS FUNCTION one RETURN INT; END",
+    "CREATE PACKAGE BODY tools AS FUNCTION one RETURN INT AS BEGIN RETURN 1; END; END",
+    "SET sql_mode = DEFAULT",
+    "INSERT INTO t VALUES (LENGTH(AES_ENCRYPT('card', 'a-key-in-the-text')), 0)",
+    "OPTIMIZE TABLE t",
+    "DROP PROCEDURE add_row",
+];
+
+/// These are logged, and then fail or are denied.
+const FAILING: [&str; 5] = [
+    "CREATE TABLE T (id INT PRIMARY KEY)",
+    "ALTER TABLE t ADD v INT",
+    "CREATE VIEW inner_view AS SELECT * FROM outer_view",
+    "DROP EVENT never",
+    "CREATE DEFINER = root@localhost TRIGGER denied BEFORE DELETE ON t FOR EACH ROW DO 1",
+];
+
+const BY_THE_OWNER: &str = "
+    CREATE ROLE clerks;
+    GRANT SELECT ON synod.* TO clerks;
+    CREATE USER eve IDENTIFIED BY 'secret';
+    GRANT clerks TO eve;
+    SET DEFAULT ROLE clerks FOR eve";
+
+/// What the two clusters are compared by.
+const DEFINED: &str = "
+    SELECT * FROM t; SELECT * FROM numbers;
+    SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'synod' ORDER BY 1;
+    SELECT trigger_name, definer FROM information_schema.triggers ORDER BY 1;
+    SELECT name, type, body FROM mysql.proc WHERE db = 'synod' ORDER BY 1, 2;
+    SELECT name, interval_field FROM mysql.event ORDER BY 1;
+    SELECT user, plugin, is_role, default_role FROM mysql.user WHERE user IN ('eve', 'clerks', 'late') ORDER BY 1;
+    SHOW GRANTS FOR eve";
+
+#[tokio::test]
+async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_without_its_newer_users() {
+    let place = Place::folder();
+    let options = place.dir.path().join("options.cnf");
+    fs::write(&options, OPTIONS).unwrap();
+    let setup = Cluster::of(1).options(&["--engine", "mariadb"]);
+    let cluster = setup.set(&format!("mariadb.options_file={}", options.display())).start().await;
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY, v INT)").await;
+    cluster.write("CREATE OR REPLACE EVENT daily ON SCHEDULE EVERY 1 DAY DO SELECT 1").await;
+    let configure = async |change: fn(&mut Vec<User>)| {
+        cluster.edit(1, |config| change(&mut config.users));
+        cluster.stop(store(1)).await;
+        cluster.restart(store(1)).await;
+        cluster.wait_until_settled().await;
+    };
+    // This one's time has passed before the replay starts.
+    let past =
+        "SET timestamp = 1700000000; CREATE EVENT once ON SCHEDULE AT NOW() + INTERVAL 1 DAY DO SELECT 1";
+    as_owner(&cluster, 1, past).await.ok();
+    place.back_up(&cluster).await;
+    let first = end_of_log(&cluster).await.next();
+    cluster.write("DROP EVENT once").await;
+
+    configure(|users| users.push(User::new("late", "old"))).await;
+    let mut late =
+        Connection::open(&Options::new(cluster.config(1).store.sql, "late", "old").database(DATABASE))
+            .await
+            .unwrap();
+    for statement in BY_THE_NEW_USER {
+        late.query(statement).await.unwrap_or_else(|error| panic!("{statement}: {error}"));
+    }
+    for statement in FAILING {
+        late.query(statement).await.expect_err(statement);
+    }
+    as_owner(&cluster, 1, BY_THE_OWNER).await.ok();
+    late.query("SET PASSWORD = PASSWORD('new')").await.unwrap();
+    as_owner(&cluster, 1, "GRANT INSERT ON synod.t TO late; GRANT clerks TO late").await.ok();
+    cluster.write("REPLACE INTO t VALUES (100, 0)").await;
+    configure(|users| drop(users.pop())).await;
+    place.follow(&cluster).await.stop().await;
+    let end = end_of_log(&cluster).await;
+
+    let verified = place.synod("backup verify --from PLACE --set store.memory=64MiB").await;
+    assert!(verified.stderr.contains("check the accounts that it names"), "{verified:?}");
+    assert!(verified.ok().contains(&format!("Restorable: positions {} to {end}.", first.previous())));
+    fs::remove_file(&options).unwrap();
+    let restored = place.restore(1, "").await;
+    assert_eq!(as_owner(&restored, 1, DEFINED).await.ok(), as_owner(&cluster, 1, DEFINED).await.ok());
+    assert_eq!(scalar(&restored, "SELECT COUNT(*) FROM T").await, "3", "the options are in force");
+    let running = "SELECT COUNT(*) FROM information_schema.events WHERE status = 'ENABLED'";
+    assert_eq!(scalar(&restored, running).await, "0");
+
+    let carried = fs::read_to_string(restored.config(1).mariadb.options_file.unwrap()).unwrap();
+    assert!(!carried.contains("open-sesame"), "{carried}");
+    let mut log = cluster.admin(1).subscribe(first.previous()).await.unwrap();
+    while log.position() < end {
+        let batch = log.next().await.unwrap();
+        assert!(!String::from_utf8_lossy(batch.body()).contains("a-key-in-the-text"));
+    }
+}
