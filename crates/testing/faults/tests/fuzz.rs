@@ -31,7 +31,7 @@ fn conclusions(model: Model) -> Vec<(Vec<Mark>, Outcome)> {
 fn is_found(outcome: Outcome, present: &[Mark], status: &str) -> bool {
     let claim = Claim { marks: vec![1, 2], outcome, id: Some("21-7".into()) };
     let contents = Contents { marks: present.iter().copied().collect(), ..Contents::default() };
-    check::claim_is_true(&claim, 1, &contents, Some(status)).is_some()
+    check::claim_is_true(&claim, &contents, Some(status)).is_some()
 }
 
 #[test]
@@ -76,8 +76,8 @@ fn a_row_or_a_table_that_one_member_has_otherwise_is_found() {
 #[test]
 fn a_sequence_value_that_was_committed_twice_is_found() {
     let holding = |marks| Contents { tickets: [("7".into(), marks)].into(), ..Contents::default() };
-    assert!(check::tickets_are_unique(1, &holding(vec![1])).is_none());
-    assert!(check::tickets_are_unique(1, &holding(vec![1, 2])).is_some());
+    assert!(check::tickets_are_unique(&holding(vec![1])).is_none());
+    assert!(check::tickets_are_unique(&holding(vec![1, 2])).is_some());
 }
 
 #[test]

@@ -3,9 +3,11 @@
 
 use super::check::Finding;
 
-/// The warnings that a lost link or a change of primary explains. Any other is a finding, so that a new way to
+/// The warnings that ordinary work, a lost link or a change of primary explains. Any other is a finding, so that a new way to
 /// notice a difference is heard here without being listed.
-const ROUTINE: [&str; 6] = [
+const ROUTINE: [&str; 7] = [
+    // A schema change can interrupt this read, which is then repeated.
+    "cannot read the tables' keys: Query execution was interrupted",
     // A member says why its rows are replaced before it says this.
     "its rows have been replaced",
     "lost the log node",
@@ -25,14 +27,20 @@ pub fn judge(store: &str, output: &str, had_crash: bool) -> Option<Finding> {
         let is_explained = says(&ROUTINE) || (had_crash && says(&AFTER_A_CRASH));
         says(&[" WARN ", " ERROR ", "got signal"]) && !is_explained
     };
+    // Some warnings give their reason on a line of its own.
+    let output = output.replace(":\n", ": ");
     let mut lines = output.lines();
     let alarm = lines.find(is_alarm)?;
     let mut finding = Finding::new(format!("{store} said: {alarm:.600}"));
-    let mut words = alarm.split(|c: char| !c.is_alphanumeric());
-    if words.any(|word| word.starts_with("position")) {
-        finding.position = words.next().and_then(|word| word.parse().ok());
-    }
+    finding.position = number_after("position", alarm);
+    finding.clues.extend(number_after("session", alarm).map(|session| format!("session {session}")));
     // The server's report of a crash has the statement that was running.
     let statement = lines.find_map(|line| line.strip_prefix("Query (0x")?.split_once("): "));
     Some(finding.about(statement.map(|(_, sql)| sql)))
+}
+
+fn number_after(word: &str, line: &str) -> Option<u64> {
+    let mut words = line.split(|c: char| !c.is_alphanumeric());
+    words.find(|it| it.starts_with(word))?;
+    words.next()?.parse().ok()
 }

@@ -32,15 +32,19 @@ pub fn clue_at(target: &Target, position: Position) -> Option<String> {
     numbers.find(|number| number.parse().is_ok_and(|mark: Mark| mark >= FIRST_MARK)).map(Into::into)
 }
 
-/// The one connection that sent `clue`, or the last writes with it if there were several.
+/// The one connection that sent `clue`, or the last writes with it if there were several. A clue such as `session 7`
+/// names a connection, though each server has its own numbers.
 pub fn suspects(transcripts: &[Transcript], clue: &str, start: Instant) -> String {
     let has_clue = |exchange: &&Exchange| {
         (clue.contains(' ') && exchange.sql.contains(clue))
             || exchange.sql.split(|c: char| !c.is_alphanumeric()).any(|word| word == clue)
     };
-    let senders = transcripts.iter().filter(|it| it.exchanges.iter().any(|exchange| has_clue(&exchange)));
-    if let [sender] = senders.collect::<Vec<_>>()[..] {
-        return whole(sender, start);
+    let is_sender = |it: &&Transcript| {
+        it.name.ends_with(&format!(" as {clue}")) || it.exchanges.iter().any(|it| has_clue(&it))
+    };
+    let senders: Vec<&Transcript> = transcripts.iter().filter(is_sender).collect();
+    if senders.len() == 1 || clue.starts_with("session") {
+        return senders.iter().rev().take(2).map(|sender| whole(sender, start)).collect();
     }
     let mut suspects = Vec::new();
     for Transcript { name, exchanges, .. } in transcripts {

@@ -52,18 +52,14 @@ pub fn members_are_equal(members: &BTreeMap<Member, Contents>) -> Vec<Finding> {
         if heading.ends_with(".marks") {
             return Some(finding.about(ours.marks.symmetric_difference(&theirs.marks).take(1)));
         }
-        Some(finding.about(heading.rsplit_once('.').map(|(_, table)| table)))
+        let statement = if heading.starts_with("definition") { "TABLE " } else { "" };
+        Some(finding.about(heading.rsplit_once('.').map(|(_, table)| format!("{statement}{table}"))))
     };
     headings.into_iter().filter_map(difference).collect()
 }
 
 /// A member must hold what a client was told that it does. `status` is what it says of the claim's ID, if it was asked.
-pub fn claim_is_true(
-    claim: &Claim,
-    member: Member,
-    contents: &Contents,
-    status: Option<&str>,
-) -> Option<Finding> {
+pub fn claim_is_true(claim: &Claim, contents: &Contents, status: Option<&str>) -> Option<Finding> {
     let Claim { marks, outcome, id } = claim;
     let (present, absent): (Vec<u64>, Vec<u64>) =
         marks.iter().partition(|mark| contents.marks.contains(mark));
@@ -79,14 +75,11 @@ pub fn claim_is_true(
             format!("calls {} {wrong}, though it has {present:?} of {marks:?}", id.as_ref()?)
         }
     };
-    Some(Finding::new(format!("member {member} {what}")).about(marks.first()))
+    Some(Finding::new(what).about(marks.first()))
 }
 
 /// No value of a sequence may be committed twice.
-pub fn tickets_are_unique(member: Member, contents: &Contents) -> Option<Finding> {
+pub fn tickets_are_unique(contents: &Contents) -> Option<Finding> {
     let (ticket, marks) = contents.tickets.iter().find(|(_, marks)| marks.len() > 1)?;
-    Some(
-        Finding::new(format!("on member {member} a sequence gave {ticket} to each of {marks:?}"))
-            .about(marks),
-    )
+    Some(Finding::new(format!("has the value {ticket} of a sequence in each of {marks:?}")).about(marks))
 }

@@ -22,8 +22,8 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 const DENIALS: [u16; 8] = [1020, 1040, 1041, 1205, 1213, 1290, 1317, 3024];
 /// The errors that always roll the whole transaction back.
 const ROLLBACKS: [u16; 2] = [1041, 1213];
-/// The others that may do so: a timeout on MariaDB, and a changed definition or an internal error on the row store.
-const POSSIBLE_ROLLBACKS: [u16; 3] = [1969, 1412, 1815];
+/// The others that may do so: an engine's error, a timeout, a changed definition and an internal error.
+const POSSIBLE_ROLLBACKS: [u16; 4] = [1180, 1969, 1412, 1815];
 /// The errors that leave the outcome open: a shutdown, Synod's own, and a killed connection.
 const DOUBTS: [u16; 3] = [1053, 1180, 1927];
 
@@ -85,6 +85,7 @@ impl<'a> Client<'a> {
     /// Sends the script, through whatever errors leave the connection usable. One that `hangs_up` does not wait for
     /// its last answer.
     pub fn run(mut self, name: String, script: &[Step], delivery: Delivery, hangs_up: bool) -> Transcript {
+        let name = format!("{name} as session {}", self.session.id());
         let mut rest = script;
         while !rest.is_empty() {
             let request = &rest[..if delivery == Delivery::Together { self.batch_length(rest) } else { 1 }];
@@ -125,8 +126,14 @@ impl<'a> Client<'a> {
         };
         let done = results.len().min(request.len() - 1);
         request[..done].iter().for_each(|step| self.model.succeeded(step));
-        match failure.code() {
-            Some(code) if !DOUBTS.contains(&code) => self.recover(&request[done], code)?,
+        match failure {
+            Failure::Error(code, _) if !DOUBTS.contains(&code) => self.recover(&request[done], code)?,
+            // The server has an error 1180 of its own, which it also gives for statements that commit nothing.
+            Failure::Error(code, message)
+                if message.starts_with("Got error") && !self.model.is_ended_by(&request[done]) =>
+            {
+                self.recover(&request[done], code)?
+            }
             _ => {
                 self.model.unanswered(&request[done..]);
                 return Break(());

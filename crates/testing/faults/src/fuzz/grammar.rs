@@ -22,7 +22,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 /// What a seed draws a weight from.
-const WEIGHTS: [u32; 5] = [0, 0, 1, 1, 4];
+const WEIGHTS: [u32; 8] = [0, 0, 0, 1, 1, 1, 4, 12];
 /// Statements nest no deeper than this. Below it a rule takes its first alternative, which must not lead back to it.
 const MAX_DEPTH: u32 = 9;
 

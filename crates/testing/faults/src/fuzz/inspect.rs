@@ -42,29 +42,35 @@ pub fn compare(target: &Target, claims: &[&Claim], first_new: usize) -> Vec<Find
         insist(&format!("member {member} cannot be read"), || {
             let contents = Contents::read(target, member)?;
             let mut session = Session::open(target, Some(member), PATIENCE)?;
-            let mut findings = Vec::from_iter(check::tickets_are_unique(member, &contents));
+            let mut findings = Vec::from_iter(check::tickets_are_unique(&contents));
             for (index, claim) in claims.iter().enumerate() {
                 let id = claim.id.as_ref().filter(|_| index >= first_new);
                 let status = id.map(|id| look_up(&mut session, id)).transpose()?;
-                findings.extend(check::claim_is_true(claim, member, &contents, status.as_deref()));
+                findings.extend(check::claim_is_true(claim, &contents, status.as_deref()));
             }
             Ok((contents, findings))
         })
     };
     let mut members = BTreeMap::new();
     let mut findings = Vec::new();
+    let mut wrongs = BTreeMap::new();
     std::thread::scope(|scope| {
         let start = |member| (member, scope.spawn(move || inspect(member)));
         for (member, reader) in target.member_list().into_iter().map(start).collect::<Vec<_>>() {
             match reader.join().expect("readers do not panic") {
                 Ok((contents, found)) => {
                     members.insert(member, contents);
-                    findings.extend(found);
+                    for finding in found {
+                        wrongs.entry(finding.what.clone()).or_insert((finding, Vec::new())).1.push(member);
+                    }
                 }
                 Err(finding) => findings.push(finding),
             }
         }
     });
+    for (finding, members) in wrongs.into_values().rev() {
+        findings.push(Finding { what: format!("each member of {members:?} {}", finding.what), ..finding });
+    }
     findings.extend(check::members_are_equal(&members));
     findings
 }

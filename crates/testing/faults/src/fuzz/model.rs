@@ -137,9 +137,10 @@ impl Model {
 
     fn roll_back_to(&mut self, name: &str) {
         let Transaction { savepoints, marks, .. } = &mut self.transaction;
-        let Some(index) = savepoints.iter().rposition(|savepoint| savepoint.0 == name) else { return };
-        let undone = marks.split_off(savepoints[index].1);
-        savepoints.truncate(index + 1);
+        // The server knows savepoints from before it counts a transaction as open, which an error makes us forget.
+        let kept = savepoints.iter().rposition(|savepoint| savepoint.0 == name).map_or(0, |index| index + 1);
+        savepoints.truncate(kept);
+        let undone = marks.split_off(savepoints.last().map_or(0, |savepoint| savepoint.1));
         self.claim(undone, Outcome::Undone);
     }
 
