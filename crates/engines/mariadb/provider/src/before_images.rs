@@ -8,7 +8,6 @@ use std::collections::{HashMap, HashSet};
 use synod_mariadb_record::{BeforeImages, Malformed};
 use synod_runtime::Fault;
 use synod_types::Position;
-use wsrep::StoredRow;
 
 use crate::audit;
 use crate::member::Member;
@@ -32,7 +31,7 @@ thread_local! {
 pub fn check(member: &Member, events: &[u8], apply: impl FnOnce() -> bool) -> bool {
     DIFFERENCE.set(None);
     let mut images = BeforeImages::of(events);
-    let mut is_expected = |row: StoredRow<'_>| {
+    let mut is_expected = |row: &[u8]| {
         let difference = compare(member, &mut images, row)
             .unwrap_or_else(|Malformed| Some("a row here has other columns than its before image".into()));
         let is_same = difference.is_none();
@@ -57,13 +56,9 @@ pub fn difference() -> Option<String> {
 }
 
 /// Describes the first difference between `row` and the next of `images`.
-fn compare(
-    member: &Member,
-    images: &mut BeforeImages<'_>,
-    row: StoredRow<'_>,
-) -> Result<Option<String>, Malformed> {
+fn compare(member: &Member, images: &mut BeforeImages<'_>, row: &[u8]) -> Result<Option<String>, Malformed> {
     let image = images.next_image()?.ok_or(Malformed)?;
-    for difference in image.differences(row.nulls, row.values)? {
+    for difference in image.differences(row)? {
         let column = difference.column;
         if difference.stored.is_some() || is_stored(member, image.table(), column) {
             let stored = difference.stored.unwrap_or("NULL".into());

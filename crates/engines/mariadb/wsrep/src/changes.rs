@@ -168,8 +168,8 @@ pub(crate) fn note_certified() {
 /// # Safety
 /// `handler` must be an open table of InnoDB's, and the records those that the server has passed to it.
 pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Change) -> c_int) -> c_int {
-    // SAFETY: a handler begins with its method table, its share and its `TABLE`.
-    let table = unsafe { *handler.cast::<Opaque>().add(2) };
+    // SAFETY: the caller vouches for the handler.
+    let table = unsafe { Fields::table_of(handler) };
     let Some(session) = Session::of(Thread::current()) else {
         let error = own(change);
         // SAFETY: the caller vouches for the table.
@@ -213,14 +213,8 @@ impl Row<'_> {
     /// Gives `read` the row in `record`, as a rows event would have it.
     unsafe fn with_image<T>(&self, record: Opaque, read: impl FnOnce(&[u8]) -> T) -> T {
         let mut image = IMAGE.take();
-        // SAFETY: `max_row_length` is the server's own bound on what `pack_row` writes.
-        let length = unsafe {
-            let columns = self.session.fields.columns(self.table);
-            let room = (symbols().max_row_length)(self.table, columns, record.cast());
-            image.resize(room.max(image.len()), 0);
-            (symbols().pack_row)(self.table, columns, image.as_mut_ptr(), record.cast())
-        };
-        let result = read(&image[..length]);
+        // SAFETY: the caller vouches for the record.
+        let result = read(unsafe { self.session.fields.pack(self.table, record.cast(), &mut image) });
         IMAGE.set(image);
         result
     }

@@ -176,13 +176,29 @@ impl Fields {
         }
     }
 
-    /// The server's set of all the table's columns.
+    /// The `TABLE` of an open handler, which begins with its method table, its share and that.
     ///
     /// # Safety
-    /// `table` must be an open `TABLE`.
-    pub unsafe fn columns(&self, table: Opaque) -> Opaque {
-        // SAFETY: the search has shown where the share has it.
-        unsafe { (*table.cast::<*mut usize>()).add(self.names - BITMAP_WORDS).cast() }
+    /// `handler` must be an open table of InnoDB's.
+    pub unsafe fn table_of(handler: Opaque) -> Opaque {
+        // SAFETY: the caller vouches for it.
+        unsafe { *handler.cast::<Opaque>().add(2) }
+    }
+
+    /// Packs a row into `buffer` as a rows event would have it, with all of its columns.
+    ///
+    /// # Safety
+    /// `table` must be an open `TABLE` of this thread's, and `record` one of its records.
+    pub unsafe fn pack<'a>(&self, table: Opaque, record: *const u8, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        // SAFETY: the search has shown where the share has its set of all columns. `max_row_length` is the server's own
+        // bound on what `pack_row` writes.
+        let length = unsafe {
+            let columns = (*table.cast::<*const usize>()).add(self.names - BITMAP_WORDS).cast();
+            let room = (symbols().max_row_length)(table, columns, record);
+            buffer.resize(room.max(buffer.len()), 0);
+            (symbols().pack_row)(table, columns, buffer.as_mut_ptr(), record)
+        };
+        &buffer[..length]
     }
 
     /// The database's name and the table's, each followed by a zero. A temporary table has none.

@@ -6,30 +6,17 @@
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::ptr::{NonNull, from_ref};
+use std::ptr::NonNull;
 
 use crate::Sql;
 use crate::abi::Opaque;
-use crate::symbols::symbols;
+use crate::fields::Fields;
 
 /// `HA_ERR_KEY_NOT_FOUND`, on which an applier rolls its transaction back.
 const NO_SUCH_ROW: c_int = 120;
-/// No table has more columns.
-const MAX_COLUMNS: usize = 4096;
-/// A handler begins with its method table, its `TABLE_SHARE` and its `TABLE`.
-const TABLE_WORD: usize = 2;
-
-/// A row that InnoDB holds, in the encoding of a binlog's row images. InnoDB gives NULL for a virtual column.
-#[derive(Clone, Copy)]
-pub struct StoredRow<'a> {
-    /// A bit for each column, which is set if it is NULL. There are more bits than columns.
-    pub nulls: &'a [u8],
-    /// The values of the other columns.
-    pub values: &'a [u8],
-}
 
 struct Checker<'a> {
-    is_expected: &'a mut dyn FnMut(StoredRow<'_>) -> bool,
+    is_expected: &'a mut dyn FnMut(&[u8]) -> bool,
     buffer: Vec<u8>,
 }
 
@@ -38,19 +25,10 @@ thread_local! {
     static CHECKER: Cell<Option<NonNull<c_void>>> = const { Cell::new(None) };
 }
 
-/// The server's `MY_BITMAP`.
-#[repr(C)]
-struct Bitmap {
-    words: *const u64,
-    last_word: *const u64,
-    last_word_mask: u64,
-    bits: u32,
-    is_allocated: bool,
-}
-
-/// Runs `work`, and shows `is_expected` each row that this thread looks up meanwhile in order to change it. If that
-/// returns false, the server is told that there is no such row.
-pub fn checking_rows<T>(is_expected: &mut dyn FnMut(StoredRow<'_>) -> bool, work: impl FnOnce() -> T) -> T {
+/// Runs `work`, and shows `is_expected` each row that this thread looks up meanwhile in order to change it, as an
+/// image with all columns. InnoDB gives NULL for a virtual one. If that returns false, the server is told that there is
+/// no such row.
+pub fn checking_rows<T>(is_expected: &mut dyn FnMut(&[u8]) -> bool, work: impl FnOnce() -> T) -> T {
     struct Forget;
     impl Drop for Forget {
         fn drop(&mut self) {
@@ -63,21 +41,22 @@ pub fn checking_rows<T>(is_expected: &mut dyn FnMut(StoredRow<'_>) -> bool, work
     work()
 }
 
-/// Tries out that a row reaches the check as it was stored, and that the check can stop its deletion.
+/// Tries out that a row reaches the check as it was stored, and that the check can stop its deletion. Call it after
+/// [`find_fields`](crate::find_fields).
 pub fn prove_row_checks(sql: &mut Sql) -> Result<(), String> {
     let mut run = |statement: &str| sql.query(statement).map_err(|error| error.to_string());
     run("CREATE TEMPORARY TABLE mysql.synod_row (id TINYINT KEY, n INT, t TINYBLOB) ENGINE = InnoDB")?;
     run("INSERT INTO mysql.synod_row VALUES (7, NULL, 'ab')")?;
     let mut seen = Vec::new();
-    let mut refuse = |row: StoredRow<'_>| {
-        seen.push((row.nulls[0] & 0b111, row.values.to_vec()));
+    let mut refuse = |row: &[u8]| {
+        seen.push(row.to_vec());
         false
     };
     // A deletion in sorted order looks its rows up as an applier does. Its error, if it has one, is of no interest.
     let _ = checking_rows(&mut refuse, || run("DELETE FROM mysql.synod_row ORDER BY n LIMIT 1"));
     let left = run("SELECT * FROM mysql.synod_row")?.len();
     run("DROP TEMPORARY TABLE mysql.synod_row")?;
-    if seen != [(0b010, vec![7, 2, b'a', b'b'])] || left != 1 {
+    if seen != [[0b1111_1010, 7, 2, b'a', b'b']] || left != 1 {
         return Err(format!("it looks rows up otherwise than the releases that Synod knows: {seen:?}"));
     }
     Ok(())
@@ -89,37 +68,13 @@ pub fn prove_row_checks(sql: &mut Sql) -> Result<(), String> {
 /// `handler` must be an open table of this thread's, and `record` the buffer that InnoDB has just filled.
 pub(crate) unsafe fn after_fetch(handler: Opaque, record: *const u8) -> c_int {
     let Some(pointer) = CHECKER.take() else { return 0 };
+    let fields = Fields::get().expect("nothing is applied before the fields are found");
     // SAFETY: the pointer is set only while `checking_rows` holds the checker. It is out of the cell now, so nothing
     // else can borrow that. The caller vouches for the row.
     let is_expected = unsafe {
         let Checker { is_expected, buffer } = pointer.cast::<Checker<'_>>().as_mut();
-        is_expected(pack(handler, record, buffer))
+        is_expected(fields.pack(Fields::table_of(handler), record, buffer))
     };
     CHECKER.set(Some(pointer));
     if is_expected { 0 } else { NO_SUCH_ROW }
-}
-
-/// # Safety
-/// As for [`after_fetch`].
-unsafe fn pack(handler: Opaque, record: *const u8, buffer: &mut Vec<u8>) -> StoredRow<'_> {
-    static ALL: [u64; MAX_COLUMNS / 64] = [u64::MAX; MAX_COLUMNS / 64];
-    /// `pack_row` leaves room for a null bit for each column of the bitmap, whether the table has it or not.
-    const NULL_BYTES: usize = MAX_COLUMNS / 8;
-    let bitmap = Bitmap {
-        words: ALL.as_ptr(),
-        last_word: from_ref(&ALL[ALL.len() - 1]),
-        last_word_mask: 0,
-        bits: MAX_COLUMNS as u32,
-        is_allocated: false,
-    };
-    let columns = from_ref(&bitmap).cast();
-    // SAFETY: the server only reads the bitmap, and `max_row_length` is its own bound on what `pack_row` writes.
-    let length = unsafe {
-        let table = *handler.cast::<Opaque>().add(TABLE_WORD);
-        let room = NULL_BYTES + (symbols().max_row_length)(table, columns, record);
-        buffer.resize(room.max(buffer.len()), 0);
-        (symbols().pack_row)(table, columns, buffer.as_mut_ptr(), record)
-    };
-    let (nulls, values) = buffer[..length].split_at(NULL_BYTES);
-    StoredRow { nulls, values }
 }

@@ -65,7 +65,7 @@ pub use fields::find_fields;
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
-pub use images::{StoredRow, checking_rows, prove_row_checks};
+pub use images::{checking_rows, prove_row_checks};
 pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
 pub use server::{Applier, Server, exit, never_preempt, replace_process};

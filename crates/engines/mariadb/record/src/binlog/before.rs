@@ -108,17 +108,14 @@ impl BeforeImage<'_> {
         format!("{}, row {}", self.table.name, parts.collect::<Vec<_>>().join(", "))
     }
 
-    /// The columns in which a stored row differs from this image. The row has a bit in `nulls` for each of the table's
-    /// columns, which other bits may follow, and `values` for those that are not NULL.
-    pub fn differences(&self, nulls: &[u8], values: &[u8]) -> Result<Vec<ColumnDifference<'_>>, Malformed> {
-        let nulls = nulls.get(..self.table.columns.len().div_ceil(8)).ok_or(Malformed)?;
-        if self.bytes.strip_prefix(nulls) == Some(values) {
+    /// The columns in which `stored`, an image with all of the table's columns, differs from this one.
+    pub fn differences(&self, stored: &[u8]) -> Result<Vec<ColumnDifference<'_>>, Malformed> {
+        if stored == self.bytes {
             return Ok(Vec::new());
         }
-        let all = vec![u8::MAX; nulls.len()];
-        let stored = [nulls, values].concat();
+        let all = vec![u8::MAX; self.table.columns.len().div_ceil(8)];
         let logged = self.values(self.present, self.bytes).ok_or(Malformed)?;
-        let stored = self.values(&all, &stored).ok_or(Malformed)?;
+        let stored = self.values(&all, stored).ok_or(Malformed)?;
         let mut differences = Vec::new();
         for (index, column) in self.table.columns.iter().enumerate() {
             if let Some(&logged) = logged.get(&index)
