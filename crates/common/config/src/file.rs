@@ -48,8 +48,8 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
     /// Checks the text of a file.
     fn parse(text: &str) -> Result<Self, String> {
         // The version comes first: a newer file's unknown keys are not the user's typing mistakes.
-        check_version(&text.parse::<Table>().map_err(|error| error.to_string())?)?;
-        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        check_version(&text.parse::<Table>().map_err(|error| describe(error, text))?)?;
+        let config: Self = toml::from_str(text).map_err(|error| describe(error, text))?;
         config.check()?;
         Ok(config)
     }
@@ -75,14 +75,36 @@ fn refuse(path: &Path, problem: impl ToString) -> ConfigError {
     ConfigError { path: path.into(), problem: problem.to_string().trim_end().into() }
 }
 
+/// Says where a mistake is, and what belongs there, without quoting the file. Any value may be a password, even under
+/// the wrong key, and errors end up in logs and on the dashboard.
+fn describe(mut error: toml::de::Error, text: &str) -> String {
+    let start = error.span().map_or(0, |span| span.start);
+    let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
+    // Without the input, the error shows its message and then the path of its key.
+    error.set_input(None);
+    let shown = error.to_string();
+    let key = shown.strip_prefix(error.message()).unwrap_or_default().trim();
+    let place = if key.is_empty() { format!("line {line}") } else { format!("line {line}, {key}") };
+
+    // Serde words these three as "invalid type: VALUE, expected ...".
+    let message = error.message();
+    if ["invalid type", "invalid value", "unknown variant"].iter().any(|start| message.starts_with(start)) {
+        let (_, wanted) = message.rsplit_once(", expected ").unwrap_or(("", "another value"));
+        return format!("{place}: expected {wanted}");
+    }
+    format!("{place}: {message}")
+}
+
 fn check_version(table: &Table) -> Result<(), String> {
     match table.get("version") {
         Some(Value::Integer(version)) if *version == i64::from(VERSION) => Ok(()),
-        Some(other) => Err(format!(
+        Some(Value::Integer(other)) => Err(format!(
             "`version` is {other}, but this build reads version {VERSION}: run the Synod that wrote the file, \
              and see docs/runbook.md for moving to this one"
         )),
-        None => Err(format!("`version` is missing: begin the file with `version = {VERSION}`")),
+        _ => Err(format!(
+            "`version` is missing, or is not a number: begin the file with `version = {VERSION}`"
+        )),
     }
 }
 

@@ -411,7 +411,7 @@ pub(crate) fn check_peers(section: &str, peers: &[Peer]) -> Result<(), String> {
 fn check_address(key: &str, address: &str) -> Result<(), String> {
     match address.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
-        _ => Err(format!("`{key}` is \"{address}\": write it as host:port")),
+        _ => Err(format!("`{key}` is not an address: write it as host:port")),
     }
 }
 

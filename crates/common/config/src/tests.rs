@@ -86,3 +86,43 @@ fn listening_beyond_loopback_takes_credentials() {
 fn password_hashes_are_mysqls() {
     assert_eq!(String::from(PasswordHash::of("password")), "*2470C0C06DEE42FD1618BB99005ADCA2EC9D1E19");
 }
+
+/// Puts a secret in the place of each value of the documented files, in every way that a typing mistake might.
+#[test]
+fn no_refusal_quotes_a_value() {
+    type Parse = fn(&str) -> Option<String>;
+    let parsers: [Parse; 3] = [
+        |text| Config::parse(text).err(),
+        |text| RouterConfig::parse(text).err(),
+        |text| AdminConfig::parse(text).err(),
+    ];
+    let examples = include_str!("../../../../docs/configuration.md").split("```toml\n").skip(1);
+    let mistakes = [
+        "= \"x7417\"",
+        "= \"x7417",
+        "= x7417",
+        "\"x7417\"",
+        "= 'x'7417'",
+        "= \"\\x7417\\q\"",
+        "= \"a, expected 7417\"",
+        "= [\"x7417\"]",
+        "= { a = \"x7417\" }",
+        "= 7417.0",
+        "= -7417",
+        "= 741799999999999999999999",
+        "= 7417-01-01",
+    ];
+    for (parse, example) in parsers.into_iter().zip(examples) {
+        let example = example.split("```").next().unwrap();
+        for line in example.lines().filter(|line| !line.starts_with("version")) {
+            let Some((key, _)) = line.split_once('=') else { continue };
+            for mistake in mistakes {
+                let refusal =
+                    parse(&example.replacen(line, &format!("{key}{mistake}"), 1)).unwrap_or_default();
+                assert!(!refusal.contains("7417"), "{key}{mistake}: {refusal}");
+            }
+        }
+    }
+    let refusal = AdminConfig::parse("version = 2\n[login]\npassword = 7417").err();
+    assert_eq!(refusal.unwrap(), "line 3, in `login.password`: expected a string");
+}

@@ -25,7 +25,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     let factor = UNITS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim())).map(|unit| unit.1);
     factor
         .and_then(|factor| number.parse::<u64>().ok()?.checked_mul(factor))
-        .ok_or_else(|| format!("`{text}` is not a size: write a whole number and a unit, such as \"64MiB\""))
+        .ok_or_else(|| "not a size: write a whole number and a unit, such as \"64MiB\"".into())
 }
 
 /// Writes a size exactly, in the largest binary unit that divides it.
@@ -38,7 +38,7 @@ pub fn format_size(bytes: u64) -> String {
 /// Reads a duration such as `250ms` or `24h`.
 pub fn parse_duration(text: &str) -> Result<std::time::Duration, String> {
     humantime::parse_duration(text)
-        .map_err(|_| format!("`{text}` is not a duration: write a number and a unit, such as \"250ms\""))
+        .map_err(|_| "not a duration: write a number and a unit, such as \"250ms\"".into())
 }
 
 /// Defines a module for `#[serde(with = ...)]` that keeps a value as a string.
@@ -64,9 +64,9 @@ macro_rules! as_text {
 }
 
 fn parse_cluster(text: &str) -> Result<synod_types::ClusterId, String> {
-    u64::from_str_radix(text, 16).map(synod_types::ClusterId).map_err(|_| {
-        format!("`{text}` is not a cluster ID: copy the 16 hex digits from another member's file")
-    })
+    u64::from_str_radix(text, 16)
+        .map(synod_types::ClusterId)
+        .map_err(|_| "not a cluster ID: copy the 16 hex digits from another member's file".into())
 }
 
 as_text!(size, u64, super::parse_size, super::format_size);

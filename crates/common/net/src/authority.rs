@@ -12,7 +12,7 @@ use ring::digest::{SHA256, digest};
 use synod_types::{ClusterId, Serial};
 
 use crate::certificate::encode_serial;
-use crate::error::unusable;
+use crate::error::{unusable, unusable_key};
 use crate::preauth::{Secret, random};
 use crate::tls::{ANY_MEMBER, dns_name};
 use crate::{AuthorityId, CertificateInfo, Credentials, Error, Identity};
@@ -66,10 +66,10 @@ impl Authority {
 
     /// The authority whose [`own`](Self::own) certificate and key were saved earlier.
     pub fn load(cluster: ClusterId, own: Certificate) -> Result<Self, Error> {
-        let key = KeyPair::from_pem(&own.key).map_err(unusable("CA key"))?;
+        let key = KeyPair::from_pem(&own.key).map_err(unusable_key("CA key"))?;
         let (params, details) =
             (authority_params(cluster, &key), CertificateInfo::from_pem(&own.certificate)?);
-        if CertificateInfo::of(params.self_signed(&key).map_err(unusable("CA key"))?.der())?.issuer
+        if CertificateInfo::of(params.self_signed(&key).map_err(unusable_key("CA key"))?.der())?.issuer
             != details.issuer
         {
             return Err(Error::Setup(format!(
@@ -108,7 +108,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &self.issuer).map_err(unusable("CA key"))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(unusable_key("CA key"))?;
         let secret = Secret::issue(self.issuer.key().serialized_der(), identity);
         Ok(Certificate { certificate: certificate.pem(), key: key.serialize_pem() + &secret.to_pem() })
     }

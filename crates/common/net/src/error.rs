@@ -34,6 +34,11 @@ impl Error {
     }
 }
 
+/// The same for a private key. The parser's own error is left out, since it can quote the key.
+pub(crate) fn unusable_key<E>(what: &'static str) -> impl Fn(E) -> Error {
+    move |_| unusable(what)("it is not a key in PEM form")
+}
+
 pub(crate) fn unusable<E: std::fmt::Display>(what: &'static str) -> impl Fn(E) -> Error {
     move |error| Error::Setup(format!("the {what} is unusable ({error}); `synod init` makes proper ones"))
 }

@@ -12,7 +12,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use synod_types::{ClusterId, Identity};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::error::unusable;
+use crate::error::{unusable, unusable_key};
 use crate::preauth::Secret;
 use crate::{CertificateInfo, CertificateStatus, Error};
 
@@ -50,7 +50,7 @@ impl Tls {
 
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly everywhere")]
         let (provider, roots) = (Arc::new(rustls::crypto::ring::default_provider()), Arc::new(roots));
-        let private = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable("private key"))?;
+        let private = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable_key("private key"))?;
         let own = CertifiedKey::from_der(vec![certificate], private, &provider);
         let own = Arc::new(own.map_err(unusable("private key"))?);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())

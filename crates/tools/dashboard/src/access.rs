@@ -56,7 +56,9 @@ impl Tls {
         let unusable = |file: &Path, error: &dyn ToString| Error::Tls(file.into(), error.to_string());
         let chain = CertificateDer::pem_file_iter(cert).and_then(Iterator::collect);
         let chain = chain.map_err(|error| unusable(cert, &error))?;
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
+        // The parser's own error can quote the key.
+        let key =
+            PrivateKeyDer::from_pem_file(key).map_err(|_| unusable(key, &"it holds no key in PEM form"))?;
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly everywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let config = ServerConfig::builder_with_provider(provider)

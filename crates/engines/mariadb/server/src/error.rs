@@ -15,11 +15,11 @@ pub enum Error {
         advice: &'static str,
     },
     /// The operator's option file sets something that Synod must decide.
-    #[error("{} sets `{option}`, which is refused because {why}; remove it", file.display())]
+    #[error("{} sets `{option}` in a way that is refused because {why}; remove it", file.display())]
     Forbidden {
         /// The file.
         file: PathBuf,
-        /// The option, as it is written there.
+        /// The option's name, as it is written there. Its value may be a secret.
         option: String,
         /// What it would break.
         why: &'static str,

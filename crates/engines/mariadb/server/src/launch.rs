@@ -119,7 +119,8 @@ impl Launcher<'_> {
         let options: Vec<String> = printed.split(" --").skip(1).map(|it| it.trim().into()).collect();
         for option in &options {
             if let Some(why) = settings::objection(option) {
-                return Err(Error::Forbidden { file: file.clone(), option: option.into(), why });
+                let name = option.split_once('=').map_or(option.as_str(), |(name, _)| name);
+                return Err(Error::Forbidden { file: file.clone(), option: name.into(), why });
             }
         }
         Ok(Some(Options::new(&options)))
@@ -284,7 +285,15 @@ fn succeed(task: &'static str, output: Output) -> Result<Output, Error> {
 fn last_words(output: &Output) -> String {
     let messages = String::from_utf8_lossy(&output.stderr);
     let complaints = messages.lines().filter(|line| !line.contains("[Note]") && !line.is_empty());
-    complaints.take(10).collect::<Vec<_>>().join("\n")
+    complaints.take(10).map(without_value).collect::<Vec<_>>().join("\n")
+}
+
+/// The server quotes the whole of an option that it does not know, and that may be a password under a mistyped name.
+fn without_value(complaint: &str) -> String {
+    match complaint.split_once('=') {
+        Some((start, _)) if start.contains("unknown variable") => format!("{start}'"),
+        _ => complaint.into(),
+    }
 }
 
 fn make_empty(dir: &Path) -> Result<(), Error> {

@@ -129,7 +129,7 @@ async fn every_server_names_a_bad_configuration_file_and_its_fault() {
         let path = format!("{}/{file}", cluster.folder);
         let good = std::fs::read_to_string(&path).unwrap();
         for (bad, complaint) in [
-            (format!("{good}\n[unclosed"), "[unclosed"),
+            (format!("[unclosed\n{good}"), "line 1: unclosed table"),
             (format!("leese = \"1s\"\n{good}"), "unknown field `leese`"),
             (good.replace("version = 2", "version = 1"), "run the Synod that wrote the file"),
         ] {

@@ -197,3 +197,24 @@ async fn the_page_is_for_loopback_unless_there_is_a_login() {
         }
     }
 }
+
+#[tokio::test]
+async fn neither_the_dashboard_nor_a_command_quotes_a_mistyped_password() {
+    let (fleet, ports) = (tempfile::tempdir().unwrap(), Home::new(1));
+    let folders = ["a", "b"].map(|name| Folder::new(fleet.path().join(name)));
+    for folder in &folders {
+        synod(&format!("up --no-start --members 1 --port {} --dir {folder}", ports.port())).await.ok();
+    }
+    let password = folders[0].admin().unwrap().login.unwrap().password;
+    let text = fs::read_to_string(folders[0].admin_file()).unwrap();
+    fs::write(folders[0].admin_file(), text.replace(&format!("{password}\""), &password)).unwrap();
+
+    let dashboard = Dashboard::of(fleet.path().display()).await;
+    let page = eventually("the complaint", async || {
+        Some(dashboard.curl("api/clusters/a", &[]).await).filter(|page| page.contains("admin.toml"))
+    });
+    let status = synod(&format!("status --dir {}", folders[0])).await.fails(1, "admin.toml: line ");
+    for said in [page.await, status.stderr] {
+        assert!(!said.contains(&password), "{said}");
+    }
+}

@@ -18,6 +18,13 @@ async fn an_operators_settings_count_unless_they_would_break_a_promise() {
         assert!(!cluster.exit_status(store(1)).await.success());
         assert!(cluster.output(store(1)).contains(complaint), "{option}");
     }
+    for name in ["wsrep_sst_auth", "no_such_password"] {
+        std::fs::write(&file, format!("[mysqld]\n{name} = hunter2\n")).unwrap();
+        cluster.spawn(store(1));
+        assert!(!cluster.exit_status(store(1)).await.success());
+        let output = cluster.output(store(1));
+        assert!(output.contains(name) && !output.contains("hunter2"), "{output}");
+    }
     std::fs::write(&file, "[mysqld]\nmax_heap_table_size = 1M\n").unwrap();
     cluster.restart(store(1)).await;
     assert!(!cluster.output(store(1)).contains("rebuilding them"), "a typing mistake has cost the rows");
