@@ -53,6 +53,13 @@ impl MariaDbConfig {
         *self == Self::default()
     }
 
+    /// The operator's own files that it names, which must go wherever it goes.
+    pub fn named_files(&self) -> impl Iterator<Item = &Path> {
+        // Every field is listed, so that a new one cannot be forgotten here.
+        let Self { server, options_file, commit_thread: _ } = self;
+        [server, options_file].into_iter().filter_map(Option::as_deref)
+    }
+
     pub(crate) fn rooted_at(self, folder: &Path) -> Self {
         let [server, options_file] = [self.server, self.options_file].map(|path| Some(folder.join(path?)));
         Self { server, options_file, ..self }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use synod_client::{Client, Error};
-use synod_config::{Ports, units};
+use synod_config::{Config, ConfigFile, Ports, units};
 use synod_types::{Addresses, Identity, MemberId, Preference};
 
 use super::options::parse_ports;
@@ -96,7 +96,7 @@ pub struct Newcomer {
     /// The new member's machine [default: this one, for a cluster on loopback]
     #[arg(long)]
     host: Option<Host>,
-    /// Names under which SQL clients reach a router, to be put in its certificate
+    /// More names for its certificate, beside the aliases that the other members have
     #[arg(long = "alias", value_name = "HOST,...", value_delimiter = ',', conflicts_with = "config")]
     aliases: Vec<Host>,
     /// With --config: the first of the cluster's 50 ports [default: 4400]
@@ -214,8 +214,28 @@ fn prepare(
     // The folder may know of a removal that a forced recovery undid, and the log of one made without --dir.
     let recorded = folder.record_revocations(&poll.agreed_revocations())?;
     let revoked = recorded.union(poll.membership().cloned().unwrap_or_default().revoked());
-    folder.lay_out_member(id, &host, &newcomer.aliases, revoked.oldest_valid(Identity::Member(id)))?;
+    let model = choose_model(folder, poll)?;
+    folder.lay_out_member(id, model, &host, &newcomer.aliases, revoked.oldest_valid(Identity::Member(id)))?;
     Ok(host.peer(id, folder.ports()?).addresses())
+}
+
+/// The member whose settings a newcomer gets. The folder may still have the file of one that was removed without it.
+fn choose_model(folder: &Folder, poll: &ClusterPoll) -> Result<MemberId> {
+    let mut present = folder.members().into_iter().filter(|&id| poll.member(id).is_ok());
+    let model = present.next().with_context(|| format!("{folder} has no member to copy from"))?;
+    let copied = Config::load_as_written(folder.member_file(model))?;
+    for other in present {
+        let theirs = Config::load_as_written(folder.member_file(other))?;
+        if theirs.users != copied.users || theirs.mariadb != copied.mariadb {
+            say!(
+                "The new member gets member {model}'s [[users]] and [mariadb], but member {other}'s differ: check them."
+            );
+        }
+    }
+    for file in copied.mariadb.named_files().filter(|file| file.is_absolute()) {
+        say!("Its machine needs {}, which its settings name.", file.display());
+    }
+    Ok(model)
 }
 
 async fn wait_for_vote(remote: &Remote, id: MemberId, limit: Duration) -> Result<()> {

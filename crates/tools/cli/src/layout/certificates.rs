@@ -99,6 +99,11 @@ impl Folder {
         Ok(CertificateInfo::from_pem(&read(&self.files_of(holder).cert)?)?)
     }
 
+    /// The hosts that that certificate names.
+    pub(super) fn certified_hosts(&self, holder: Identity) -> Result<Vec<String>> {
+        Ok(CertificateOptions::renewing(&read(&self.files_of(holder).cert)?)?.hosts)
+    }
+
     /// Replaces a holder's certificate and key. The new serial is higher than the old, and `at_least`.
     pub fn renew(
         &self,
@@ -128,8 +133,8 @@ impl Folder {
         write_secret(&files.key, &issued.key)
     }
 
-    /// Copies what the machine of `holder` needs to the same place in `to`: one configuration file
-    /// and one certificate, but no data and nobody else's key.
+    /// Copies what the machine of `holder` needs to the same place in `to`: one configuration file, the files
+    /// that it names and one certificate, but no data and nobody else's key.
     pub fn export(&self, holder: Identity, to: &Folder) -> Result<()> {
         let files = |folder: &Folder| {
             let TlsFiles { ca, cert, key } = folder.files_of(holder);
@@ -142,6 +147,9 @@ impl Folder {
             [config, ca, cert, key]
         };
         files(self).iter().zip(files(to)).try_for_each(|(from, to)| write_secret(&to, &read(from)?))?;
+        if let Identity::Member(member) = holder {
+            self.copy_named_files(member, to, member)?;
+        }
         to.write_revocations(holder, &self.revocations()?)
     }
 

@@ -10,6 +10,7 @@
 
 mod adoption;
 mod certificates;
+mod newcomer;
 mod pid_file;
 mod plan;
 mod processes;

@@ -1,4 +1,4 @@
-//! Laying out a new cluster, and adding a member to the layout or taking one from it.
+//! Laying out a new cluster, and taking a member from the layout.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -60,7 +60,7 @@ impl Host {
     }
 
     /// The names for the certificate of a server on this host.
-    fn names(&self, aliases: &[Host]) -> Vec<String> {
+    pub(super) fn names(&self, aliases: &[Host]) -> Vec<String> {
         let own = [self.clone(), Host::loopback(), Host("localhost".into())];
         own.iter().chain(aliases).map(Host::to_string).collect()
     }
@@ -253,27 +253,13 @@ impl Folder {
         Ok(Ports(RouterConfig::load(self.router_file())?.listen.port()))
     }
 
-    /// Writes the files of a member that is to join, with the settings of an existing one. Its
-    /// certificate gets `serial`, which must be above those of any former member with its number.
-    pub fn lay_out_member(&self, id: MemberId, host: &Host, aliases: &[Host], serial: Serial) -> Result<()> {
-        let model = *self.members().first().with_context(|| format!("{self} has no member to copy from"))?;
-        let mut template = Config::load_as_written(self.member_file(model))?;
-        let plan = Plan { aliases: aliases.into(), ..Plan::local(0, self.ports()?) };
-        let authority = template.tls.is_some().then(|| self.authority(template.cluster)).transpose()?;
-        template.founders.clear();
-        template.peers = self.admin()?.peers;
-        (template.log.dir, template.store.dir) = ("log".into(), "store".into());
-        self.write_member(template, id, host, &plan, authority.as_ref(), serial)?;
-        self.set_peer(id, Some(host.peer(id, plan.ports)))
-    }
-
     /// Takes a stopped member out of the layout. Its data is kept, in the folder that is returned.
     pub fn retire_member(&self, id: MemberId) -> Result<Option<PathBuf>> {
         self.set_peer(id, None)?;
         set_aside(&self.member_folder(id), "removed")
     }
 
-    fn write_member(
+    pub(super) fn write_member(
         &self,
         mut config: Config,
         id: MemberId,
@@ -320,7 +306,7 @@ impl Folder {
     }
 
     /// Sets or removes a member's entry in every file's `[[peers]]`.
-    fn set_peer(&self, id: MemberId, entry: Option<Peer>) -> Result<()> {
+    pub(super) fn set_peer(&self, id: MemberId, entry: Option<Peer>) -> Result<()> {
         let change = |peers: &mut Vec<Peer>| {
             peers.retain(|peer| peer.id != id);
             peers.extend(entry.clone());

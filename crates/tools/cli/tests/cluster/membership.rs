@@ -212,3 +212,39 @@ async fn after_force_a_store_that_is_ahead_of_the_log_gives_up_the_lost_commits(
     }
     assert_eq!(cluster.synod(&format!("txn {lost}")).await.ok(), "aborted\n");
 }
+
+#[tokio::test]
+async fn a_new_member_has_the_aliases_and_the_options_file_of_the_others() {
+    for engine in ["rowstore", "mariadb"] {
+        let cluster = Cluster::laid_out_in(Home::new(1), "cluster");
+        let options = "--hosts 127.0.0.1 --alias ledger.example --set store.memory=64MiB";
+        let login = format!("--user {USER} --password {PASSWORD}");
+        cluster
+            .synod(&format!("init --engine {engine} --port {} {options} {login}", cluster.ports.0))
+            .await
+            .ok();
+        let first = MemberId::new(1);
+        cluster.folder.found(BINARY.as_ref(), first).unwrap();
+        if engine == "mariadb" {
+            let file = cluster.folder.member_folder(first).join("own.cnf");
+            std::fs::write(file, "[mariadbd]\nmax_heap_table_size = 1M\n").unwrap();
+            cluster.edit(1, |config| config.mariadb.options_file = Some("own.cnf".into()));
+        }
+        cluster.synod("up").await.ok();
+        cluster.synod("member add 2").await.ok();
+
+        let connect = format!(
+            "import pymysql, socket
+session = pymysql.connect(host='ledger.example', user='{USER}', password='{PASSWORD}', defer_connect=True,
+    ssl_ca='{}', ssl_verify_cert=True, ssl_verify_identity=True)
+session.connect(socket.create_connection(('127.0.0.1', {})))",
+            cluster.config(2).tls.unwrap().ca.display(),
+            cluster.config(2).store.sql.port()
+        );
+        run(crate::clients::PYTHON, &["-c", &connect]).await.ok();
+        if engine == "mariadb" {
+            let size = cluster.connect(2).await.scalar("SELECT @@max_heap_table_size").await.unwrap();
+            assert_eq!(size.to_string(), "1048576");
+        }
+    }
+}
