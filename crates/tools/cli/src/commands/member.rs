@@ -16,6 +16,8 @@ use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport, MemberReport, Rem
 
 /// For one change of membership to be chosen, through a failover or two.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// For a majority to answer, through a failover or two.
+const CONFIRM_PERIODS: u32 = 10;
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
@@ -156,10 +158,20 @@ async fn poll(remote: &Remote) -> Result<ClusterPoll> {
     Ok(poll)
 }
 
+/// The same, with a membership that a majority has just confirmed. A removed member goes on telling of the one that it
+/// knew, and its own files may lead to nobody else.
+async fn confirmed_poll(remote: &Remote) -> Result<ClusterPoll> {
+    let lease = poll(remote).await?.best_log_node()?.1.view.lease;
+    let confirmation = remote.insist(CONFIRM_PERIODS * lease, async |log| log.confirm().await).await;
+    confirmation
+        .context("no majority confirms who the members are; are these the files of a removed member?")?;
+    poll(remote).await
+}
+
 /// Returns the newcomer's number, and whether its processes were started here.
 async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> Result<(MemberId, bool)> {
     let (remote, folder) = (target.remote()?, target.folder()?);
-    let poll = poll(&remote).await?;
+    let poll = confirmed_poll(&remote).await?;
     let id = wanted.or(next_number(&poll)).context("a cluster has at most 9 members: remove one first")?;
     let addresses = match poll.member(id) {
         Ok(seen) => {
@@ -170,6 +182,9 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
                 "member {id} exists already, at {}: choose another number",
                 seen.addresses.log
             );
+            if let Some(folder) = &folder {
+                check_not_revoked(folder, &poll, id)?;
+            }
             say!("Member {id} belongs to the cluster already.");
             seen.addresses.clone()
         }
@@ -190,6 +205,18 @@ async fn add(target: &Target, wanted: Option<MemberId>, newcomer: &Newcomer) -> 
     let own = folder.member_folder(id);
     say!("Run `synod log` and `synod store` (without --create) on {host}, from {}.", own.display());
     Ok((id, false))
+}
+
+/// An old copy of the cluster's folder has the files of the member that had this number before.
+fn check_not_revoked(folder: &Folder, poll: &ClusterPoll, id: MemberId) -> Result<()> {
+    let holder = Identity::Member(id);
+    let oldest_valid = poll.membership().cloned().unwrap_or_default().revoked().oldest_valid(holder);
+    ensure!(
+        !folder.has_certificate(holder) || folder.certificate(holder)?.serial >= oldest_valid,
+        "member {id} exists already, and the certificate in {} is revoked: use the cluster's current folder",
+        folder.member_folder(id).display()
+    );
+    Ok(())
 }
 
 /// Old numbers are used again only when they must be: files on other machines may still give their address.

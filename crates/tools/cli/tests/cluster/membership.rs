@@ -248,3 +248,26 @@ session.connect(socket.create_connection(('127.0.0.1', {})))",
         }
     }
 }
+
+#[tokio::test]
+async fn a_removed_members_files_do_not_pass_for_a_members() {
+    let cluster = Cluster::start().await;
+    let stale = cluster.folder.path().join("stale");
+    std::fs::create_dir(&stale).unwrap();
+    let copy = "cd $0 && cp -r --parents *.toml tls m*/synod.toml m*/tls stale";
+    run("sh", &["-c", copy, cluster.folder.path().to_str().unwrap()]).await.ok();
+
+    // Member 3 misses its removal, and nobody talks to it afterwards.
+    cluster.kill_member(3);
+    synod(&format!("member remove 3 --config {}", cluster.folder.admin_file().display())).await.ok();
+    cluster.restart(log(3)).await;
+    let own = cluster.folder.member_file(MemberId::new(3));
+    synod(&format!("member add 3 --config {}", own.display()))
+        .await
+        .fails(1, "the files of a removed member");
+
+    cluster.synod("member remove 3").await.ok();
+    cluster.synod("member add 3").await.ok();
+    synod(&format!("member add 3 --no-start --dir {}", stale.display())).await.fails(1, "is revoked");
+    assert!(cluster.synod("member add 3").await.ok().contains("belongs to the cluster already"));
+}
