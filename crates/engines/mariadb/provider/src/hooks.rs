@@ -158,6 +158,7 @@ impl Provider for Hooks {
     }
 
     fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
+        crate::users::check(self.member, thread).map_err(|failure| refuse(thread, failure))?;
         let sequencer = fitness::check(thread, events).and_then(|()| self.member.sequencer_for(thread));
         let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));
         begun.map(apply::gtid).map_err(|failure| refuse(thread, failure))

@@ -45,6 +45,7 @@ mod session;
 mod slots;
 mod snapshots;
 mod spacing;
+mod users;
 mod victims;
 mod write_sets;
 

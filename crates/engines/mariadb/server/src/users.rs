@@ -1,14 +1,18 @@
 //! The SQL that each start runs: it makes the users in the member's configuration, and Synod's functions.
 //!
-//! None of it is replicated, since each member has its own configuration. The server reads one statement a line.
+//! None of it is replicated, since each member has its own configuration. Statements about accounts are, and a restart
+//! that undid one would leave this member differing from the others. So an account is touched only if its entry has
+//! changed since it was last applied. The server reads one statement a line.
 
 use synod_config::{Access, Config};
 
 use crate::programs::LIBRARY;
 
-/// An attribute that marks the accounts which came from the configuration, so that one which has been removed from
-/// there is dropped.
+/// An attribute that marks the accounts which came from the configuration.
 const MARK: &str = "'$.synod_configured'";
+
+/// The entry that was last applied for each configured user. It is not kept in the account, which can be dropped or renamed.
+const APPLIED: &str = "mysql.synod_users";
 
 const SESSION: &str =
     "SET SESSION wsrep_on = OFF, sql_log_bin = OFF, sql_mode = '', character_set_client = utf8mb4";
@@ -28,20 +32,31 @@ pub(crate) fn script(config: &Config, owner: &str) -> String {
     let owner = format!("{}@'localhost'", quote(owner));
     let mut statements = vec![
         SESSION.into(),
-        format!("CREATE OR REPLACE USER {owner} IDENTIFIED VIA unix_socket"),
-        format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
+        format!("CREATE USER IF NOT EXISTS {owner}"),
         format!(
-            "BEGIN NOT ATOMIC FOR marked IN (SELECT User FROM mysql.global_priv WHERE JSON_EXISTS(Priv, {MARK})) \
-             DO EXECUTE IMMEDIATE CONCAT('DROP USER IF EXISTS ', QUOTE(marked.User)); END FOR; END"
+            "ALTER USER {owner} IDENTIFIED VIA unix_socket REQUIRE NONE PASSWORD EXPIRE NEVER ACCOUNT UNLOCK"
         ),
+        format!("GRANT ALL ON *.* TO {owner} WITH GRANT OPTION"),
+        // Rows from before this table have only the marks.
+        format!(
+            "CREATE TABLE IF NOT EXISTS {APPLIED} (name VARCHAR(128) PRIMARY KEY, entry TEXT, is_listed BOOL) \
+             ENGINE = Aria TRANSACTIONAL = 1 COLLATE utf8mb3_bin \
+             SELECT User AS name, '' AS entry FROM mysql.global_priv WHERE Host = '%' AND JSON_EXISTS(Priv, {MARK})"
+        ),
+        format!("UPDATE {APPLIED} SET is_listed = FALSE"),
     ];
     for user in &config.users {
-        statements.extend(account(&user.name, &String::from(user.password_hash), user.access, user.binlog));
+        statements.push(account(&user.name, &String::from(user.password_hash), user.access, user.binlog));
     }
     if config.users.is_empty() {
         // The configuration allows this only on loopback. The empty name matches every other.
-        statements.extend(account("", "", Access::Admin, true));
+        statements.push(account("", "", Access::Admin, true));
     }
+    statements.push(format!(
+        "BEGIN NOT ATOMIC FOR former IN (SELECT name FROM {APPLIED} WHERE NOT is_listed) \
+         DO EXECUTE IMMEDIATE CONCAT('DROP USER IF EXISTS ', QUOTE(former.name)); END FOR; END"
+    ));
+    statements.push(format!("DELETE FROM {APPLIED} WHERE NOT is_listed"));
     statements.extend(functions());
     statements.into_iter().map(|statement| statement + ";\n").collect()
 }
@@ -58,27 +73,47 @@ fn functions() -> impl Iterator<Item = String> {
     FUNCTIONS.into_iter().map(create).chain([sum])
 }
 
-/// Rights are given on all databases by a pattern, and not globally, because a more exact entry can then take
-/// away the `mysql` database. Whoever can write there can give themselves SUPER, and so bypass the log.
-fn account(name: &str, password_hash: &str, access: Access, reads_binlog: bool) -> Vec<String> {
+/// Applies an entry unless it has been. A new one replaces an adopted account of its name. A changed one sets the password
+/// and the rights that entries give, and keeps whatever else the account was granted.
+fn account(name: &str, password_hash: &str, access: Access, reads_binlog: bool) -> String {
     let name = quote(name);
     let user = format!("{name}@'%'");
-    let rights = if access == Access::ReadOnly { "SELECT, SHOW VIEW" } else { "ALL" };
-    let mut statements = vec![
-        format!("CREATE OR REPLACE USER {user} IDENTIFIED BY PASSWORD '{password_hash}'"),
+    let rights = rights(access, reads_binlog);
+    let entry = quote(&format!("{password_hash}, {}", rights.join(", ")));
+    let mut steps = vec![
+        format!("CREATE USER IF NOT EXISTS {user}"),
+        format!("ALTER USER {user} IDENTIFIED BY PASSWORD '{password_hash}'"),
         format!(
             "UPDATE mysql.global_priv SET Priv = JSON_SET(Priv, {MARK}, 1) WHERE Host = '%' AND User = {name}"
         ),
-        format!("GRANT {rights} ON `%`.* TO {user}"),
-        format!("GRANT SHOW VIEW ON mysql.* TO {user}"),
     ];
-    if access == Access::Admin {
-        statements.push(format!("GRANT PROCESS, CONNECTION ADMIN ON *.* TO {user}"));
+    for right in self::rights(Access::Admin, true) {
+        // The server refuses to revoke what was never granted.
+        steps.push(format!("GRANT {right} TO {user}; REVOKE {right} FROM {user}"));
     }
+    steps.extend(rights.iter().map(|right| format!("GRANT {right} TO {user}")));
+    format!(
+        "BEGIN NOT ATOMIC DECLARE applied TEXT DEFAULT (SELECT entry FROM {APPLIED} WHERE name = {name}); \
+         IF applied IS NULL THEN DROP USER IF EXISTS {user}; END IF; \
+         IF NOT (applied <=> {entry}) THEN {}; END IF; \
+         REPLACE INTO {APPLIED} (name, entry, is_listed) VALUES ({name}, {entry}, TRUE); END",
+        steps.join("; ")
+    )
+}
+
+/// Rights are given on all databases by a pattern, and not globally, because a more exact entry can then take
+/// away the `mysql` database. Whoever can write there can give themselves SUPER, and so bypass the log.
+fn rights(access: Access, reads_binlog: bool) -> Vec<&'static str> {
+    let mut rights = match access {
+        Access::ReadOnly => vec!["SELECT, SHOW VIEW ON `%`.*"],
+        Access::ReadWrite => vec!["ALL ON `%`.*"],
+        Access::Admin => vec!["ALL ON `%`.*", "PROCESS, CONNECTION ADMIN ON *.*"],
+    };
+    rights.push("SHOW VIEW ON mysql.*");
     if reads_binlog {
-        statements.push(format!("GRANT REPLICATION SLAVE ON *.* TO {user}"));
+        rights.push("REPLICATION SLAVE ON *.*");
     }
-    statements
+    rights
 }
 
 fn quote(text: &str) -> String {

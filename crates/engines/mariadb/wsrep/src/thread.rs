@@ -13,6 +13,7 @@ const TRUNCATE: i32 = 8;
 const DROP_TABLE: i32 = 9;
 const SHOW_VARIABLES: i32 = 15;
 const SHOW_STATUS: i32 = 16;
+const SET: i32 = 31;
 const DROP_DATABASE: i32 = 37;
 const FLUSH: i32 = 49;
 const RENAME_TABLE: i32 = 61;
@@ -112,6 +113,11 @@ impl Thread {
     /// Whether the current statement is an `ALTER TABLE` or a `CREATE INDEX`. Those take effect wholly or not at all.
     pub fn is_altering_table(&self) -> bool {
         [CREATE_INDEX, ALTER_TABLE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `SET`, which `SET PASSWORD` is too.
+    pub fn is_setting(&self) -> bool {
+        ask!(self, thd_sql_command) == SET
     }
 
     /// Whether the current statement is a `TRUNCATE`.

@@ -95,3 +95,44 @@ async fn users_follow_the_configuration_and_none_can_bypass_the_log() {
     // The server hides that a name is unknown by answering as it would for some other account.
     assert!(matches!(Connection::open(&login("boss")).await.err().unwrap().code(), Some(1045 | 1698)));
 }
+
+#[tokio::test]
+async fn statements_about_configured_accounts_outlast_a_restart_and_a_change_of_the_entry() {
+    let cluster = mariadb(3).create();
+    let names = ["granted", "dropped", "renamed"];
+    for member in cluster.members() {
+        cluster.edit(member, |config| config.users.extend(names.map(|name| User::new(name, "old"))));
+    }
+    cluster.synod("up").await.ok();
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let statements = "GRANT RELOAD ON *.* TO granted; CREATE ROLE auditor; GRANT auditor TO granted;
+        ALTER USER granted WITH MAX_USER_CONNECTIONS 7; DROP USER dropped; RENAME USER renamed TO other";
+    as_owner(&cluster, primary, statements).await.ok();
+    let mut session = cluster.connect_primary().await;
+    for own in ["SET PASSWORD = PASSWORD('new')", "SET DEFAULT ROLE NONE"] {
+        assert_eq!(error_of(&mut session, own).await, Some(1235));
+    }
+
+    let show = "SELECT user FROM mysql.global_priv ORDER BY 1; SHOW GRANTS FOR granted; SELECT * FROM mysql.roles_mapping";
+    let expected = as_owner(&cluster, primary, show).await.ok();
+    let replica = cluster.others(primary)[0];
+    cluster.wait_until_settled().await;
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(as_owner(&cluster, replica, show).await.ok(), expected);
+    cluster.synod("verify").await.ok();
+
+    cluster.edit(replica, |config| {
+        let user = config.users.iter_mut().find(|user| user.name == "granted").unwrap();
+        *user = User { access: Access::ReadOnly, ..User::new("granted", "new") };
+    });
+    cluster.restart(store(replica)).await;
+    cluster.wait_until_settled().await;
+    let login = Options { user: "granted".into(), password: "new".into(), ..cluster.options(replica) };
+    let grants =
+        Connection::open(&login).await.unwrap().query("SHOW GRANTS").await.unwrap().text().concat().concat();
+    assert!(
+        grants.contains("RELOAD") && grants.contains("auditor") && !grants.contains("ALL PRIVILEGES"),
+        "{grants}"
+    );
+}

@@ -1,0 +1,21 @@
+//! What the configured users may not do, though the server's privileges would let them.
+
+use wsrep::Thread;
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+
+/// Checks a statement that the thread is about to log.
+pub fn check(member: &Member, thread: &Thread) -> Result<(), Failure> {
+    let name = thread.user();
+    if !member.config.users.iter().any(|user| thread.is_remote() && user.name == name) {
+        return Ok(());
+    }
+    // Only `SET PASSWORD` and `SET DEFAULT ROLE` are logged. Any user may run those for its own account, which the
+    // replicas that follow the binlog lack, and so any user could stop them.
+    if thread.is_setting() {
+        let why = "a configured user cannot change its own account; change its [[users]] entry instead";
+        return Err(Failure::new(failure::NOT_SUPPORTED, why));
+    }
+    Ok(())
+}
