@@ -97,3 +97,13 @@ store that starts on such a disk, or that loses its last room in the middle of a
 | `store/retired/`, `store/incoming/` | removed whenever the store has good rows again |
 | `diverged-*`, `*.removed-N`, `*.lost-N` | **none, on purpose**: each may hold the only copy of a commit, and is the operator's to remove |
 | witnesses, barred IDs, open questions, link and binlog queues | a constant beside each |
+
+## Log that is kept as a courtesy
+
+Decided on 2027-01-05, and it holds: log that is kept only for a member that lags yields to the store's reserve and to the rate of writes.
+
+It used to take half of what the log could use. The log did not know of the room that a store on the same disk counts as used, so with a
+dead replica a 512 MiB disk refused writes to rows that did not grow. A smaller share than half would only move that to another size of
+disk. Now the store reports what it needs free, and the log leaves that, and twice the headroom at which its present rate would be slowed.
+The factor matters: a slowed log grows by exactly a thirtieth of the headroom a second, so with a factor of one it would never yield.
+A lagging member pays with a rebuild. An archive cannot be rebuilt, so its entries keep the old limit.

@@ -40,6 +40,11 @@ impl Default for Throttle {
 }
 
 impl Throttle {
+    /// The least headroom with which commits of so many bytes a second are not slowed.
+    pub fn headroom_for(bytes_per_second: u64) -> u64 {
+        bytes_per_second.saturating_mul(HORIZON.as_secs())
+    }
+
     /// Whether commits have to wait for a refill. On a full disk they are refused without waiting.
     pub fn is_holding_back(&self) -> bool {
         self.credit <= 0 && self.headroom > 0

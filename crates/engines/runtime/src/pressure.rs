@@ -22,6 +22,7 @@ pub enum Throttling {
 pub(crate) struct Pressure {
     /// The store's own disk, as last measured.
     pub disk: Option<DiskSpace>,
+    pub shares_disk_with_log: bool,
     /// What that disk and the log's can take. Only a primary knows.
     pub headroom: Option<Headroom>,
     /// For how long commits have been held back, in all.
@@ -43,6 +44,12 @@ impl Pressure {
             Some(Throttling::Refused) => tracing::warn!("a disk is full: refusing writes until it has room"),
             None => tracing::info!("the disks have room: taking writes again"),
         }
+    }
+
+    /// The bytes that the store needs free on its log node's disk.
+    pub fn reserve_beside_log(&self) -> u64 {
+        let disk = self.disk.filter(|_| self.shares_disk_with_log);
+        disk.map_or(0, |disk| disk.reserve.saturating_add(disk.pending))
     }
 
     pub fn throttling(&self) -> Option<Throttling> {

@@ -23,6 +23,10 @@ pub struct Report {
     pub needed: Position,
     /// Its disk has no room for writes. A primary that says so is asked to hand over to one that has.
     pub is_full: bool,
+    /// The bytes that it needs free on its log node's disk, which is 0 unless they share one. Log that is kept only for
+    /// members that lag leaves that much.
+    #[serde(default, with = "Added::<60>")]
+    pub reserve: u64,
 }
 
 /// What the leader has last heard of another member's store.

@@ -36,7 +36,7 @@ use synod_types::{Base, DiskSpace, Entry, HistoryStatus, MemberId, Outcome, Posi
 use tokio::sync::watch;
 
 pub use host::{Host, Link};
-use policy::Policy;
+use policy::{Demands, Policy};
 pub use reader::{Reader, Trimmed};
 pub use serve::{Request, Response, Session};
 
@@ -106,6 +106,11 @@ struct Shared<H> {
     opened_at: Slot,
     /// The last slot trimmed by this process. Nothing up to it is fetched back.
     trimmed: AtomicU64,
+    /// The bytes of the entries that have been chosen since `trim` last worked out `bytes_per_second`.
+    new_bytes: AtomicU64,
+    bytes_per_second: AtomicU64,
+    /// See [`History::set_store_reserve`].
+    store_reserve: AtomicU64,
     /// How many requests to peers have timed out since entries last got through.
     timeouts: AtomicU32,
     /// Whether this log has been found to agree with a leader's since the process started.
@@ -134,6 +139,9 @@ impl<H: Host> History<H> {
             unobtainable: Mutex::default(),
             unobtainable_outcomes: Mutex::default(),
             trimmed: 0.into(),
+            new_bytes: 0.into(),
+            bytes_per_second: 0.into(),
+            store_reserve: 0.into(),
             timeouts: 0.into(),
             has_joined: false.into(),
             silent: Mutex::default(),
@@ -169,6 +177,11 @@ impl<H: Host> History<H> {
         if *self.0.consensus.borrow() != consensus {
             self.0.consensus.send_replace(consensus);
         }
+    }
+
+    /// Takes note of the bytes that this member's store needs free on the log's disk.
+    pub fn set_store_reserve(&self, bytes: u64) {
+        self.0.store_reserve.store(bytes, Relaxed);
     }
 
     /// What the files hold and how full the disk is, as `synod status` shows it.
@@ -207,6 +220,7 @@ impl<H: Host> History<H> {
     /// Notes the transactions of an entry that has just been chosen. It never blocks.
     pub fn chosen(&self, entry: &Entry) {
         self.0.outcomes.record(entry);
+        self.0.new_bytes.fetch_add(entry.bytes() as u64, Relaxed);
     }
 
     /// What became of a transaction that cannot lie beyond `last_chance`, if that is known.
@@ -230,10 +244,19 @@ impl<H: Host> History<H> {
 
 impl<H: Host> Shared<H> {
     fn policy(&self) -> Policy {
-        let retention = self.consensus.borrow().retention;
+        let (retention, archived) = {
+            let consensus = self.consensus.borrow();
+            let archives = consensus.chosen.membership.archives().values();
+            (consensus.retention, archives.filter_map(|archive| archive.archived).min())
+        };
+        let demands = Demands {
+            archived,
+            store_reserve: self.store_reserve.load(Relaxed),
+            bytes_per_second: self.bytes_per_second.load(Relaxed),
+        };
         let disk = self.files.space().ok();
         let disk = disk.map(|disk| DiskSpace::new(disk.total, disk.free, self.settings.disk_reserve));
-        Policy::new(&self.settings, retention, self.files.files(), self.files.spare_bytes(), disk)
+        Policy::new(&self.settings, retention, demands, self.files.files(), self.files.spare_bytes(), disk)
     }
 
     /// Whether stores have flushed `position`, so that the cluster can do without its entry here.

@@ -1,20 +1,35 @@
 //! Decides which stretch of the log a node should hold. Trimming and filling both ask [`Policy::keeps`], so
 //! neither undoes the other's work.
 //!
-//! Entries that the stores have not flushed are always kept. Older ones are kept if a lagging member or an
-//! archive needs them, or if they are within the minimum, but only up to the budget.
+//! Entries that the stores have not flushed are always kept. Those that an archive lacks are kept up to the budget,
+//! even if that slows writes, since they cannot be made again. Older ones are kept as a courtesy: for a member that
+//! lags, which could be rebuilt instead, or because they are within the minimum. They give way to writes.
 
 use synod_paxos::Retention;
 use synod_segments::{Point, SegmentInfo};
-use synod_types::{DiskSpace, Position};
+use synod_types::{DiskSpace, Position, Throttle};
 
 use crate::Settings;
+
+/// What has a claim on the disk or on the entries, beside the members.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demands {
+    /// The position up to which every archive has the log, if there is an archive.
+    pub archived: Option<Position>,
+    /// The bytes that a store on the same disk needs free.
+    pub store_reserve: u64,
+    /// How fast the log grows.
+    pub bytes_per_second: u64,
+}
 
 pub struct Policy {
     pub retention: Retention,
     pub disk: Option<DiskSpace>,
+    archived: Option<Position>,
     minimum: u64,
     budget: u64,
+    /// The part of the budget that a courtesy may take.
+    courtesy: u64,
     /// Where each file ends, in order, with the bytes in it and in all later ones.
     ends: Vec<(Point, u64)>,
 }
@@ -23,6 +38,7 @@ impl Policy {
     pub fn new(
         settings: &Settings,
         retention: Retention,
+        demands: Demands,
         files: Vec<SegmentInfo>,
         spare_bytes: u64,
         disk: Option<DiskSpace>,
@@ -36,13 +52,21 @@ impl Policy {
         }
         // Optional entries may take at most half of the space that the log could use, so that they leave room
         // for writes even if something else fills the disk.
-        let room =
-            disk.map_or(u64::MAX, |disk| (bytes + spare_bytes + disk.free).saturating_sub(disk.reserve) / 2);
+        let space = disk.map_or(u64::MAX, |disk| bytes + spare_bytes + disk.free);
+        let reserve = disk.map_or(0, |disk| disk.reserve);
+        let budget = settings.retention_budget.min(space.saturating_sub(reserve) / 2);
+        // A courtesy leaves twice the headroom below which writes are slowed. So once they are, the rate that is
+        // left still asks for more room than there is, and the courtesy goes on yielding.
+        let room = space.saturating_sub(reserve.max(demands.store_reserve));
+        let for_writes = Throttle::headroom_for(demands.bytes_per_second).saturating_mul(2);
+        let courtesy = budget.min(room / 2).min(room.saturating_sub(for_writes));
         Self {
             retention,
             disk,
+            archived: demands.archived,
             minimum: settings.retention_minimum,
-            budget: settings.retention_budget.min(room),
+            budget,
+            courtesy,
             ends,
         }
     }
@@ -70,7 +94,7 @@ impl Policy {
     /// budget once they are trimmed.
     pub fn spare_budget(&self) -> u64 {
         let kept = self.spent().map_or(self.bytes(), |spent| self.bytes_after(spent));
-        self.budget.saturating_sub(kept)
+        self.courtesy.saturating_sub(kept)
     }
 
     pub fn has_room_to_fill(&self) -> bool {
@@ -81,7 +105,10 @@ impl Policy {
     pub fn keeps(&self, end: Point) -> bool {
         let newer_bytes = self.bytes_after(end);
         let is_useful = end.key > self.retention.needed.0 || newer_bytes < self.minimum;
-        end.key > self.retention.flushed.0 || (is_useful && newer_bytes < self.budget)
+        let is_unarchived = self.archived.is_some_and(|archived| end.key > archived.0);
+        end.key > self.retention.flushed.0
+            || (is_unarchived && newer_bytes < self.budget)
+            || (is_useful && newer_bytes < self.courtesy)
     }
 
     /// The size of the files that end after `end`.
@@ -108,6 +135,10 @@ mod tests {
 
     /// Ten 100-byte files of ten transactions each, with a minimum of 200 bytes and a budget of 600.
     fn policy(flushed: u64, needed: u64, free: u64) -> Policy {
+        policy_with(Demands::default(), flushed, needed, free)
+    }
+
+    fn policy_with(demands: Demands, flushed: u64, needed: u64, free: u64) -> Policy {
         let settings = Settings {
             retention_minimum: 200,
             retention_budget: 600,
@@ -122,6 +153,7 @@ mod tests {
         Policy::new(
             &settings,
             retention,
+            demands,
             (0..10).map(file).collect(),
             0,
             Some(DiskSpace { free, reserve: 0, pending: 0 }),
@@ -151,6 +183,17 @@ mod tests {
         assert_eq!(spent(100, 59, 9999), Some(5));
         assert_eq!(spent(100, 0, 9999), Some(4));
         assert_eq!(spent(100, 0, 0), Some(5));
+    }
+
+    #[test]
+    fn a_courtesy_yields_to_the_store_and_to_writes_and_an_archive_does_not() {
+        let spent = |demands| policy_with(demands, 100, 0, 0).spent().map(|end| end.index);
+        let store = Demands { store_reserve: 600, ..Demands::default() };
+        let writes = Demands { bytes_per_second: 15, ..Demands::default() };
+        assert_eq!([spent(store), spent(writes)], [Some(8), Some(9)]);
+        for (archived, last_spent) in [(0, 5), (70, 7)] {
+            assert_eq!(spent(Demands { archived: Some(Position(archived)), ..writes }), Some(last_spent));
+        }
     }
 
     #[test]

@@ -20,10 +20,20 @@ const KEEP_SPARES_FOR: Duration = Duration::from_secs(60);
 /// Zeroing goes on for at most this long before trimming has its turn.
 const ZERO_FOR: Duration = crate::TICK;
 
+/// The rate at which the log grows is taken over this long.
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     let mut consensus = shared.consensus.subscribe();
     let mut trimmed_at = shared.host.now();
+    let mut measured_at = shared.host.now();
     loop {
+        let period = shared.host.now().saturating_sub(measured_at);
+        if period >= RATE_PERIOD {
+            let rate = shared.new_bytes.swap(0, Relaxed) as f64 / period.as_secs_f64();
+            shared.bytes_per_second.store(rate as u64, Relaxed);
+            measured_at += period;
+        }
         let (policy, moved) = (shared.policy(), shared.clone());
         let is_quiet = shared.host.now().saturating_sub(trimmed_at) >= KEEP_SPARES_FOR;
         let spare_budget = if is_quiet { 0 } else { policy.spare_budget() };

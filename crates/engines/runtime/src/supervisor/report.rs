@@ -47,14 +47,18 @@ fn current<E: Engine>(state: &State<E>, donor: &Donor) -> Report {
     // While a checkpoint is on its way here, the log is needed from there on, not from the old rows.
     let own = state.rebuild.lock().as_ref().map_or(flushed, |rebuild| rebuild.position);
     let needed = donor.oldest().map_or(own, |sent| sent.min(own));
-    let is_full = Headroom::of(state.pressure.lock().disk).is_used_up();
-    Report { applied: engine.position(), flushed, needed, is_full }
+    let (is_full, reserve) = {
+        let pressure = state.pressure.lock();
+        (Headroom::of(pressure.disk).is_used_up(), pressure.reserve_beside_log())
+    };
+    Report { applied: engine.position(), flushed, needed, is_full, reserve }
 }
 
 /// Compares the store with its log node and measures its disk, once a lease period, for status and health.
 pub(super) async fn watch_lag<E: Engine>(supervisor: &Supervisor<E>) -> Infallible {
     let period = supervisor.config.lease;
     let mut chosen_before = Position(0);
+    supervisor.state.pressure.lock().shares_disk_with_log = supervisor.shares_disk_with_log();
     loop {
         let status = timeout(period, supervisor.log.status()).await.ok().and_then(Result::ok);
         let applied = supervisor.state.engine().position();

@@ -3,6 +3,9 @@
 //! A store applies more of the log only while there is room to flush and compact it. Something
 //! else can still take that room. The store then waits, and goes on from its last flush when there is more.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
 use synod_types::DiskSpace;
 use tokio::time::sleep;
 
@@ -18,6 +21,11 @@ impl<E: Engine> Supervisor<E> {
         let disk = disk.map(|disk| DiskSpace { pending, ..disk });
         self.state.pressure.lock().disk = disk;
         disk
+    }
+
+    pub(super) fn shares_disk_with_log(&self) -> bool {
+        let device = |dir: &Path| dir.metadata().ok().map(|metadata| metadata.dev());
+        device(&self.config.log.dir) == device(&self.config.store.dir)
     }
 
     /// Waits until the disk can take what is pending, and more. Filling it would stop a log node that shares

@@ -202,7 +202,7 @@ impl AttachedStore {
     }
 
     fn tell_core(&self, core: &mut Core, now: Time) {
-        if let Some(Report { applied, flushed, needed, is_full }) = self.report {
+        if let Some(Report { applied, flushed, needed, is_full, .. }) = self.report {
             core.handle_store(
                 now,
                 Some(StoreReport { stands: self.stands, applied, flushed, needed, is_full }),

@@ -152,5 +152,5 @@ fn view_of(core: &Core, now: Time) -> View {
 
 fn peer_store(StoreProgress { report, live }: StoreProgress) -> PeerStore {
     let StoreReport { stands, applied, flushed, needed, is_full } = report;
-    PeerStore { report: Report { applied, flushed, needed, is_full }, is_live: live, stands }
+    PeerStore { report: Report { applied, flushed, needed, is_full, reserve: 0 }, is_live: live, stands }
 }

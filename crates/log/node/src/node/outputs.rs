@@ -152,6 +152,8 @@ impl Node {
         meters.show_wrong_clocks(&clocks.wrong());
         meters.show_archives(base);
 
+        let report = self.store.as_ref().and_then(|store| store.report());
+        shared.history.set_store_reserve(report.map_or(0, |report| report.reserve));
         shared.history.exchange_with(&mut self.core, peers);
         self.core.set_headroom(Headroom::of(shared.history.status().disk));
         if let Some(store) = &mut self.store {

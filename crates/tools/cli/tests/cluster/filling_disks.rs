@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use rand::distr::{Alphanumeric, SampleString};
 use synod_types::MemberId;
 
 use crate::support::*;
@@ -327,4 +328,77 @@ async fn a_store_whose_room_is_taken_before_a_flush_waits_and_then_goes_on_by_it
     payments.finish().await.check(&cluster).await;
     assert_eq!(cluster.pid(store(2)), pid);
     assert_eq!(cluster.metric(store(2), "synod_store_damage_total").await, 0.0);
+}
+
+/// Member 1 is the primary, with its log and its store on one small disk, and member 3 is dead.
+async fn start_with_a_dead_replica(engine: &str) -> Option<(Cluster, SmallDisk)> {
+    if !SmallDisk::may_mount().await {
+        return None;
+    }
+    let setup =
+        Cluster::of(3).options(&["--engine", engine]).set("lease=4s").set("store.flush_interval=200ms");
+    let setup = setup.set("log.segment_size=1MiB").set("log.retention_minimum=1MiB");
+    let reserve = |section| format!("{section}.disk_reserve={RESERVE}B");
+    let cluster = setup.set(&reserve("log")).set(&reserve("store")).create();
+    let first = MemberId::new(1);
+    let disk = SmallDisk::mount(cluster.folder.member_folder(first).join("disk"), 1024 * MIB).await;
+    cluster.edit(1, |config| {
+        config.log.dir = "disk/log".into();
+        config.store.dir = "disk/store".into();
+    });
+    cluster.folder.found(Path::new(BINARY), first).unwrap();
+    cluster.synod("up").await.ok();
+    cluster.write("CREATE TABLE IF NOT EXISTS memos (id INT PRIMARY KEY, memo MEDIUMTEXT)").await;
+    cluster.wait_until_settled().await;
+    cluster.synod("switchover --to 1").await.ok();
+    cluster.wait_until_settled().await;
+    cluster.kill_member(3);
+    Some((cluster, disk))
+}
+
+/// Writes a MiB that does not compress into the row `id`.
+async fn write_memo(cluster: &Cluster, id: u64) {
+    let memo = Alphanumeric.sample_string(&mut rand::rng(), MIB as usize);
+    cluster
+        .write(&format!(
+            "BEGIN; DELETE FROM memos WHERE id = {id}; INSERT INTO memos VALUES ({id}, '{memo}'); COMMIT"
+        ))
+        .await;
+}
+
+#[tokio::test]
+async fn log_that_is_kept_for_a_dead_replica_yields_to_writes() {
+    for engine in ["rowstore", "mariadb"] {
+        let Some((cluster, disk)) = start_with_a_dead_replica(engine).await else { return };
+        while bytes_in(&cluster.data(log(1))) < 64 * MIB {
+            write_memo(&cluster, 0).await;
+        }
+        // Half of the room would be over 32 MiB of log, and would leave writes about 1 MiB a second.
+        disk.leave(8 * MIB);
+        wait_until("the log to yield", async || {
+            write_memo(&cluster, 0).await;
+            bytes_in(&cluster.data(log(1))) < 16 * MIB
+        })
+        .await;
+
+        disk.make_room();
+        cluster.restart_member(3).await;
+        cluster.wait_until_settled().await;
+        cluster.synod("verify").await.ok();
+    }
+}
+
+/// MariaDB changes its files in place, so it keeps no room for a compaction.
+#[tokio::test]
+async fn log_that_is_kept_for_a_dead_replica_leaves_room_for_the_row_stores_compaction() {
+    let Some((cluster, disk)) = start_with_a_dead_replica("rowstore").await else { return };
+    for id in 0..48 {
+        write_memo(&cluster, id).await;
+    }
+    let pending = cluster.metric(store(1), "synod_store_disk_pending_bytes").await as u64;
+    let kept = bytes_in(&cluster.data(log(1)));
+    // The store is then short of most of what the log holds, and no writes ask for room.
+    disk.leave(pending.saturating_sub(kept * 7 / 8));
+    wait_until("the log to yield", async || bytes_in(&cluster.data(log(1))) < kept / 4).await;
+    write_memo(&cluster, 0).await;
 }

@@ -10,7 +10,7 @@ use synod_types::ClusterId;
 use super::*;
 
 const REPORT: Report =
-    Report { applied: Position(0), flushed: Position(0), needed: Position(1), is_full: false };
+    Report { applied: Position(0), flushed: Position(0), needed: Position(1), is_full: false, reserve: 0 };
 
 /// A cluster whose primary is A, A's `AttachedStore`, and the store's end of the connection.
 struct Story {

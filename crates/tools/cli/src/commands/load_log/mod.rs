@@ -197,7 +197,7 @@ async fn read_back(client: Client, bytes: usize, mut end: watch::Receiver<Option
 
 /// There is nothing to flush, so the log is trimmed as it would be under a store that keeps up.
 fn flushed_at(position: Position) -> Report {
-    Report { applied: position, flushed: position, needed: position, is_full: false }
+    Report { applied: position, flushed: position, needed: position, ..Report::default() }
 }
 
 /// Bytes that differ from one transaction to the next, and do not compress.
