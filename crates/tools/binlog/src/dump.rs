@@ -2,17 +2,18 @@
 //! stops reading costs little memory, and holds up nobody. The log does not wait for it either.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use synod_mysql_protocol::{Done, Reader};
 use synod_types::{Batch, Position};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::Server;
 use crate::error::{Error, Stranded};
 use crate::events::{Encoder, Options};
 use crate::link::Link;
+use crate::source::Feed;
 
 /// The flags of the request: end at the end of the log; send the statements' text with their rows.
 const NON_BLOCKING: u16 = 1;
@@ -102,7 +103,9 @@ async fn stream(server: &Server, reader: &mut Link, request: Request, peer: Sock
         heartbeat: request.heartbeat,
     };
     let encoder = Encoder::new(names, request.options, start, &mut reader.outbox);
-    let (feed, steps) = mpsc::channel(1);
+    let (send_step, steps) = mpsc::channel(1);
+    let (confirm, current_until) = watch::channel(Instant::now());
+    let feed = Feed { steps: send_step, current_until: confirm };
     // The source closes the channel when it is stranded, and the reader is first sent all that came before.
     let mut stranded = None;
     let follow = async {
@@ -110,7 +113,7 @@ async fn stream(server: &Server, reader: &mut Link, request: Request, peer: Sock
         std::future::pending().await
     };
     tokio::select! {
-        sent = send(server, reader, encoder, steps, goal) => sent?,
+        sent = send(server, reader, encoder, steps, current_until, goal) => sent?,
         () = follow => {}
     }
     stranded.map_or(Ok(()), |why| Err(why.into()))
@@ -131,6 +134,7 @@ async fn send(
     reader: &mut Link,
     mut encoder: Encoder,
     mut steps: mpsc::Receiver<Vec<Batch>>,
+    mut current_until: watch::Receiver<Instant>,
     goal: Goal,
 ) -> Result<(), Error> {
     while encoder.sent() < goal.until && encoder.taken() < goal.head {
@@ -144,7 +148,7 @@ async fn send(
             }
             // A reader says nothing more, unless it leaves.
             left = reader.stream.receive(&mut reader.inbox) => return Ok(left?),
-            () = sleep(goal.heartbeat) => encoder.heartbeat(&mut reader.outbox),
+            true = heartbeat_is_due(goal.heartbeat, &mut current_until) => encoder.heartbeat(&mut reader.outbox),
         }
     }
     if encoder.sent() >= goal.until {
@@ -152,4 +156,10 @@ async fn send(
     }
     reader.outbox.packet(|out| Done::default().encode_end(0, out));
     reader.flush().await
+}
+
+/// A replica takes a heartbeat to mean that it has everything. If none comes, it connects again, perhaps to another server.
+async fn heartbeat_is_due(period: Duration, current_until: &mut watch::Receiver<Instant>) -> bool {
+    sleep(period).await;
+    current_until.wait_for(|until| Instant::now() < *until).await.is_ok()
 }

@@ -19,6 +19,8 @@ const WAIT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How long a log node that has a majority may owe a batch. It may have to fetch the largest from a peer first.
 const STALL: Duration = Duration::from_secs(30);
+/// A quiet log is confirmed this often, or once a lease period if that is shorter.
+const CONFIRM_EVERY: Duration = Duration::from_secs(1);
 /// Batches that have arrived already are passed on together up to this size, to save a write for each.
 const STEP_BYTES: usize = 256 << 10;
 
@@ -28,17 +30,24 @@ pub struct Source {
     pub lease: Duration,
 }
 
+/// What a stream gets from its source.
+pub struct Feed {
+    pub steps: mpsc::Sender<Vec<Batch>>,
+    /// Until when the stream counts as current, because a majority has lately confirmed that no step is missing.
+    pub current_until: watch::Sender<Instant>,
+}
+
 impl Source {
     /// The outline of the log, with every commit that was acknowledged before this call.
     pub async fn outline(&self) -> Result<Outline, Error> {
         self.reach().await.map(|(_, outline)| outline).ok_or(Error::Unavailable("majority of log nodes"))
     }
 
-    /// Sends all that follows `after`, as fast as `steps` takes it, for as long as the log continues it.
-    pub async fn follow(&self, mut after: Point, steps: mpsc::Sender<Vec<Batch>>) -> Stranded {
+    /// Sends all that follows `after`, as fast as `feed` takes it, for as long as the log continues it.
+    pub async fn follow(&self, mut after: Point, feed: Feed) -> Stranded {
         loop {
             if let Some((log, outline)) = self.reach().await
-                && let Err(stranded) = self.relay(&log, &outline, &mut after, &steps).await
+                && let Err(stranded) = self.relay(&log, &outline, &mut after, &feed).await
             {
                 return stranded;
             }
@@ -73,7 +82,7 @@ impl Source {
         log: &Client,
         outline: &Outline,
         after: &mut Point,
-        steps: &mpsc::Sender<Vec<Batch>>,
+        feed: &Feed,
     ) -> Result<(), Stranded> {
         if Point::at(after.position, outline)? != *after {
             return Err(Stranded::GivenUp(after.position));
@@ -85,7 +94,7 @@ impl Source {
             let first = tokio::select! {
                 biased;
                 first = subscription.next() => first,
-                () = self.until_unfit(log, after.position) => return Ok(()),
+                () = self.until_unfit(log, after.position, feed) => return Ok(()),
             };
             let first = match first {
                 Ok(batch) => batch,
@@ -101,19 +110,24 @@ impl Source {
             let (step, is_sound) = gather(first, &mut subscription);
             let tip = step.last().expect("it has the first").through();
             *after = Point { epoch: tip.id.epoch, position: tip.position };
-            if steps.send(step).await.is_err() || !is_sound {
+            if feed.steps.send(step).await.is_err() || !is_sound {
                 return Ok(());
             }
         }
     }
 
     /// Tells a quiet log from a log node that is frozen or cut off, and returns in the second case.
-    async fn until_unfit(&self, log: &Client, delivered: Position) {
+    async fn until_unfit(&self, log: &Client, delivered: Position, feed: &Feed) {
+        let period = self.lease.min(CONFIRM_EVERY);
         let mut up_to_date = Instant::now();
         while up_to_date.elapsed() < STALL {
-            sleep(self.lease).await;
+            sleep(period).await;
             match timeout(self.lease, log.confirm()).await {
-                Ok(Ok(head)) if head == delivered => up_to_date = Instant::now(),
+                Ok(Ok(head)) if head == delivered => {
+                    up_to_date = Instant::now();
+                    // The next confirmation is due by then.
+                    feed.current_until.send_replace(up_to_date + period + self.lease);
+                }
                 Ok(Ok(head)) if head > delivered => {}
                 _ => return,
             }

@@ -51,3 +51,21 @@ async fn a_replica_resumes_inside_a_large_transaction() {
         assert_eq!(ask(&mut replica.session, sum).await, ask(&mut session, sum).await);
     }
 }
+
+#[tokio::test]
+async fn a_server_that_cannot_confirm_that_it_is_current_sends_no_heartbeats() {
+    let cluster = mariadb(1).start().await;
+    let mut replica = Replica::seed(&cluster, true).await;
+    replica.session.query("STOP SLAVE; SET GLOBAL slave_net_timeout = 3; START SLAVE").await.unwrap();
+    wait_until("heartbeats", async || {
+        let counted = replica.session.query("SHOW STATUS LIKE 'Slave_received_heartbeats'").await.unwrap();
+        counted.text()[0][1] != "0" && replica.status().await["Slave_IO_Running"] == "Yes"
+    })
+    .await;
+
+    cluster.freeze(log(1));
+    wait_until("the replica to give up", async || replica.status().await["Slave_IO_Running"] != "Yes").await;
+    cluster.wake(log(1));
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
+    replica.catch_up(&cluster).await;
+}
