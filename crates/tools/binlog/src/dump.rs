@@ -22,6 +22,7 @@ const ANNOTATE: u16 = 2;
 const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(1);
 
 pub struct Request {
+    server_id: u32,
     file: String,
     offset: u64,
     /// The reader's GTIDs, which win over the file and the offset.
@@ -62,6 +63,7 @@ impl Request {
             marks_files: is_replica && gtids.is_none(),
         };
         Ok(Self {
+            server_id,
             file: String::from_utf8_lossy(body.terminated()).into(),
             offset: offset.into(),
             gtids,
@@ -81,7 +83,11 @@ pub async fn serve(
     request: Request,
     peer: SocketAddr,
 ) -> Result<(), Error> {
-    let ended = stream(server, reader, request, peer).await;
+    let place = server.streams.take(request.server_id)?;
+    let ended = tokio::select! {
+        ended = stream(server, reader, request, peer) => ended,
+        () = place.lost() => Err(Error::Displaced),
+    };
     if let Err(Error::Stranded(why)) = &ended {
         server.stranded.inc();
         tracing::warn!("the reader at {peer} cannot go on: {why}");

@@ -17,6 +17,8 @@ pub enum Error {
     Unavailable(&'static str),
     #[error("Too many connections; close some, or raise the binlog server's max_connections")]
     Full,
+    #[error("Another reader with the same server_id has connected; give each an ID of its own")]
+    Displaced,
     #[error(
         "Access denied; you need the REPLICATION SLAVE privilege, or `binlog = true` in your [[users]] entry"
     )]
@@ -60,6 +62,7 @@ impl Error {
             Self::Connection(_) => return None,
             Self::Primary(error) => return Some(error.clone()),
             Self::Unavailable(_) | Self::Full => (1040, "08004"),
+            Self::Displaced => (4052, "HY000"),
             Self::Denied => (1227, "42000"),
             Self::Unsupported(_) => (1235, "42000"),
             Self::Stranded(_) => (1236, "HY000"),

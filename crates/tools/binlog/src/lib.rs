@@ -14,6 +14,7 @@ mod dump;
 mod error;
 mod events;
 mod link;
+mod places;
 mod queries;
 mod session;
 mod source;
@@ -33,6 +34,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
 use crate::coordinates::Names;
+use crate::places::Places;
 use crate::source::Source;
 
 /// What all connections share.
@@ -43,8 +45,10 @@ struct Server {
     /// For readers that ask for TLS, and the file of authorities with which their session on the primary is
     /// then encrypted too.
     tls: Option<(TlsAcceptor, PathBuf)>,
-    /// One permit for each reader that may still log in.
-    readers: Arc<Semaphore>,
+    /// One permit for each reader that may still log in. It is given back when the reader asks for the stream, so that one
+    /// which comes to take over its old place gets that far.
+    sessions: Arc<Semaphore>,
+    streams: Arc<Places>,
     transactions: Counter,
     stranded: Counter,
 }
@@ -95,17 +99,19 @@ impl Server {
             TlsAcceptor::from(Arc::new(builder.with_no_client_auth().with_cert_resolver(certificate)))
         });
         let limit = config.max_connections.min(Semaphore::MAX_PERMITS);
-        let readers = Arc::new(Semaphore::new(limit));
-        let free = readers.clone();
+        let sessions = Arc::new(Semaphore::new(limit));
+        let streams = Arc::new(Places::new(limit));
+        let (free, places) = (sessions.clone(), streams.clone());
         metrics.computed("synod_binlog_connections", "Readers logged in", move || {
-            (limit - free.available_permits()) as f64
+            (limit - free.available_permits() + places.taken()) as f64
         });
         Arc::new(Self {
             names: Names(config.cluster),
             source: Source { credentials: credentials.clone(), route: route.clone(), lease: config.lease },
             route,
             tls: acceptor.zip(config.tls.as_ref().map(|files| files.ca.clone())),
-            readers,
+            sessions,
+            streams,
             transactions: metrics.counter("synod_binlog_transactions_total", "Transactions sent to readers"),
             stranded: metrics.counter(
                 "synod_binlog_stranded_total",

@@ -68,7 +68,7 @@ pub async fn serve(
         let (mut primary, login) = begun?;
         let logged_in = pending_login.run(log_in(&mut reader, &mut primary.link, &login)).await;
         let welcome = logged_in.ok_or(Malformed("the login took too long"))??;
-        let _permit = server.readers.try_acquire().map_err(|_| Error::Full)?;
+        let permit = server.sessions.try_acquire().map_err(|_| Error::Full)?;
         drop(pending_login);
         reader.send(&welcome).await?;
         reader.inbox.set_limit(REQUEST_BYTES);
@@ -87,6 +87,7 @@ pub async fn serve(
             request = session.relay() => request?,
             _ = async { routes.wait_for(|route| route.deposes(member, epoch)).await.is_ok() } => None,
         };
+        drop(permit);
         match request {
             Some(request) => dump::serve(&server, &mut reader, request, peer).await,
             None => Ok(()),

@@ -1,6 +1,6 @@
 //! A reader that cannot be served is told why, and gets no transaction.
 
-use synod_config::User;
+use synod_config::{RouterConfig, User};
 use synod_mysql_protocol::client::{Connection, Options, Tls};
 use synod_types::Position;
 
@@ -97,5 +97,33 @@ async fn a_position_that_a_forced_recovery_gave_up_is_refused_though_the_log_has
             printed.contains("@1=800") && printed.contains("@1=804") && !printed.contains("@1=700"),
             "{printed}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_connects_again_takes_over_its_old_place_though_all_are_taken() {
+    let cluster = mariadb(1).start().await;
+    synod::layout::edit(&cluster.folder.binlog_file(), |config: &mut RouterConfig| {
+        config.max_connections = 1
+    })
+    .unwrap();
+    cluster.restart(Process::Binlog).await;
+    let file = ask(&mut connect(&cluster).await, "SHOW MASTER STATUS").await;
+    let readers = async || cluster.metric(Process::Binlog, "synod_binlog_connections").await;
+    wait_until("that session to end", async || readers().await == 0.0).await;
+    let follow = |id: u32| format!("--stop-never --stop-never-slave-server-id={id} {file}");
+
+    let (old, stranger) = (follow(7), follow(8));
+    let newcomers = async {
+        let sent = async || cluster.metric(Process::Binlog, "synod_binlog_transactions_total").await;
+        wait_until("the first stream", async || sent().await > 0.0).await;
+        read(&cluster, &stranger).await.fails(1, "Too many connections");
+        let again = read(&cluster, &old).await;
+        // It is the first stream that must end.
+        panic!("{again:?}");
+    };
+    tokio::select! {
+        first = read(&cluster, &old) => drop(first.fails(1, "the same server_id")),
+        () = newcomers => {}
     }
 }
