@@ -19,6 +19,9 @@ use crate::source::Feed;
 const NON_BLOCKING: u16 = 1;
 const ANNOTATE: u16 = 2;
 
+/// A step grows a hundredfold if its holes are filled, so it is sent on in pieces of this size.
+const FLUSH_BYTES: usize = 1 << 20;
+
 const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(1);
 
 pub struct Request {
@@ -49,6 +52,9 @@ impl Request {
         let (offset, flags, server_id) = (body.u32()?, body.u16()?, body.u32()?);
         let nanoseconds = heartbeat.and_then(|text| text.parse::<f64>().ok()).filter(|it| *it > 0.0);
         let first_has_checksum = checksum.ok_or(Stranded::NoChecksums)?.eq_ignore_ascii_case("CRC32");
+        // A reader without an ID is `mariadb-binlog`, which does not wait either.
+        let is_blocking = flags & NON_BLOCKING == 0 && server_id != 0;
+        let may_stop_at_offset = !is_blocking && gtids.is_none() && !is_replica && !first_has_checksum;
         let options = Options {
             // The greeting has a prefix for the sake of old clients.
             version: version.trim_start_matches("5.5.5-").into(),
@@ -61,6 +67,7 @@ impl Request {
             counts_bytes: is_replica,
             // Other readers would take a marked name for another file.
             marks_files: is_replica && gtids.is_none(),
+            counts_from: may_stop_at_offset.then_some(offset.into()),
         };
         Ok(Self {
             server_id,
@@ -68,8 +75,7 @@ impl Request {
             offset: offset.into(),
             gtids,
             until,
-            // A reader without an ID is `mariadb-binlog`, which does not wait either.
-            is_blocking: flags & NON_BLOCKING == 0 && server_id != 0,
+            is_blocking,
             heartbeat: nanoseconds
                 .map_or(Duration::MAX, |it| Duration::from_nanos(it as u64).max(SHORTEST_HEARTBEAT)),
             options,
@@ -143,13 +149,21 @@ async fn send(
     mut current_until: watch::Receiver<Instant>,
     goal: Goal,
 ) -> Result<(), Error> {
+    while encoder.lead_in(&mut reader.outbox) {
+        reader.flush().await?;
+    }
     while encoder.sent() < goal.until && encoder.taken() < goal.head {
         reader.flush().await?;
         tokio::select! {
             biased;
             step = steps.recv() => {
                 let (Some(step), before) = (step, encoder.sent()) else { return Ok(()) };
-                step.iter().try_for_each(|batch| encoder.add(batch, goal.until, &mut reader.outbox))?;
+                for txn in step.iter().flat_map(Batch::txns) {
+                    encoder.add(txn, goal.until, &mut reader.outbox)?;
+                    if reader.outbox.bytes().len() >= FLUSH_BYTES {
+                        reader.flush().await?;
+                    }
+                }
                 server.transactions.add(encoder.sent().since(before));
             }
             // A reader says nothing more, unless it leaves.

@@ -8,10 +8,10 @@
 //! a result, or a change that failed  GTID, [BEGIN,] XID
 //! ```
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use synod_mariadb_record::{Event, Record, events, statements};
 use synod_mysql_protocol::Outbox;
-use synod_types::{Batch, Position, Timestamp, Txn};
+use synod_types::{Position, Timestamp, Txn};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
@@ -22,13 +22,15 @@ const ROTATE: u8 = 4;
 const FORMAT_DESCRIPTION: u8 = 15;
 const XID: u8 = 16;
 const HEARTBEAT: u8 = 27;
+const IGNORABLE: u8 = 28;
 const ANNOTATE_ROWS: u8 = 160;
 const GTID: u8 = 162;
 const GTID_LIST: u8 = 163;
 
-/// Event flags: it needs no default database; it is in no file.
+/// Event flags: it needs no default database; it is in no file; a reader may pass over it.
 const SUPPRESS_USE: u16 = 0x08;
 const ARTIFICIAL: u16 = 0x20;
+const MAY_IGNORE: u16 = 0x80;
 
 /// A GTID's flags for a transaction (transactional, may be applied in parallel), and for a statement (stands alone,
 /// may be applied in parallel, DDL).
@@ -39,6 +41,10 @@ const UNTIL_REACHED: u32 = 1 << 28;
 
 const HEADER_BYTES: u8 = 19;
 const CHECKSUM_BYTES: u64 = 4;
+/// The offset of a file's first event.
+const FILE_START: u64 = 4;
+/// The largest event that fills a hole.
+const FILLER_BYTES: u64 = 1 << 20;
 /// Where a statement's event has the error that it must end in.
 const ERROR_CODE: std::ops::Range<usize> = 9..11;
 
@@ -66,6 +72,9 @@ pub struct Options {
     pub counts_bytes: bool,
     /// Whether to mark the file's name during a large transaction, so that the reader can resume inside it.
     pub marks_files: bool,
+    /// The offset from which the reader counts the bytes that it gets, if it takes that count for its offset. The holes are
+    /// then filled. `mariadb-binlog` compares its `--stop-position` with such a count, and does not tell the server of it.
+    pub counts_from: Option<u64>,
 }
 
 pub struct Encoder {
@@ -77,18 +86,30 @@ pub struct Encoder {
     file: File,
     mark: Option<Position>,
     offset: u64,
+    /// The reader's own count, if holes are filled for it.
+    counted: Option<u64>,
     /// A schema change that waits for its result: its point, its commit time in seconds, and its events.
-    change: Option<(Point, u32, Bytes)>,
+    change: Option<(Point, u32, Vec<u8>)>,
 }
 
 impl Encoder {
     /// Begins a stream.
     pub fn new(names: Names, options: Options, start: Start, out: &mut Outbox) -> Self {
         let Start { after: sent, file, mark, offset } = start;
-        let encoder = Self { names, options, sent, file, mark, offset, change: None };
-        encoder.announce(encoder.options.first_has_checksum, out);
-        encoder.gtid_list(0, out);
+        let mut encoder = Self { names, options, sent, file, mark, offset, counted: None, change: None };
+        let format_bytes = encoder.announce(encoder.options.first_has_checksum, out);
+        let list_bytes = encoder.gtid_list(0, out);
+        // `mariadb-binlog` counts the description of the format only at the start of a file.
+        encoder.counted = encoder.options.counts_from.map(|from| match from {
+            FILE_START => from + format_bytes + list_bytes,
+            _ => from + list_bytes,
+        });
         encoder
+    }
+
+    /// Fills a part of the hole before the first transaction, which may be gigabytes long. False if none is left.
+    pub fn lead_in(&mut self, out: &mut Outbox) -> bool {
+        self.fill(self.offset, 0, out)
     }
 
     /// The last position that was sent whole.
@@ -101,22 +122,19 @@ impl Encoder {
         self.change.as_ref().map_or(self.sent, |(point, ..)| *point).position
     }
 
-    /// Encodes the transactions of `batch`, but none beyond `last`.
-    pub fn add(&mut self, batch: &Batch, last: Position, out: &mut Outbox) -> Result<(), Stranded> {
-        for Txn { id, position, time, payload } in batch.txns() {
-            let (point, time) = (Point { epoch: id.epoch, position }, seconds(time));
-            let record = Record::decode(payload).map_err(|_| Stranded::Unreadable(position))?;
-            if let Some((change, time, events)) = self.change.take() {
-                self.schema_change(change, time, &events, record, out)?;
-            }
-            match record {
-                _ if position > last => break,
-                Record::WriteSet { events, .. } => self.transaction(point, time, events, out)?,
-                Record::SchemaResult { .. } => self.transaction(point, time, &[], out)?,
-                Record::SchemaChange { events, .. } => {
-                    self.change = Some((point, time, batch.body().slice_ref(events)));
-                }
-            }
+    /// Encodes the next transaction, unless it lies beyond `last`.
+    pub fn add(&mut self, txn: Txn<'_>, last: Position, out: &mut Outbox) -> Result<(), Stranded> {
+        let Txn { id, position, time, payload } = txn;
+        let (point, time) = (Point { epoch: id.epoch, position }, seconds(time));
+        let record = Record::decode(payload).map_err(|_| Stranded::Unreadable(position))?;
+        if let Some((change, time, events)) = self.change.take() {
+            self.schema_change(change, time, &events, record, out)?;
+        }
+        match record {
+            _ if position > last => {}
+            Record::WriteSet { events, .. } => self.transaction(point, time, events, out)?,
+            Record::SchemaResult { .. } => self.transaction(point, time, &[], out)?,
+            Record::SchemaChange { events, .. } => self.change = Some((point, time, events.to_vec())),
         }
         Ok(())
     }
@@ -216,8 +234,12 @@ impl Encoder {
                 QUERY if event.body == BEGIN => self.options.spells_begin,
                 _ => true,
             };
+            if end == slot_end {
+                self.fill(end - sent_size(event).min(SLOT_BYTES), event.time, out);
+            }
             if is_wanted {
                 write(*event, point.server_id(), end, out);
+                self.count(event);
             }
         }
         (self.sent, self.offset) = (point, slot_end);
@@ -229,6 +251,23 @@ impl Encoder {
         Ok(())
     }
 
+    /// Brings the reader's count up to `offset`, or nearer to it. False if there is no hole to fill.
+    fn fill(&mut self, offset: u64, time: u32, out: &mut Outbox) -> bool {
+        let Some(counted) = self.counted.filter(|&counted| counted < offset) else { return false };
+        let empty = Event { time, kind: IGNORABLE, flags: ARTIFICIAL | MAY_IGNORE, body: &[] };
+        let body = vec![0; (offset - counted).min(FILLER_BYTES).saturating_sub(sent_size(&empty)) as usize];
+        let filler = Event { body: &body, ..empty };
+        write(filler, SERVER_ID, 0, out);
+        self.count(&filler);
+        true
+    }
+
+    fn count(&mut self, event: &Event<'_>) {
+        if let Some(counted) = &mut self.counted {
+            *counted += sent_size(event);
+        }
+    }
+
     fn file_name(&self) -> String {
         self.names.marked_file(self.file, self.mark)
     }
@@ -237,11 +276,14 @@ impl Encoder {
         let body = rotation(&self.names.marked_file(file, mark), offset);
         write(Event { time, kind: ROTATE, flags: 0, body: &body }, SERVER_ID, self.offset, out);
         (self.file, self.mark, self.offset) = (file, mark, offset);
+        // No server makes a count mean anything in the next file.
+        self.counted = None;
         self.announce(true, out);
     }
 
     /// Tells the reader where it is. A replica forgets the format at every rotation, so that must follow.
-    fn announce(&self, has_checksum: bool, out: &mut Outbox) {
+    /// Returns the size of the latter.
+    fn announce(&self, has_checksum: bool, out: &mut Outbox) -> u64 {
         let body = rotation(&self.file_name(), self.offset);
         let event = Event { time: 0, kind: ROTATE, flags: ARTIFICIAL, body: &body };
         write_with(has_checksum, event, SERVER_ID, 0, out);
@@ -256,7 +298,9 @@ impl Encoder {
         // Debezium fails at a `BEGIN` unless an earlier event had a time. `mariadb-binlog` would compare that time with
         // its `--stop-datetime`.
         let time = if self.options.spells_begin { seconds(Timestamp::now()) } else { 0 };
-        write(Event { time, kind: FORMAT_DESCRIPTION, flags: 0, body: &body }, SERVER_ID, 0, out);
+        let format = Event { time, kind: FORMAT_DESCRIPTION, flags: 0, body: &body };
+        write(format, SERVER_ID, 0, out);
+        sent_size(&format)
     }
 
     fn gtid(&self, point: Point, flags: u8) -> [u8; 19] {
@@ -268,8 +312,8 @@ impl Encoder {
         body
     }
 
-    /// States the GTID that the stream has got to.
-    fn gtid_list(&self, flags: u32, out: &mut Outbox) {
+    /// States the GTID that the stream has got to, and returns the size of that event.
+    fn gtid_list(&self, flags: u32, out: &mut Outbox) -> u64 {
         let has_one = self.sent.position > Position(0);
         let mut body = Vec::from((u32::from(has_one) | flags).to_le_bytes());
         if has_one {
@@ -277,12 +321,9 @@ impl Encoder {
             body.put_u32_le(self.sent.server_id());
             body.put_u64_le(self.sent.position.0);
         }
-        write(
-            Event { time: 0, kind: GTID_LIST, flags: ARTIFICIAL, body: &body },
-            SERVER_ID,
-            self.offset,
-            out,
-        );
+        let list = Event { time: 0, kind: GTID_LIST, flags: ARTIFICIAL, body: &body };
+        write(list, SERVER_ID, self.offset, out);
+        sent_size(&list)
     }
 }
 
@@ -348,7 +389,7 @@ fn write_with(has_checksum: bool, event: Event<'_>, server_id: u32, end: u64, ou
 mod tests {
     use synod_mariadb_record::Draft;
     use synod_mysql_protocol::Inbox;
-    use synod_types::{BatchBuilder, ClusterId, Epoch, Tip};
+    use synod_types::{Batch, BatchBuilder, ClusterId, Epoch, Tip};
 
     use super::*;
 
@@ -382,15 +423,13 @@ mod tests {
             spells_begin: true,
             counts_bytes: true,
             marks_files: true,
+            counts_from: None,
         };
         let file = Point { epoch: Epoch(11), position: Position(1) }.file();
         let (mut out, mut inbox) = (Outbox::default(), Inbox::new(usize::MAX));
         let start = Start { after: Point::default(), file, mark: None, offset };
-        Encoder::new(Names(ClusterId(7)), options, start, &mut out).add(
-            batch,
-            Position(u64::MAX),
-            &mut out,
-        )?;
+        let mut encoder = Encoder::new(Names(ClusterId(7)), options, start, &mut out);
+        batch.txns().try_for_each(|txn| encoder.add(txn, Position(u64::MAX), &mut out))?;
         inbox.space().extend_from_slice(out.bytes());
         let packets = std::iter::from_fn(|| inbox.next_packet().unwrap()).map(|packet| packet.payload);
         let field = |packet: &[u8], at| u64::from(u32::from_le_bytes(*packet[at..].first_chunk().unwrap()));

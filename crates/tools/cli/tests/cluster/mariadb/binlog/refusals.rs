@@ -127,3 +127,34 @@ async fn a_reader_that_connects_again_takes_over_its_old_place_though_all_are_ta
         () = newcomers => {}
     }
 }
+
+#[tokio::test]
+async fn mariadb_binlog_stops_at_its_stop_position() {
+    let cluster = mariadb(1).start().await;
+    // The second epoch's file begins with a hole.
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster.restart(store(1)).await;
+    cluster.write("REPLACE INTO t VALUES (100)").await;
+    let mut ends = vec![end_of(&cluster, 0).await];
+    for sql in [
+        "INSERT INTO t VALUES (101)",
+        "CREATE INDEX i102 ON t (id)",
+        "INSERT INTO t VALUES (103)",
+        "DROP TABLE t",
+    ] {
+        cluster.write(sql).await;
+        ends.push(end_of(&cluster, 0).await);
+    }
+    let signs = ["@1=100", "@1=101", "i102", "@1=103", "DROP TABLE"];
+    for (last, stops) in ends.iter().enumerate().skip(1) {
+        for (start, stop) in ends[0].iter().zip(stops) {
+            let stop = stop.replace("--start", "--stop");
+            let start = start.split(' ').next().unwrap();
+            for (first, words) in [(0, stop.clone()), (1, format!("{start} {stop}"))] {
+                let printed = read(&cluster, &words).await.ok();
+                let found = Vec::from_iter(signs.into_iter().filter(|sign| printed.contains(sign)));
+                assert_eq!(found, signs[first..=last], "{words}: {printed}");
+            }
+        }
+    }
+}
