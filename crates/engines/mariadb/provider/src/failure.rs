@@ -4,6 +4,7 @@ use synod_types::{MAX_TXN_BYTES, TxnId};
 
 pub const UNAVAILABLE: u32 = 1040;
 pub const TOO_LARGE: u32 = 1041;
+pub const DENIED: u32 = 1142;
 pub const NO_PRIMARY_KEY: u32 = 1173;
 pub const UNKNOWN_OUTCOME: u32 = 1180;
 pub const TIMED_OUT: u32 = 1205;

@@ -1,5 +1,6 @@
 //! What the configured users may not do, though the server's privileges would let them.
 
+use synod_config::Access;
 use wsrep::Thread;
 
 use crate::failure::{self, Failure};
@@ -8,8 +9,12 @@ use crate::member::Member;
 /// Checks a statement that the thread is about to log.
 pub fn check(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let name = thread.user();
-    if !member.config.users.iter().any(|user| thread.is_remote() && user.name == name) {
+    let Some(user) = member.config.users.iter().find(|user| thread.is_remote() && user.name == name) else {
         return Ok(());
+    };
+    // The server has one privilege for seeing these and for changing them, and a reader of the binlog must see them.
+    if user.access == Access::ReadOnly && thread.is_changing_trigger_or_event() {
+        return Err(Failure::new(failure::DENIED, "a read-only user cannot change triggers or events"));
     }
     // Only `SET PASSWORD` and `SET DEFAULT ROLE` are logged. Any user may run those for its own account, which the
     // replicas that follow the binlog lack, and so any user could stop them.

@@ -111,7 +111,9 @@ fn rights(access: Access, reads_binlog: bool) -> Vec<&'static str> {
     };
     rights.push("SHOW VIEW ON mysql.*");
     if reads_binlog {
-        rights.push("REPLICATION SLAVE ON *.*");
+        // A dump leaves out in silence the routines, triggers and events that its user lacks these for. The provider
+        // keeps a read-only user from changing any.
+        rights.extend(["REPLICATION SLAVE ON *.*", "SELECT ON mysql.proc", "TRIGGER, EVENT ON `%`.*"]);
     }
     rights
 }

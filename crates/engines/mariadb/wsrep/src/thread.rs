@@ -20,8 +20,11 @@ const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
 const ROUTINE_CHANGES: [i32; 2] = [90, 91];
+/// `CREATE TRIGGER` and `DROP TRIGGER`.
+const TRIGGER_CHANGES: [i32; 2] = [101, 102];
 const CREATE_EVENT: i32 = 120;
 const ALTER_EVENT: i32 = 121;
+const DROP_EVENT: i32 = 122;
 const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const TEXT_REQUEST: i32 = 3;
@@ -118,6 +121,12 @@ impl Thread {
     /// Whether the current statement is a `SET`, which `SET PASSWORD` is too.
     pub fn is_setting(&self) -> bool {
         ask!(self, thd_sql_command) == SET
+    }
+
+    /// Whether the current statement creates, alters or drops a trigger or an event.
+    pub fn is_changing_trigger_or_event(&self) -> bool {
+        let command = ask!(self, thd_sql_command);
+        TRIGGER_CHANGES.contains(&command) || [CREATE_EVENT, ALTER_EVENT, DROP_EVENT].contains(&command)
     }
 
     /// Whether the current statement is a `TRUNCATE`.

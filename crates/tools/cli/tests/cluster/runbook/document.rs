@@ -38,6 +38,13 @@ impl Section {
         blocks.try_into().unwrap_or_else(|blocks| panic!("the test follows {N} blocks, not {blocks:#?}"))
     }
 
+    /// The first block in another language than the shell's.
+    pub fn code(&self, language: &str) -> &'static str {
+        let (_, rest) =
+            self.0.split_once(&format!("```{language}\n")).unwrap_or_else(|| panic!("no {language}"));
+        rest.split("```").next().unwrap()
+    }
+
     /// The first command within the prose that starts with `start`.
     pub fn inline(&self, start: &str) -> Vec<String> {
         let (_, rest) = self.0.split_once(&format!("`{start}")).unwrap_or_else(|| panic!("no `{start}`"));

@@ -2,6 +2,7 @@
 
 mod refusals;
 mod replicas;
+mod statements;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -31,9 +32,9 @@ fn authority(cluster: &Cluster) -> PathBuf {
 }
 
 /// The one command in a section of the documentation, for this cluster.
-fn documented(cluster: &Cluster, heading: &str) -> String {
+fn documented(cluster: &Cluster, user: &str, heading: &str) -> String {
     let [block] = Section::on_the_binlog(heading).blocks();
-    let login = format!("-h 127.0.0.1 -P {} -u {USER} -p{PASSWORD}", cluster.ports.binlog().port());
+    let login = format!("-h 127.0.0.1 -P {} -u {user} -p{PASSWORD}", cluster.ports.binlog().port());
     let command = block.concat().replace("-h ledger.example -P 4420 -u warehouse", &login);
     command.replace("ca.pem", authority(cluster).to_str().unwrap()).replace("ledger", DATABASE)
 }
@@ -49,18 +50,22 @@ fn spawn(script: &str) -> Child {
 
 /// An ordinary server that replicates from the cluster.
 struct Replica {
-    _server: OrdinaryServer,
+    server: OrdinaryServer,
     session: Connection,
 }
 
 impl Replica {
     /// Seeds one as the documentation says.
     async fn seed(cluster: &Cluster, by_gtid: bool) -> Self {
+        Self::seed_as(cluster, USER, by_gtid).await
+    }
+
+    async fn seed_as(cluster: &Cluster, user: &str, by_gtid: bool) -> Self {
         let server =
             OrdinaryServer::start(&format!("SET GLOBAL server_id = {}", 2 + u8::from(by_gtid))).await;
         let file = server.datadir().join("seed.sql").display().to_string();
         let port = server.options().address.replace("127.0.0.1:", "");
-        let dump = documented(cluster, "Seeding a replica").replace("seed.sql", &file);
+        let dump = documented(cluster, user, "Seeding a replica").replace("seed.sql", &file);
         run(
             "sh",
             &["-c", &format!("{dump} && mariadb --no-defaults -h 127.0.0.1 -P {port} -u root < {file}")],
@@ -71,23 +76,23 @@ impl Replica {
         let dump = std::fs::read_to_string(file).unwrap();
         let line =
             |start| dump.lines().find(|line| line.starts_with(start)).unwrap().trim_start_matches("-- ");
-        let start = match by_gtid {
-            true => format!(
-                "{} CHANGE MASTER TO MASTER_USE_GTID = slave_pos;",
-                line("-- SET GLOBAL gtid_slave_pos")
-            ),
-            false => line("-- CHANGE MASTER TO MASTER_LOG_FILE").into(),
+        let source = Section::on_the_binlog("Seeding a replica")
+            .code("sql")
+            .replace("ledger.example", "127.0.0.1")
+            .replace("4420", &cluster.ports.binlog().port().to_string())
+            .replace("warehouse", user)
+            .replace("'...'", &format!("'{PASSWORD}', MASTER_HEARTBEAT_PERIOD = 0.05"))
+            .replace("ca.pem", authority(cluster).to_str().unwrap());
+        let start = if by_gtid {
+            format!("{} {source}", line("-- SET GLOBAL gtid_slave_pos"))
+        } else {
+            let coordinates =
+                line("-- CHANGE MASTER TO MASTER_LOG_FILE").trim_start_matches("CHANGE MASTER TO ");
+            source.replace("MASTER_USE_GTID = slave_pos;", coordinates)
         };
-        let source = format!(
-            "CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = {}, MASTER_USER = '{USER}', \
-             MASTER_PASSWORD = '{PASSWORD}', MASTER_SSL = 1, MASTER_SSL_CA = '{}', MASTER_SSL_VERIFY_SERVER_CERT = 1, \
-             MASTER_CONNECT_RETRY = 1, MASTER_HEARTBEAT_PERIOD = 0.05",
-            cluster.ports.binlog().port(),
-            authority(cluster).display()
-        );
         let mut session = server.connect().await;
-        session.query(format!("USE {DATABASE}; {source}; {start} START SLAVE")).await.unwrap();
-        let mut replica = Self { _server: server, session };
+        session.query(format!("USE {DATABASE}; {}", start.trim_end())).await.unwrap();
+        let mut replica = Self { server, session };
         assert_eq!(replica.status().await["Using_Gtid"] == "No", !by_gtid);
         replica
     }
@@ -159,8 +164,8 @@ async fn stock_readers_get_each_transaction_once_through_a_failover_and_a_change
 
     // The others resume wherever this finds them. `mariadb-binlog` never reconnects, so it begins afterwards.
     cluster.restart(Process::Binlog).await;
-    let print =
-        documented(&cluster, "Other readers").replace("synod-00c0ffee00c0ffee.110000000000", &first_file);
+    let print = documented(&cluster, USER, "Other readers")
+        .replace("synod-00c0ffee00c0ffee.110000000000", &first_file);
     let mut printer = spawn(&print);
     let mut printed = BufReader::new(printer.stdout.take().unwrap()).lines();
     while !printed.next_line().await.unwrap().expect("it has failed").contains("Start: binlog") {}
