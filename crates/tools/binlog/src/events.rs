@@ -15,7 +15,7 @@ use synod_types::{Position, Timestamp, Txn};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
-use crate::statement::{has_failed_cleanly, with_columns_of};
+use crate::statement::{has_failed_cleanly, with_columns_of, with_definer};
 
 const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
@@ -201,9 +201,13 @@ impl Encoder {
         let (gtid, mut body) = (self.gtid(point, OF_STATEMENT), statement.body.to_vec());
         body[ERROR_CODE].copy_from_slice(&error.to_le_bytes());
         // Only a copy of a temporary table has a statement before it. The text is the end of the event.
-        if let Some((_, temporary)) = statements.pop() {
+        let reworded = match statements.pop() {
+            Some((_, temporary)) => Some(with_columns_of(&temporary, &text).ok_or_else(unreadable)?),
+            None => with_definer(&text),
+        };
+        if let Some(reworded) = reworded {
             body.truncate(body.len() - text.len());
-            body.extend(with_columns_of(&temporary, &text).ok_or_else(unreadable)?);
+            body.extend(reworded);
         }
         let group = [
             Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },

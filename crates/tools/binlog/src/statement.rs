@@ -23,6 +23,24 @@ pub fn has_failed_cleanly(statement: &[u8], error: u32) -> bool {
     is_atomic || (WRONG_NAME.contains(&error) && !words.contains(&&b","[..]))
 }
 
+/// Names the definer in a `CREATE PACKAGE` that does not, as the server does for other routines. A replica would make the
+/// package run with its caller's rights. The event says who `CURRENT_USER` is.
+pub fn with_definer(statement: &[u8]) -> Option<Vec<u8>> {
+    let is = |word: &[u8], keyword: &str| word.eq_ignore_ascii_case(keyword.as_bytes());
+    let mut words = tokens(statement);
+    let mut word = words.next()?;
+    while is(word, "set") {
+        words.find(|word| is(word, "for"))?;
+        word = words.next()?;
+    }
+    let kind = words.find(|word| !is(word, "or") && !is(word, "replace"))?;
+    if !is(word, "create") || !is(kind, "package") {
+        return None;
+    }
+    let (start, rest) = statement.split_at(kind.as_ptr().addr() - statement.as_ptr().addr());
+    Some([start, b"DEFINER = CURRENT_USER ", rest].concat())
+}
+
 /// Spells out `copy`, which is a `CREATE TABLE ... LIKE` of the table that `temporary` defines. Readers lack that table.
 pub fn with_columns_of(temporary: &[u8], copy: &[u8]) -> Option<Vec<u8>> {
     Some([&copy[..end_of_name(copy)?], b" ", &temporary[end_of_name(temporary)?..]].concat())
