@@ -52,6 +52,11 @@ const ERROR_CODE: std::ops::Range<usize> = 9..11;
 /// no hole before it: Debezium resumes at its end minus its size.
 const BEGIN: &[u8] = b"\0\0\0\0\0\0\0\0\0\0\0\x08\0\0\0\0\0\0\x07\0\0\0BEGIN";
 
+/// The start of the body of a statement's event that drops tables. Its two settings turn off the checks of foreign keys, and
+/// make the text UTF-8.
+const DROP_TABLES: &[u8] =
+    b"\0\0\0\0\0\0\0\0\0\0\0\x0c\0\0\0\0\0\x04\x04\x21\0\x21\0\x21\0\0DROP TABLE IF EXISTS ";
+
 /// The sizes of the fixed part of each kind of event in MariaDB 10.11: kinds 1 to 32, and 160 to 171.
 const COMMON_SIZES: [u8; 32] = [
     56, 13, 0, 8, 0, 18, 0, 4, 4, 4, 4, 18, 0, 0, 228, 0, 4, 26, 8, 0, 0, 0, 8, 8, 8, 2, 0, 0, 0, 10, 10, 10,
@@ -190,6 +195,15 @@ impl Encoder {
         let mut statements = statements(change);
         let (_, text) = statements.pop().ok_or_else(unreadable)?;
         let error = match next {
+            Record::SchemaResult { dropped, .. } if !dropped.is_empty() => {
+                let body = [DROP_TABLES, dropped].concat();
+                return self.statement(
+                    point,
+                    time,
+                    Event { time, kind: QUERY, flags: SUPPRESS_USE, body: &body },
+                    out,
+                );
+            }
             Record::SchemaResult { error, is_void, .. } if is_void || has_failed_cleanly(&text, error) => {
                 return self.transaction(point, time, &[], out);
             }
@@ -198,7 +212,7 @@ impl Encoder {
         };
         let statement =
             events(change).flatten().filter(|it| it.kind == QUERY).last().ok_or_else(unreadable)?;
-        let (gtid, mut body) = (self.gtid(point, OF_STATEMENT), statement.body.to_vec());
+        let mut body = statement.body.to_vec();
         body[ERROR_CODE].copy_from_slice(&error.to_le_bytes());
         // Only a copy of a temporary table has a statement before it. The text is the end of the event.
         let reworded = match statements.pop() {
@@ -209,11 +223,18 @@ impl Encoder {
             body.truncate(body.len() - text.len());
             body.extend(reworded);
         }
-        let group = [
-            Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid },
-            Event { body: &body, ..statement },
-        ];
-        self.group(point, &group, out)
+        self.statement(point, time, Event { body: &body, ..statement }, out)
+    }
+
+    fn statement(
+        &mut self,
+        point: Point,
+        time: u32,
+        statement: Event<'_>,
+        out: &mut Outbox,
+    ) -> Result<(), Stranded> {
+        let gtid = self.gtid(point, OF_STATEMENT);
+        self.group(point, &[Event { time, kind: GTID, flags: SUPPRESS_USE, body: &gtid }, statement], out)
     }
 
     /// Sends the events of one position, less those that a reader which resumes inside them has already.

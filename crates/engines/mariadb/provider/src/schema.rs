@@ -9,8 +9,8 @@
 //! its own result.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, statements};
@@ -54,8 +54,8 @@ pub struct Schema {
     footprint: Mutex<Option<Footprint>>,
     /// The connection that runs it, or ran the last.
     connection: AtomicU64,
-    /// Whether that change has dropped a table.
-    has_dropped: AtomicBool,
+    /// The tables that the last change to begin has dropped.
+    dropped: Mutex<Vec<[String; 2]>>,
     /// The position of a change whose client has no answer unless the log goes beyond it, or 0.
     unacknowledged: AtomicU64,
     /// The position of the last change that has begun in this process, or 0.
@@ -78,7 +78,7 @@ impl Schema {
             running: Mutex::default(),
             footprint: Mutex::default(),
             connection: 0.into(),
-            has_dropped: false.into(),
+            dropped: Mutex::default(),
             unacknowledged: 0.into(),
             last_begun: 0.into(),
         }
@@ -97,8 +97,15 @@ impl Schema {
         self.running().map(|_| self.connection.load(SeqCst))
     }
 
-    pub fn note_drop(&self, thread: &Thread) {
-        self.has_dropped.fetch_or(thread.is_changing_schema(), SeqCst);
+    pub fn note_drop(&self, thread: &Thread, names: [&[u8]; 2]) {
+        if thread.is_changing_schema() {
+            self.dropped.lock().push(names.map(|name| String::from_utf8_lossy(name).into()));
+        }
+    }
+
+    /// The tables that the change at `position` has dropped, if it was the last to run in this process.
+    pub fn dropped_by(&self, position: Position) -> Vec<[String; 2]> {
+        if self.last_begun() == position { self.dropped.lock().clone() } else { Vec::new() }
     }
 
     pub fn set_unacknowledged(&self, position: Position) {
@@ -143,7 +150,6 @@ pub fn begin(
     member.order.claim(tip.position);
     start(member, tip, events);
     member.schema.connection.store(thread.connection(), SeqCst);
-    member.schema.has_dropped.store(false, SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
     Ok(tip)
 }
@@ -153,7 +159,7 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     let error = thread.error();
     let is_of_the_session = OF_THE_SESSION.concat().contains(&error);
-    if is_of_the_session && member.schema.has_dropped.load(SeqCst) {
+    if is_of_the_session && !member.schema.dropped.lock().is_empty() {
         // No replica would stop at the same point, and it is better to lose one copy than all the others.
         member
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
@@ -231,6 +237,7 @@ fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
 
 /// Records what a recovery will need, should the server crash during the change.
 fn start(member: &Member, tip: Tip, events: &[u8]) {
+    member.schema.dropped.lock().clear();
     member.schema.last_begun.store(tip.position.0, SeqCst);
     let statement = statement_of(events);
     if !Footprint::covers(&statement) {

@@ -276,8 +276,11 @@ impl Sequencer {
             return None;
         }
         state.conflicts.change_schema(change.next());
-        let payload =
-            Bytes::copy_from_slice(Draft::default().schema_result(change, ending.error, ending.is_void));
+        let mut draft = Draft::default();
+        if ending.error != 0 {
+            draft.append_dropped(&self.member.schema.dropped_by(change));
+        }
+        let payload = Bytes::copy_from_slice(draft.schema_result(change, ending.error, ending.is_void));
         let ticket = is_awaited.then(Ticket::new);
         let tip = self.push(state, None, &payload, ticket.clone(), None, Some(payload.clone()));
         ticket.map(|ticket| Sent { tip, ticket })

@@ -365,8 +365,8 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::ChangingStatistics => create_select::check_last_step(member, thread),
         Event::AlteringTable => determinism::check_unlogged(thread),
         Event::CreatedTable => create_select::check_creation(thread),
-        Event::DroppedTable => {
-            member.schema.note_drop(thread);
+        Event::DroppedTable { database, table } => {
+            member.schema.note_drop(thread, [database, table]);
             create_select::check_drop(member, thread);
         }
         Event::Failing(code) => {

@@ -6,7 +6,7 @@
 //! kind             word           position                      body
 //! write set        wsrep flags    the last conflicting one      binlog events: table maps and rows
 //! schema change    wsrep flags    0                             binlog events: the statement
-//! schema result    error number   that of the schema change     the error's message
+//! schema result    error number   that of the schema change     the error's message; perhaps a NUL, and what it dropped
 //! void result      the same, for a change that failed without any effect
 //! ```
 //!
@@ -58,6 +58,8 @@ pub enum Record<'a> {
         is_void: bool,
         /// The error's text, for people.
         message: &'a [u8],
+        /// The tables that it dropped before it failed, as `DROP TABLE` lists them, in UTF-8.
+        dropped: &'a [u8],
     },
 }
 
@@ -96,6 +98,7 @@ impl<'a> Record<'a> {
         let fields = header.get(4..HEADER_BYTES).ok_or(Error::Foreign)?;
         let word = u32::from_le_bytes(fields[..4].try_into().expect("four bytes"));
         let position = Position(u64::from_le_bytes(fields[4..].try_into().expect("eight bytes")));
+        let mut parts = body.splitn(2, |&byte| byte == 0);
         match kind {
             WRITE_SET => Ok(Self::WriteSet { depends_on: position, flags: word, events: body }),
             SCHEMA_CHANGE => Ok(Self::SchemaChange { flags: word, events: body }),
@@ -103,7 +106,8 @@ impl<'a> Record<'a> {
                 change: position,
                 error: word,
                 is_void: kind == VOID_RESULT,
-                message: body,
+                message: parts.next().unwrap_or_default(),
+                dropped: parts.next().unwrap_or_default(),
             }),
             _ => Err(Error::Unknown { version, kind }),
         }
@@ -135,6 +139,15 @@ impl Draft {
         let summary = summarize(&self.0[HEADER_BYTES..])?;
         self.0.truncate(HEADER_BYTES + summary.bytes);
         Some(summary)
+    }
+
+    /// Ends the body of a [`Record::SchemaResult`] with the tables that it dropped, each as its database and its name.
+    pub fn append_dropped(&mut self, tables: &[[String; 2]]) {
+        for (index, names) in tables.iter().enumerate() {
+            let [database, table] = names.each_ref().map(|name| name.replace('`', "``"));
+            let separator = if index == 0 { "\0" } else { ", " };
+            self.append(format!("{separator}`{database}`.`{table}`").as_bytes());
+        }
     }
 
     /// The size of the finished payload.
@@ -182,7 +195,13 @@ mod tests {
         let change = Record::SchemaChange { flags: 69, events: b"rows" };
         assert_eq!(Record::decode(draft.schema_change(69)), Ok(change));
         for is_void in [false, true] {
-            let result = Record::SchemaResult { change: Position(9), error: 1050, is_void, message: b"rows" };
+            let result = Record::SchemaResult {
+                change: Position(9),
+                error: 1050,
+                is_void,
+                message: b"rows",
+                dropped: b"",
+            };
             assert_eq!(Record::decode(draft.schema_result(Position(9), 1050, is_void)), Ok(result));
         }
     }

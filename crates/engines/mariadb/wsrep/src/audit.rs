@@ -58,6 +58,13 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 *is_read_only == 0 && database.bytes() == b"mysql" && table.bytes() == b"table_stats"
             }
         };
+        let dropped_table = || {
+            // SAFETY: this too is called only for a table event.
+            unsafe {
+                let TableEvent { database, table, .. } = &*event.cast();
+                Event::DroppedTable { database: database.bytes(), table: table.bytes() }
+            }
+        };
         // SAFETY: the server passes an event, and a thread that lives until this returns.
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         let event = match (class, event.kind) {
@@ -83,7 +90,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (TABLE, LOCK) => Event::UsingTable,
             (TABLE, CREATE) => Event::CreatedTable,
             (TABLE, ALTER) => Event::AlteringTable,
-            (TABLE, DROP) => Event::DroppedTable,
+            (TABLE, DROP) => dropped_table(),
             _ => return,
         };
         listener(&thread, event);

@@ -47,7 +47,7 @@ pub struct Refusal;
 
 /// A step in the life of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
+pub enum Event<'a> {
     /// It has logged in, and its first request has not been read yet.
     Connected,
     /// A request, or a statement of a stored program, is about to run.
@@ -70,7 +70,12 @@ pub enum Event {
     /// The statement is about to alter a table.
     AlteringTable,
     /// The statement has dropped a table.
-    DroppedTable,
+    DroppedTable {
+        /// Its database, in UTF-8.
+        database: &'a [u8],
+        /// Its name, likewise.
+        table: &'a [u8],
+    },
     /// The server was about to commit changes without [`Provider::certify`]. They are rolled back, and the statement is
     /// about to fail.
     StoppedCommit,
