@@ -64,7 +64,7 @@ A guestbook that fails on demand (`tests/contract.rs`) found four things that th
 | what | why the row store never showed it | now |
 |---|---|---|
 | `wait_latest` watched the store's current engine, so after a repair it vouched for a session's read of the replaced rows | The SQL layer checked its admission afterwards | The waits take the admission |
-| An engine that could not apply one transaction replayed the log up to it for ever, and kept every attempt: 4,643 folders in 5 s | Its rows are images, which always apply. A row error in MariaDB's applier would do it | Rows that diverge at the same tip again hold nothing new. They are removed, and a checkpoint beyond it is fetched. Stopping the store instead would have left one more folder at each restart |
+| An engine that could not apply one transaction replayed the log up to it for ever, and kept every attempt: 4,643 folders in 5 s | Its rows are images, which always apply. A row error in MariaDB's applier would do it | Rows that diverge at the same tip again hold nothing new. They are removed, and a checkpoint beyond it is fetched. Stopping the store instead would have left one more folder at each restart. [Since overturned](disputes.md) for a record that does not fit |
 | A panic ended the supervisor's thread and nothing else. The store kept its role, and `failed()` never returned | The `synod` binary aborts at a panic | The store stops |
 | Setting aside an engine that had made no folder stopped the store | RocksDB makes one at once | It is made first |
 

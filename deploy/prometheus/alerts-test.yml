@@ -182,3 +182,22 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, severity: ticket}
             exp_annotations: {summary: "The members of a have not compared all their rows for too long. See the primary's log."}
+  - name: a dispute pages unless a majority settles it
+    interval: 15s
+    input_series:
+      - {series: 'synod_store_mismatch_position{cluster="outvoted", instance="db1"}', values: "21000000x8"}
+      - {series: 'synod_store_disputed_position{cluster="outvoted", instance="db1"}', values: "21000000 0x7"}
+      - {series: 'synod_store_mismatch_position{cluster="split", instance="db2"}', values: "21000000x8"}
+      - {series: 'synod_store_disputed_position{cluster="split", instance="db2"}', values: "21000000x8"}
+      - {series: 'synod_store_deadlocked_position{cluster="split", instance="db3"}', values: "21000000x8"}
+    alert_rule_test:
+      - alertname: SynodRecordDisputed
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {cluster: split, instance: db2, severity: page}
+            exp_annotations: {summary: "db2 cannot apply the record at position 21000000, and no majority says who is wrong. `synod status` names the members on each side and the reason, and `synod dispute show 21000000` the ways on."}
+      - alertname: SynodWritesStoppedByDispute
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {cluster: split, instance: db3, severity: page}
+            exp_annotations: {summary: "db3 says that no majority can apply the record at position 21000000, so writes are refused. `synod status` names the members on each side and the reason, and `synod dispute show 21000000` the ways on."}

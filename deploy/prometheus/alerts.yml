@@ -86,6 +86,26 @@ groups:
         annotations:
           summary: "The log's disk at {{ $labels.instance }} takes over 20 ms for 1% of its syncs."
 
+      - alert: SynodWritesStoppedByDispute
+        expr: synod_store_deadlocked_position > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} says that no majority can apply the record at position {{ $value | printf "%.0f" }}, so
+            writes are refused. `synod status` names the members on each side and the reason, and
+            `synod dispute show {{ $value | printf "%.0f" }}` the ways on.
+
+      - alert: SynodRecordDisputed
+        expr: synod_store_mismatch_position > 0 and synod_store_disputed_position > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} cannot apply the record at position {{ $value | printf "%.0f" }}, and no majority says
+            who is wrong. `synod status` names the members on each side and the reason, and
+            `synod dispute show {{ $value | printf "%.0f" }}` the ways on.
+
       - alert: SynodDamageFound
         expr: synod_store_damage_total > 0 or synod_log_damage_total > 0
         labels: {severity: ticket}

@@ -44,5 +44,5 @@ pub use ruling::{Ruling, Rulings, Void, Voids};
 pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};
 pub use symptom::Symptom;
-pub use throttle::{DiskFull, Throttle};
+pub use throttle::{NotAdmitted, Throttle};
 pub use timestamp::{CommitClock, Timestamp};

@@ -19,10 +19,16 @@ const LEAST_RATE: u64 = 256 << 10;
 /// How much unused time may be saved up for a burst.
 const BURST: Duration = Duration::from_secs(1);
 
-/// There is no room for a transaction.
+/// Why a transaction may not be sequenced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a disk is full")]
-pub struct DiskFull;
+pub enum NotAdmitted {
+    /// There is no room for it.
+    #[error("a disk is full")]
+    DiskFull,
+    /// No majority of the stores could apply it, since they have stopped at an earlier record.
+    #[error("too many members cannot apply an earlier transaction (see `synod status`)")]
+    Disputed,
+}
 
 /// Says how much a primary may sequence.
 pub struct Throttle {
@@ -31,11 +37,12 @@ pub struct Throttle {
     credit: i64,
     /// The most credit that can be saved up.
     burst: i64,
+    is_disputed: bool,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { headroom: u64::MAX, credit: i64::MAX, burst: 0 }
+        Self { headroom: u64::MAX, credit: i64::MAX, burst: 0, is_disputed: false }
     }
 }
 
@@ -55,13 +62,21 @@ impl Throttle {
         self.credit <= self.burst / 2 && self.headroom > 0
     }
 
-    /// Fails if there is no room for a transaction of that size.
-    pub fn require_room(&self, bytes: usize) -> Result<(), DiskFull> {
-        if bytes as u64 >= self.headroom { Err(DiskFull) } else { Ok(()) }
+    /// Refuses all transactions because of a dispute, or ends that.
+    pub fn set_disputed(&mut self, is_disputed: bool) {
+        self.is_disputed = is_disputed;
+    }
+
+    /// Fails if a transaction of that size would be refused.
+    pub fn require_room(&self, bytes: usize) -> Result<(), NotAdmitted> {
+        if self.is_disputed {
+            return Err(NotAdmitted::Disputed);
+        }
+        if bytes as u64 >= self.headroom { Err(NotAdmitted::DiskFull) } else { Ok(()) }
     }
 
     /// Counts a transaction of that size, unless there is no room for it.
-    pub fn admit(&mut self, bytes: usize) -> Result<(), DiskFull> {
+    pub fn admit(&mut self, bytes: usize) -> Result<(), NotAdmitted> {
         self.require_room(bytes)?;
         self.credit -= bytes as i64;
         Ok(())
@@ -123,6 +138,9 @@ mod tests {
     fn a_transaction_that_would_not_fit_is_refused_and_a_smaller_one_is_not() {
         let mut throttle = Throttle::default();
         throttle.refill(MIB, Duration::ZERO);
-        assert_eq!((throttle.admit(2 * MIB as usize), throttle.admit(100)), (Err(DiskFull), Ok(())));
+        assert_eq!(
+            (throttle.admit(2 * MIB as usize), throttle.admit(100)),
+            (Err(NotAdmitted::DiskFull), Ok(()))
+        );
     }
 }

@@ -51,6 +51,16 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// does not continue the rest, by its whole [`Tip`], is [`Fault::Diverged`].
     fn apply(&self, batch: Batch) -> impl Future<Output = Result<(), Fault>>;
 
+    /// Like [`apply`](Self::apply) for a batch of one transaction, which must be neither merged with others nor
+    /// applied beside them. That is how the runtime finds out which record a [`Fault::Mismatch`] is about.
+    fn apply_alone(&self, batch: Batch) -> impl Future<Output = Result<(), Fault>> {
+        self.apply(batch)
+    }
+
+    /// Like [`apply`](Self::apply) for a batch of one transaction that an operator has voided. The engine's tip
+    /// moves past it, and no row changes, whatever its payload is.
+    fn skip(&self, batch: Batch) -> impl Future<Output = Result<(), Fault>>;
+
     /// The last transaction that readers can see, with the running checksum up to it. Its time and ID number
     /// may be 0 if the engine could not store them: see [`Tip::is_same_chain`].
     fn applied(&self) -> Tip;
@@ -156,6 +166,9 @@ pub trait Term: Send + Sync + 'static {
     /// It is called at each renewal with the time since the last, and returns whether any were held back.
     fn throttle(&self, headroom: u64, elapsed: Duration) -> bool;
 
+    /// Refuses all further commits, or ends that. It is called while too many stores cannot apply a record.
+    fn set_disputed(&self, is_disputed: bool);
+
     /// Whether many recent transactions wrote a row that stayed locked for an earlier one's round. The time of a round
     /// then limits the rate, so the runtime keeps rounds as short as it can.
     fn has_hot_rows(&self) -> bool {
@@ -243,6 +256,7 @@ pub enum Fault {
     #[error("the store has diverged from the log: {0}")]
     Diverged(String),
     /// A chosen record does not fit its rows. That alone does not show whether the rows or the record are wrong.
+    /// The engine is closed and opened again on the same rows, so they must be whole up to some earlier position.
     #[error("the log does not fit the store's rows at position {position}: {why}")]
     Mismatch {
         /// The first position that was not applied. If several were applied as one, a later one may be at fault.

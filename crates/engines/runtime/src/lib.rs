@@ -17,6 +17,7 @@
 //! - A store serves nothing until it has discarded its unagreed transactions and applied up to a confirmed
 //!   position, so the positions that it reports never go backward, whatever its disk lost.
 //! - Only chosen transactions reach the rows: they come from the log, or from a peer's checkpoint.
+//! - A store that cannot apply a record stops there, and keeps its rows until the `dispute` is settled.
 //! - A session holds an [`Admission`], which ends when the store leaves the role that it was given in.
 //!
 //! Read `engine` first, and then `supervisor`, which moves a store between its roles. `port` is what peers
@@ -25,8 +26,10 @@
 
 mod checkpoint;
 mod compare;
+mod dispute;
 mod engine;
 mod error;
+mod feed;
 mod folder;
 mod founding;
 mod handle;
@@ -45,6 +48,7 @@ mod verify;
 
 pub use checkpoint::{Download, Manifest, TransferError};
 pub use compare::{ComparisonStatus, Finding};
+pub use dispute::{Dispute, Mismatch, Verdict};
 pub use engine::{Binlog, Closed, Engine, Fault, NoBinlog, Term};
 pub use error::Error;
 pub use folder::{Folder, KeptRows, Repairs, engine_folder, side_by_side};

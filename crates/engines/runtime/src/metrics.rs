@@ -6,7 +6,7 @@ use synod_config::Config;
 use synod_telemetry::{Counter, Endpoints, Health, Histogram, Metrics};
 
 use crate::state::State;
-use crate::{Engine, Role};
+use crate::{Dispute, Engine, Role, Verdict};
 
 /// What is counted as it happens.
 #[derive(Clone)]
@@ -71,6 +71,21 @@ pub(crate) fn endpoints<E: Engine>(metrics: Metrics, config: &Config, state: &Ar
     });
     let interval = config.store.compare_interval.as_secs_f64();
     metrics.computed("synod_store_comparison_interval_seconds", "`store.compare_interval`", move || interval);
+    show("mismatch_position", "The record that this store cannot apply, or 0", |state| {
+        state.mismatch().map_or(0, |mismatch| mismatch.position.0)
+    });
+    show("disputed_position", "A record on which it is not settled who is wrong, or 0", |state| {
+        state.find_dispute(|it| !it.is_settled()).map_or(0, |dispute| dispute.mismatch.position.0)
+    });
+    show(
+        "deadlocked_position",
+        "A record that no majority can apply, so that writes are refused, or 0",
+        |state| {
+            state
+                .find_dispute(|it| it.verdict == Verdict::Deadlocked)
+                .map_or(0, |dispute| dispute.mismatch.position.0)
+        },
+    );
     let measured = state.clone();
     metrics.computed(
         "synod_store_disk_pending_bytes",
@@ -91,12 +106,22 @@ pub(crate) fn endpoints<E: Engine>(metrics: Metrics, config: &Config, state: &Ar
 
     let on_state = |check: fn(&State<E>) -> Health| {
         let state = state.clone();
-        move || check(&state)
+        move || undisputed(&state).and_then(|()| check(&state))
     };
     Endpoints::new(metrics)
         .check("/health", on_state(serving))
         .check("/health/primary", on_state(primary))
         .check("/health/replica", on_state(fresh_replica))
+}
+
+/// Fails on a store that has stopped at a record, and on all while no majority can apply one.
+fn undisputed<E: Engine>(state: &State<E>) -> Result<(), String> {
+    let own = state.mismatch();
+    let is_own = |dispute: &Dispute| own.as_ref().is_some_and(|mismatch| dispute.is_about(mismatch));
+    match state.find_dispute(|it| it.verdict == Verdict::Deadlocked || is_own(it)) {
+        Some(dispute) => Err(format!("{dispute}; `synod status` says why, and what to do")),
+        None => Ok(()),
+    }
 }
 
 fn serving<E: Engine>(state: &State<E>) -> Health {

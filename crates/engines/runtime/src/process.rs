@@ -10,6 +10,7 @@ use synod_telemetry::Metrics;
 
 use crate::checkpoint::Donor;
 use crate::compare::Comparer;
+use crate::dispute::ProvenanceFile;
 use crate::error::blocking;
 use crate::folder::Folder;
 use crate::handle::Log;
@@ -33,7 +34,8 @@ impl<E: Engine> Runtime<E> {
 
         let log = || Client::of_member(credentials.clone(), &config.store.log, config.member);
         let views = log().watch();
-        let state = Arc::new(State::new(engine, views.clone()));
+        let provenance = ProvenanceFile::new(folder.engine(), config.cluster);
+        let state = Arc::new(State::new(engine, views.clone(), provenance));
         state.comparison.load(&config, &folder);
         let stop = state.clone();
         let failed = move |error: std::io::Error| stop.finish(Err(error.into()));

@@ -33,7 +33,7 @@ impl<E: Engine> Runtime<E> {
     pub fn solo_with_gate(engine: impl Into<E>, mut gate: watch::Receiver<bool>) -> Self {
         let (engine, member) = (engine.into(), MemberId::new(1));
         let (term, writer) = engine.promote(engine.applied().id.epoch.next_for(member), engine.applied());
-        let state = Arc::new(State::new(engine.clone(), watch::channel(None).1));
+        let state = Arc::new(State::new(engine.clone(), watch::channel(None).1, Default::default()));
         state.serve(Some(writer));
         let term = Arc::new(term);
         let fenced = term.clone();

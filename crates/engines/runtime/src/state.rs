@@ -12,6 +12,7 @@ use synod_types::Position;
 use tokio::sync::{Notify, watch};
 
 use crate::compare::Shared;
+use crate::dispute::{Dispute, Mismatch, ProvenanceFile};
 use crate::pressure::Pressure;
 use crate::progress::Meter;
 use crate::{Engine, Error, KeptRows};
@@ -110,6 +111,16 @@ impl Rebuild {
     }
 }
 
+/// Whether the rows can follow the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Following,
+    /// The next record does not fit them.
+    Stopped,
+    /// They contradict an operator's ruling, in this way.
+    Overruled(String),
+}
+
 pub(crate) struct State<E: Engine> {
     engine: RwLock<E>,
     admission: Mutex<Option<Admission<E>>>,
@@ -121,11 +132,17 @@ pub(crate) struct State<E: Engine> {
     pub rebuild: Mutex<Option<Rebuild>>,
     /// The applied position at the last time that no peer could send a checkpoint.
     pub no_donor_at: Mutex<Option<Position>>,
-    /// Why the rows may be wrong, while that is being settled. No checkpoint is made of them meanwhile.
-    pub suspicion: Mutex<Option<String>>,
     pub comparison: Shared,
     /// The folders of rows that were set aside, as last listed.
     pub kept: Mutex<Vec<KeptRows>>,
+    pub provenance: ProvenanceFile,
+    pub condition: Mutex<Condition>,
+    /// The engine has not been given anything beyond this position to apply.
+    pub given: Mutex<Position>,
+    /// The records that this store or another cannot apply.
+    pub disputes: watch::Sender<Vec<Dispute>>,
+    /// Notified when a store says that there is such a record.
+    pub objection: Notify,
     /// Set to have the store hand over and stop.
     pub stopping: watch::Sender<bool>,
     /// Set once: `Ok` after a clean stop.
@@ -133,8 +150,10 @@ pub(crate) struct State<E: Engine> {
 }
 
 impl<E: Engine> State<E> {
-    pub fn new(engine: E, view: watch::Receiver<Option<View>>) -> Self {
+    pub fn new(engine: E, view: watch::Receiver<Option<View>>, provenance: ProvenanceFile) -> Self {
+        provenance.reload(engine.position());
         Self {
+            given: Mutex::new(engine.position()),
             engine: RwLock::new(engine),
             admission: Mutex::default(),
             role: watch::Sender::new(Role::Recovering),
@@ -143,9 +162,12 @@ impl<E: Engine> State<E> {
             pressure: Mutex::default(),
             rebuild: Mutex::default(),
             no_donor_at: Mutex::default(),
-            suspicion: Mutex::default(),
             comparison: Shared::default(),
             kept: Mutex::default(),
+            provenance,
+            condition: Mutex::new(Condition::Following),
+            disputes: watch::Sender::default(),
+            objection: Notify::new(),
             stopping: watch::Sender::new(false),
             end: watch::Sender::new(None),
         }
@@ -157,7 +179,21 @@ impl<E: Engine> State<E> {
 
     pub fn replace_engine(&self, engine: E) {
         assert_eq!(self.role(), Role::Recovering, "rows are replaced only while none are served");
+        // The provenance goes first, so that a copy is never seen with that of the rows which it replaces.
+        self.provenance.reload(engine.position());
+        *self.condition.lock() = Condition::Following;
+        *self.given.lock() = engine.position();
         *self.engine.write() = engine;
+    }
+
+    /// The record that the rows could not apply.
+    pub fn mismatch(&self) -> Option<Mismatch> {
+        self.provenance.look(|it| it.mismatch.clone())
+    }
+
+    /// The first dispute that meets `condition`.
+    pub fn find_dispute(&self, condition: impl Fn(&Dispute) -> bool) -> Option<Dispute> {
+        self.disputes.borrow().iter().find(|it| condition(it)).cloned()
     }
 
     pub fn role(&self) -> Role {

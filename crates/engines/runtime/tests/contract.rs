@@ -75,6 +75,10 @@ impl Engine for Awkward {
         self.book.apply(batch).await
     }
 
+    async fn skip(&self, batch: Batch) -> Result<(), Fault> {
+        self.book.skip(batch).await
+    }
+
     fn applied(&self) -> Tip {
         self.book.applied()
     }

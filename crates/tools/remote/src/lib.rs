@@ -6,6 +6,7 @@ mod advice;
 mod archives;
 mod differences;
 mod disks;
+mod disputes;
 mod expiry;
 mod margin;
 mod monitor;

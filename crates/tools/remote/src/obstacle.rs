@@ -23,6 +23,8 @@ pub enum Obstacle {
     NoRoom,
     /// Every log has been trimmed beyond the checkpoint that its store is copying.
     CheckpointOutrun,
+    /// Its store has stopped at a record that it cannot apply.
+    Mismatch,
 }
 
 impl Obstacle {
@@ -44,6 +46,9 @@ impl Obstacle {
         if store?.lacks_room {
             return Some(Self::NoRoom);
         }
+        if store?.mismatch.is_some() && store?.rebuild.is_none() {
+            return Some(Self::Mismatch);
+        }
         let needed = log.store?.needed;
         let is_outrun = store?.rebuild.is_some() && logs().all(|log| log.history.trimmed > needed);
         is_outrun.then_some(Self::CheckpointOutrun)
@@ -53,6 +58,9 @@ impl Obstacle {
     pub fn advice(self, id: MemberId) -> Option<String> {
         Some(match self {
             Self::NoLeader => return None,
+            Self::Mismatch => {
+                format!("Member {id} serves nothing, and keeps its rows, until that is settled.")
+            }
             Self::CutOff => format!(
                 "Member {id} is cut off from the leader. If that lasts, check the network and the addresses \
                  between them, and its log node's messages."

@@ -28,7 +28,8 @@ impl Remote {
                 return None;
             }
             // Only the primary's store knows whether its own disk holds writes back.
-            store.throttling.is_none().then(|| self.vouched_by(&leader, store.engine))?
+            (store.throttling.is_none() && store.disputes.is_empty())
+                .then(|| self.vouched_by(&leader, store.engine))?
         };
         match timeout(limit / 2, ask).await.ok().flatten() {
             Some(report) => report,
@@ -81,6 +82,7 @@ impl Remote {
             primary: Some(primary),
             lease_ms: Some(leader.view.lease.as_millis() as u64),
             health: Health::Healthy,
+            disputes: Vec::new(),
             survives: None,
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,
             advice: archives.iter().filter_map(ArchiveReport::advice).collect(),

@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use synod_runtime::Throttling;
+use synod_runtime::{Dispute, Throttling, Verdict};
 use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Symptom};
 
 use super::{
     ANSWER_WITHIN, ArchiveReport, ClusterPoll, Difference, Disks, Margin, Obstacle, PolledMember, Remote,
-    advice, differences, disks, expiry, margin, versions,
+    advice, differences, disks, disputes, expiry, margin, versions,
 };
 
 /// The time between two polls, and the second one's limit. Together with the first poll that makes 1.7 s
@@ -42,6 +42,9 @@ pub struct ClusterReport {
     /// Where members are known to hold different rows.
     #[serde(default)]
     pub differences: Vec<Difference>,
+    /// The records that some stores cannot apply.
+    #[serde(default)]
+    pub disputes: Vec<Dispute>,
     /// What is wrong and what to do about it, the most urgent first.
     pub advice: Vec<String>,
 }
@@ -178,12 +181,15 @@ impl ClusterReport {
         let margin = Margin::of(poll, votes, &members);
         let archives = best.map(ArchiveReport::all).unwrap_or_default();
         let differences = Difference::all(poll);
+        let disputes = poll.disputes();
         let health = match primary {
             None => Health::Unavailable,
+            Some(_) if disputes.iter().any(|it| it.verdict == Verdict::Deadlocked) => Health::Unavailable,
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
                 Health::Unavailable
             }
             Some(_) if !differences.is_empty() => Health::Degraded,
+            Some(_) if !disputes.is_empty() => Health::Degraded,
             Some(_) if margin.is_short_of_copies(votes) => Health::Degraded,
             Some(_) if members.iter().any(|member| member.sick.is_some()) => Health::Degraded,
             Some(_) if members.iter().all(MemberReport::is_healthy) => Health::Healthy,
@@ -196,6 +202,7 @@ impl ClusterReport {
             format_level,
             advice: [
                 differences.iter().map(Difference::advice).collect(),
+                disputes.iter().map(disputes::advice).collect(),
                 disks::advice(&members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
@@ -209,6 +216,7 @@ impl ClusterReport {
             health,
             archives,
             differences,
+            disputes,
             survives: best.map(|_| margin),
             members,
         }

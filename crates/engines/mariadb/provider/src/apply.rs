@@ -84,7 +84,10 @@ pub fn run(member: &Member, applier: &Applier) {
         member.is_replaying
             || member.runtime().and_then(|it| it.lease_holder()).is_some_and(|(_, it)| it == epoch)
     };
-    while let Some(Job { entries, ending }) = member.queue.take(&member.order, is_in_force) {
+    while let Some(Job { entries, ending, is_apart }) = member.queue.take(&member.order, is_in_force) {
+        if is_apart {
+            block_on(member.order.reached(entries[0].after));
+        }
         let tip = entries[0].tip;
         match entries[0].record() {
             Record::WriteSet { flags, .. } if flags == Flags::NOTHING.0 => {

@@ -53,6 +53,16 @@ impl Engine for MariaDb {
         Ok(())
     }
 
+    async fn apply_alone(&self, batch: Batch) -> Result<(), Fault> {
+        self.0.queue.keep_apart_through(batch.through().position);
+        self.apply(batch).await
+    }
+
+    async fn skip(&self, batch: Batch) -> Result<(), Fault> {
+        self.0.queue.wait_for_room().await;
+        self.0.queue.add_void(&batch)
+    }
+
     fn applied(&self) -> Tip {
         self.0.order.tip()
     }

@@ -1,6 +1,6 @@
 //! The errors that clients get from Synod, with the meanings that `docs/lost-answers.md` gives them.
 
-use synod_types::{MAX_TXN_BYTES, TxnId};
+use synod_types::{MAX_TXN_BYTES, NotAdmitted, TxnId};
 
 pub const UNAVAILABLE: u32 = 1040;
 pub const TOO_LARGE: u32 = 1041;
@@ -60,8 +60,8 @@ impl Failure {
         )
     }
 
-    pub fn disk_full() -> Self {
-        Self::new(UNAVAILABLE, "a disk is full, so nothing was committed")
+    pub fn not_admitted(why: NotAdmitted) -> Self {
+        Self::new(UNAVAILABLE, format!("{why}, so nothing was committed"))
     }
 
     pub fn too_large() -> Self {

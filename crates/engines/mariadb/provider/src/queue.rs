@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use synod_mariadb_record::{self as record, Record};
+use synod_mariadb_record::{self as record, Draft, Record};
 use synod_runtime::Fault;
 use synod_types::{Batch, Epoch, Position, Tip};
 use tokio::sync::Notify;
@@ -33,8 +33,12 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// The transactions of `batch` that follow `known`.
-    pub fn all_after(known: Tip, batch: &Batch) -> Result<Vec<Self>, Fault> {
+    /// The transactions of `batch` that follow `known`. Those that are void only store their position.
+    pub fn all_after(
+        known: Tip,
+        batch: &Batch,
+        is_void: impl Fn(Position) -> bool,
+    ) -> Result<Vec<Self>, Fault> {
         let (old, new) = batch.split(known.position);
         let meets_at = old.map_or(batch.after(), |old| old.through());
         if meets_at.position >= known.position && !meets_at.is_same_chain(known) {
@@ -46,13 +50,19 @@ impl Entry {
         let Some(new) = new else { return Ok(Vec::new()) };
         let (mut entries, mut tip) = (Vec::new(), new.after());
         for txn in new.txns() {
+            tip = tip.then(txn.id, txn.time, txn.payload);
+            if is_void(txn.position) {
+                // The result of no schema change is the one kind of record that changes nothing.
+                let nothing = Bytes::copy_from_slice(Draft::default().schema_result(Position(0), 0, false));
+                entries.push(Self::new(tip, nothing));
+                continue;
+            }
             Record::decode(txn.payload).map_err(|error| match error {
                 record::Error::Foreign => {
                     Fault::Incompatible(format!("{error}: is `engine` the same everywhere?"))
                 }
                 _ => Fault::Incompatible(error.to_string()),
             })?;
-            tip = tip.then(txn.id, txn.time, txn.payload);
             entries.push(Self::new(tip, new.body().slice_ref(txn.payload)));
         }
         Ok(entries)
@@ -80,6 +90,8 @@ pub struct Job {
     pub entries: Vec<Entry>,
     /// For a schema change, how it ended on the primary, if that is known.
     pub ending: Option<Ending>,
+    /// It may begin only when all before it has been committed.
+    pub is_apart: bool,
 }
 
 pub struct Queue {
@@ -93,12 +105,15 @@ struct State {
     bytes: usize,
     /// The last chosen transaction that an applier or a session has been given.
     tip: Tip,
+    /// Up to here, transactions are applied one at a time.
+    apart_through: Position,
     is_closed: bool,
 }
 
 impl Queue {
     pub fn new(tip: Tip) -> Self {
-        let state = State { entries: VecDeque::new(), bytes: 0, tip, is_closed: false };
+        let state =
+            State { entries: VecDeque::new(), bytes: 0, tip, apart_through: Position(0), is_closed: false };
         Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
     }
 
@@ -115,10 +130,23 @@ impl Queue {
     /// Queues what is new in `batch`. Returns the position of its last transaction, if that is a schema change.
     pub fn add(&self, batch: &Batch) -> Result<Option<Position>, Fault> {
         let known = self.state.lock().tip;
-        let entries = Entry::all_after(known, batch)?;
+        let entries = Entry::all_after(known, batch, |_| false)?;
         let schema_change = entries.last().filter(|it| it.is_schema_change()).map(|it| it.tip.position);
         self.push(entries);
         Ok(schema_change)
+    }
+
+    /// Queues a batch of void transactions, unless it has them.
+    pub fn add_void(&self, batch: &Batch) -> Result<(), Fault> {
+        let known = self.state.lock().tip;
+        self.push(Entry::all_after(known, batch, |_| true)?);
+        Ok(())
+    }
+
+    /// Has the transactions up to `position` applied one at a time.
+    pub fn keep_apart_through(&self, position: Position) {
+        let mut state = self.state.lock();
+        state.apart_through = state.apart_through.max(position);
     }
 
     /// Queues entries that continue it.
@@ -193,7 +221,7 @@ impl State {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             bytes += entry.payload.len();
-            entry.is_plain() && bytes <= MAX_MERGED_BYTES
+            entry.tip.position > self.apart_through && entry.is_plain() && bytes <= MAX_MERGED_BYTES
         };
         self.entries.iter().take(MAX_MERGED).take_while(fits).count().max(1)
     }
@@ -209,13 +237,13 @@ impl State {
             }
             _ => None,
         };
-        Job { entries, ending }
+        let is_apart = entries[0].tip.position <= self.apart_through;
+        Job { entries, ending, is_apart }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use synod_mariadb_record::Draft;
     use synod_types::BatchBuilder;
 
     use super::*;

@@ -54,7 +54,7 @@ impl Replay {
         let (member, mut tip) = (self.member, self.member.order.tip());
         let (mut window, mut bytes) = (Vec::new(), 0);
         while let Some(batch) = feed.receive::<Batch>()? {
-            for entry in Entry::all_after(tip, &batch)? {
+            for entry in Entry::all_after(tip, &batch, |_| false)? {
                 (tip, bytes) = (entry.tip, bytes + entry.payload.len());
                 let is_plain = entry.is_plain();
                 if !is_plain || bytes > WINDOW_BYTES {

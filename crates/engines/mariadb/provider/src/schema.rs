@@ -3,7 +3,7 @@
 //! 1. The primary logs the statement, and sequences nothing more.
 //! 2. Once it is chosen, the primary runs it, between the two writes of a [`Marker`].
 //! 3. The primary logs how it ended, and answers the client when that is chosen.
-//! 4. Replicas then run it in the same way. One on which it ends otherwise has diverged.
+//! 4. Replicas then run it in the same way. One on which it ends otherwise stops.
 //!
 //! If the primary is lost before step 3, the replicas run the statement without waiting, and the next primary logs
 //! its own result.
@@ -195,18 +195,15 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
         }
         _ => run(),
     };
-    if let Some(ending) = ending {
-        compare(member, tip.position, &errors, ending.error);
-    }
     finish(member, tip.position, errors);
     member.order.advance(tip.position.previous(), tip);
 }
 
-/// Checks a result, on a member that may have run the change before the result was known.
+/// Checks a result. A change that has run cannot be taken back, so it is the result that a member fails to apply.
 pub fn apply_result(member: &Member, applier: &Applier, tip: Tip, change: Position, expected_error: u32) {
     block_on(member.order.reached(tip.position.previous()));
     if let Some(errors) = member.schema.errors_at(change) {
-        compare(member, change, &errors, expected_error);
+        compare(member, change, tip.position, &errors, expected_error);
     }
     skip(member, applier, tip);
 }
@@ -219,7 +216,7 @@ pub fn skip(member: &Member, applier: &Applier, tip: Tip) {
     member.order.advance(tip.position.previous(), tip);
 }
 
-fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
+fn compare(member: &Member, change: Position, result: Position, errors: &[u32], expected: u32) {
     if !(errors.contains(&expected) || (errors.is_empty() && expected == 0)) {
         if member.is_replaying && replay_accounts::differ_in_accounts(errors, expected) {
             return tracing::warn!(
@@ -231,7 +228,7 @@ fn compare(member: &Member, change: Position, errors: &[u32], expected: u32) {
             "the schema change at position {change} ended with errors {errors:?} here, and with {expected} on the \
              primary, where 0 is success"
         );
-        member.fail(Fault::Mismatch { position: change, why });
+        member.fail(Fault::Mismatch { position: result, why });
     }
 }
 

@@ -149,9 +149,7 @@ impl Sequencer {
         if session.is_fenced() {
             return Err(Failure::fenced());
         }
-        if state.throttle.admit(draft.bytes()).is_err() {
-            return Err(Failure::disk_full());
-        }
+        state.throttle.admit(draft.bytes()).map_err(Failure::not_admitted)?;
         let position = state.batches.tip().position.next();
         let payload = match offer {
             Offer::Rows { transaction, keys, flags } => {
@@ -186,9 +184,7 @@ impl Sequencer {
         keys.set_serial();
         let ticket = Ticket::new();
         let mut state = self.wait_for_room(thread, thread.transaction())?;
-        if state.throttle.admit(draft.bytes()).is_err() {
-            return Err(Failure::disk_full());
-        }
+        state.throttle.admit(draft.bytes()).map_err(Failure::not_admitted)?;
         let position = state.batches.tip().position.next();
         let payload = draft.write_set(state.conflicts.add(position, &keys), Flags::PLAIN.0);
         self.push(state, None, payload, Some(ticket.clone()), None, Some(nothing));
@@ -393,6 +389,10 @@ impl Term for MariaDbTerm {
         let was_holding_back = throttle.is_holding_back();
         throttle.refill(headroom, elapsed);
         was_holding_back
+    }
+
+    fn set_disputed(&self, is_disputed: bool) {
+        self.0.state.lock().throttle.set_disputed(is_disputed);
     }
 
     fn depose(&self) {

@@ -61,6 +61,10 @@ impl Engine for RowStore {
         self.0.apply(batch).await.map_err(fault)
     }
 
+    async fn skip(&self, batch: Batch) -> Result<(), Fault> {
+        self.0.skip(batch).await.map_err(fault)
+    }
+
     fn applied(&self) -> Tip {
         self.0.applied()
     }
@@ -151,6 +155,10 @@ impl Term for RowTerm {
         self.0.throttle(headroom, elapsed)
     }
 
+    fn set_disputed(&self, is_disputed: bool) {
+        self.0.set_disputed(is_disputed);
+    }
+
     fn set_clock(&self, clock: CommitClock) {
         self.0.set_clock(clock);
     }
@@ -170,6 +178,7 @@ fn fault(error: impl Into<store::Error>) -> Fault {
     match error.into() {
         store::Error::Fault(store::Fault::Corrupt(why)) => Fault::Corrupt(why),
         store::Error::Fault(store::Fault::Diverged(why)) => Fault::Diverged(why),
+        store::Error::Fault(store::Fault::Mismatch(position, why)) => Fault::Mismatch { position, why },
         store::Error::Fault(store::Fault::Full(why)) => Fault::Full(why),
         store::Error::Fault(store::Fault::Disk(why)) => Fault::Disk(why),
         store::Error::Fault(store::Fault::Incompatible(why)) => Fault::Incompatible(why),

@@ -71,6 +71,7 @@ errors! {
     wait_timeout(what: impl Display) = 1205 "HY000" "Wait timeout exceeded: {what}";
     overloaded() = 1040 "08004" "The primary is overloaded, so nothing was done; try again shortly";
     disk_full() = 1040 "08004" "A disk is full, or nearly, so nothing was done; `synod status` says which";
+    disputed() = 1040 "08004" "Too many members cannot apply an earlier transaction, so nothing was done; see `synod status`";
     recovering() = 1040 "08004" "This member is still recovering; try again shortly, or try another";
     fenced() = 1927 "70100" "Connection was killed: a lookup of its transaction ID has aborted the transaction";
     disconnected() = 1158 "08S01" "The client has disconnected";

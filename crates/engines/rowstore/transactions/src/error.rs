@@ -32,6 +32,9 @@ pub enum Error {
     /// A disk that the transaction would have to be written to has too little room.
     #[error("a disk is full, or nearly; nothing was done")]
     DiskFull,
+    /// Too many members have stopped at an earlier transaction.
+    #[error("too many members cannot apply an earlier transaction; nothing was done")]
+    Disputed,
     /// Someone was told that the reserved ID is aborted, so its session may commit nothing more.
     #[error("this session's transaction ID was looked up and is now aborted; reconnect")]
     Fenced,
@@ -93,13 +96,19 @@ pub enum Fault {
     /// It was given transactions that do not continue the ones it holds.
     #[error("the store has diverged from the log: {0}")]
     Diverged(String),
+    /// The transaction at this position does not fit its rows, for this reason.
+    #[error("the transaction at position {0} does not fit the store's rows: {1}")]
+    Mismatch(synod_types::Position, String),
     /// Its files or the log are in a format that this build does not know.
     #[error("{0}; run a version of Synod that knows it")]
     Incompatible(String),
 }
 
-impl From<synod_types::DiskFull> for Error {
-    fn from(_: synod_types::DiskFull) -> Self {
-        Self::DiskFull
+impl From<synod_types::NotAdmitted> for Error {
+    fn from(refusal: synod_types::NotAdmitted) -> Self {
+        match refusal {
+            synod_types::NotAdmitted::DiskFull => Self::DiskFull,
+            synod_types::NotAdmitted::Disputed => Self::Disputed,
+        }
     }
 }

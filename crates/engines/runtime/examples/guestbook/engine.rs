@@ -77,6 +77,18 @@ impl Engine for Guestbook {
         self.show(&batch)
     }
 
+    /// A void line is left blank, so that each line still has its position.
+    async fn skip(&self, batch: Batch) -> Result<(), Fault> {
+        if batch.after() != self.applied() {
+            return Err(Fault::Diverged("a batch does not follow the last line".into()));
+        }
+        self.chosen.send_modify(|chosen| {
+            chosen.lines.push(String::new());
+            chosen.tip = batch.through();
+        });
+        Ok(())
+    }
+
     fn applied(&self) -> Tip {
         self.chosen.borrow().tip
     }
@@ -103,6 +115,7 @@ impl Engine for Guestbook {
             in_flight: VecDeque::new(),
             is_deposed: false,
             is_full: false,
+            is_disputed: false,
         };
         let writer =
             Writer { sequencer: Arc::new(Mutex::new(sequencer)), queued: Arc::default(), acknowledged };
@@ -134,6 +147,7 @@ pub struct Sequencer {
     in_flight: VecDeque<Batch>,
     is_deposed: bool,
     is_full: bool,
+    is_disputed: bool,
 }
 
 impl Sequencer {
@@ -142,7 +156,8 @@ impl Sequencer {
         let has_room = !self.is_full && self.batches.bytes() + line.len() <= MAX_QUEUED_BYTES;
         let number = self.batches.tip().position.next().0;
         self.batches.set_time(self.clock.now());
-        (has_room && !self.is_deposed).then(|| self.batches.push(number, line.as_bytes()))
+        (has_room && !self.is_deposed && !self.is_disputed)
+            .then(|| self.batches.push(number, line.as_bytes()))
     }
 }
 
@@ -208,6 +223,10 @@ impl Term for GuestbookTerm {
 
     fn throttle(&self, headroom: u64, _: Duration) -> bool {
         std::mem::replace(&mut self.writer.sequencer.lock().is_full, headroom == 0)
+    }
+
+    fn set_disputed(&self, is_disputed: bool) {
+        self.writer.sequencer.lock().is_disputed = is_disputed;
     }
 
     fn set_clock(&self, clock: CommitClock) {

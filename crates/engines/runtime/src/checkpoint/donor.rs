@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::listing::Listing;
 use super::{Answer, CHUNK_BYTES, CheckpointDir, Manifest, Piece, Request, hash_next};
+use crate::dispute::ProvenanceFile;
 use crate::error::blocking;
 use crate::state::State;
 use crate::{Engine, Role, folder};
@@ -202,12 +203,14 @@ impl Donor {
         if state.role() == Role::Recovering {
             return Err("it is recovering itself".into());
         }
-        if let Some(why) = &*state.suspicion.lock() {
-            return Err(format!("its rows are under suspicion: {why}"));
+        // A backup replaces nobody's rows, and is a good thing to have before a ruling.
+        if let Some(dispute) = state.find_dispute(|it| !it.is_settled()).filter(|_| !recipient.is_backup()) {
+            return Err(format!("it is not settled who is wrong: {dispute}"));
         }
         self.transfers.lock().remove(&recipient);
         let (dir, engine) = (self.dir(recipient), state.engine());
-        let made = blocking(move || make(&dir, &engine)).await;
+        let provenance = state.provenance.for_copy();
+        let made = blocking(move || make(&dir, &engine, &provenance)).await;
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
         tracing::info!("sending {recipient} a checkpoint at position {}", manifest.position);
         self.note(recipient, manifest.clone());
@@ -296,10 +299,11 @@ impl Donor {
     }
 }
 
-fn make<E: Engine>(dir: &CheckpointDir, engine: &E) -> io::Result<Manifest> {
+fn make<E: Engine>(dir: &CheckpointDir, engine: &E, provenance: &ProvenanceFile) -> io::Result<Manifest> {
     dir.clear()?;
     fs::create_dir_all(&dir.0)?;
     let position = engine.checkpoint(&dir.files())?;
+    provenance.save_with_copy(&dir.files())?;
     let Listing { folders, files, .. } = Listing::of(&dir.files())?;
     let manifest = Manifest { id: rand::random(), position, folders, files };
     dir.save(&manifest)?;

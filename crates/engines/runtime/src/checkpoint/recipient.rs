@@ -166,7 +166,8 @@ impl<E: Engine> Recipient<'_, E> {
         complete(fetched).await?;
         let scrubbed = self.scrub(&manifest).await;
         connection.sender.post(&Request::Done);
-        scrubbed
+        scrubbed?;
+        Ok(self.state.provenance.mark_as_copy(&self.dir().files(), manifest.position)?)
     }
 
     /// Waits until the disk can take all that is left to fetch. Half a checkpoint is of no use, and filling

@@ -9,7 +9,7 @@ use synod_types::codec::Added;
 use synod_types::{Build, DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
-use crate::{ComparisonStatus, KeptRows, Progress, Role, Throttling};
+use crate::{ComparisonStatus, Dispute, KeptRows, Mismatch, Progress, Role, Throttling};
 
 /// One store's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,18 @@ pub struct StoreStatus {
     /// The rows that it has set aside, and that the operator has yet to remove.
     #[serde(default, with = "Added::<31>")]
     pub kept: Vec<KeptRows>,
+    /// The record that it could not apply.
+    #[serde(default, with = "Added::<21>")]
+    pub mismatch: Option<Mismatch>,
+    /// The position of the checkpoint that its rows were rebuilt from, or 0.
+    #[serde(default, with = "Added::<22>")]
+    pub copied_through: Position,
+    /// The void records that its rows have never applied.
+    #[serde(default, with = "Added::<23>")]
+    pub skipped: Vec<Position>,
+    /// The records that it or another store cannot apply, with its own count of the votes.
+    #[serde(default, with = "Added::<24>")]
+    pub disputes: Vec<Dispute>,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

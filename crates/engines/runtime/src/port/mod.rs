@@ -63,6 +63,11 @@ pub(crate) async fn serve<E: Engine>(
                         }
                         continue;
                     }
+                    Call::Objection => {
+                        connection.sender.post(&status());
+                        state.objection.notify_one();
+                        continue;
+                    }
                     Call::Verify => &mut verifies,
                     Call::Checkpoint | Call::Backup { .. } => &mut transfers,
                 };
@@ -132,6 +137,10 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         applied: engine.position(),
         tip: engine.applied(),
         flushed: engine.flushed(),
+        mismatch: state.mismatch(),
+        copied_through: state.provenance.look(|it| it.copied_through),
+        skipped: state.provenance.look(|it| it.skipped.keys().copied().collect()),
+        disputes: state.disputes.borrow().clone(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         catch_up_bytes: lag.catch_up_bytes,

@@ -13,6 +13,8 @@ pub(crate) enum Call {
     Checkpoint,
     /// An administrator reads a checkpoint for a backup. `place` is a hash of the name of its destination.
     Backup { place: u64 },
+    /// A peer that cannot apply a record asks for the status, and has the store look into the dispute.
+    Objection,
 }
 
 impl Purpose for Call {
@@ -21,7 +23,7 @@ impl Purpose for Call {
     fn permits(&self, caller: Identity, listener: Identity) -> bool {
         match self {
             Self::Status | Self::Verify => matches!(caller, Identity::Member(_) | Identity::Admin),
-            Self::Checkpoint => matches!(caller, Identity::Member(_)) && caller != listener,
+            Self::Checkpoint | Self::Objection => matches!(caller, Identity::Member(_)) && caller != listener,
             Self::Backup { .. } => caller == Identity::Admin,
         }
     }

@@ -14,11 +14,12 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease, Reporter, Subscription};
-use synod_types::{Epoch, Position, Tip};
+use synod_types::{Batch, Epoch, Position, Tip};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use super::{Carryover, Interruption, Supervisor};
+use crate::feed::feed;
 use crate::handle::confirm;
 use crate::{Engine, Fault};
 
@@ -44,6 +45,7 @@ pub(super) async fn until_granted<E: Engine>(
     let end = tokio::select! {
         Err(interruption) = follower.apply_chosen() => Err(interruption),
         Err(interruption) = follower.watch_for_force() => Err(interruption),
+        Err(interruption) = supervisor.forget_mismatch_once_passed() => Err(interruption),
         granted = follower.acquire(attachment) => granted,
     };
     carryover.is_chain_checked = follower.chain_checked.initialized();
@@ -66,8 +68,14 @@ impl<E: Engine> Follower<'_, E> {
         }
         let mut subscription = self.supervisor.log.subscribe(self.engine.position()).await?;
         let (mut unmeasured, mut checks_without_room) = (0, 0);
+        let mut voids_seen = 0;
         loop {
             let batch = subscription.next().await?;
+            if subscription.voids().len() > voids_seen {
+                voids_seen = subscription.voids().len();
+                // If it is too late for one of them, `until_overruled` ends this cycle.
+                self.supervisor.honour(subscription.voids())?;
+            }
             unmeasured += batch.body().len();
             if unmeasured > MEASURE_DISK_EVERY_BYTES {
                 unmeasured = 0;
@@ -77,11 +85,24 @@ impl<E: Engine> Follower<'_, E> {
                 }
             }
             self.supervisor.state.lag.lock().catch_up_bytes += batch.body().len() as u64;
-            self.engine.apply(batch).await?;
+            self.give(batch).await?;
             // While batches are buffered this loop never has to wait, so it yields to let renewals run on the
             // same thread.
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Passes a batch on to the engine. From here on, a ruling on any of its records comes too late.
+    async fn give(&self, batch: Batch) -> Result<(), Fault> {
+        let state = &self.supervisor.state;
+        let positions = batch.after().position.next()..=batch.through().position;
+        let (voids, alone_through) = state.provenance.look(|provenance| {
+            let voids = provenance.skipped.range(positions).map(|(&position, _)| position).collect();
+            (voids, provenance.mismatch.as_ref().map_or(Position(0), |mismatch| mismatch.through))
+        });
+        let given = *state.given.lock();
+        *state.given.lock() = given.max(batch.through().position);
+        feed(&self.engine, batch, &voids, alone_through).await
     }
 
     /// Waits until the disk has room, or, if the store `may_overdraw`, until the cluster needs a primary.
@@ -155,6 +176,7 @@ impl<E: Engine> Follower<'_, E> {
         loop {
             if !self.may_stand.get() {
                 self.catch_up(period).await?;
+                self.supervisor.check_rulings().await?;
                 self.supervisor.become_replica();
                 self.may_stand.set(true);
             }

@@ -12,6 +12,7 @@ mod primary;
 mod rejoin;
 mod repair;
 mod report;
+mod settle;
 mod space;
 mod vitals;
 mod watchdog;
@@ -31,8 +32,8 @@ use crate::error::blocking;
 use crate::folder::Divergence;
 use crate::handle::RETRY_AFTER;
 use crate::metrics::Counters;
-use crate::state::State;
-use crate::{Binlog, Closed, Engine, Error, Fault, Role, scrub};
+use crate::state::{Condition, State};
+use crate::{Binlog, Closed, Engine, Error, Fault, Role, Verdict, dispute, scrub};
 
 /// How long to wait after no peer could send a checkpoint, before trying the log and then the peers again.
 const REBUILD_RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -80,6 +81,8 @@ enum Interruption {
     Fault(Fault),
     /// A majority of the voters has other rows.
     Outvoted,
+    /// The rows contradict an operator's ruling, in this way.
+    Overruled(String),
     /// The process is stopping.
     Stop,
     /// The process cannot go on.
@@ -114,6 +117,7 @@ impl<E: Engine> Supervisor<E> {
             end = self.run_cycles() => end,
             end = self.state.finished() => end,
             never = report::watch_lag(&self) => match never {},
+            never = dispute::watch::run(&self.state, &self.config, &self.credentials) => match never {},
         }
     }
 
@@ -147,6 +151,10 @@ impl<E: Engine> Supervisor<E> {
                         () = self.state.stop_requested() => return Ok(()),
                     }
                 }
+                Err(Interruption::Fault(Fault::Mismatch { position, why })) => {
+                    self.object(&mut carryover, position, why).await?;
+                }
+                Err(Interruption::Overruled(why)) => self.overrule(&mut carryover, why)?,
                 Err(Interruption::Fault(fault)) => self.repair(&mut carryover, fault).await?,
                 Err(Interruption::Outvoted) => self.give_way(&mut carryover).await?,
                 Err(Interruption::Stop) => return self.stop(carryover).await,
@@ -160,8 +168,15 @@ impl<E: Engine> Supervisor<E> {
         let mut reports = JoinSet::new();
         reports.spawn(report::run(attachment.reporter(), attachment.period(), self));
         reports.spawn(vitals::run(attachment.reporter(), attachment.period(), self));
+        let peers = self.peers(carryover);
+        let condition = self.state.condition.lock().clone();
+        match condition {
+            Condition::Following => {}
+            Condition::Stopped => return self.settle(carryover, &mut attachment).await,
+            Condition::Overruled(_) => return self.rebuild(carryover, Position(0), peers).await,
+        }
         if let Some(oldest) = carryover.needs_checkpoint_at.take() {
-            return self.rebuild(carryover, oldest).await;
+            return self.rebuild(carryover, oldest, peers).await;
         }
         let lease = self.interruptible(follow::until_granted(self, carryover, &mut attachment)).await??;
         carryover.has_rejoined = false;
@@ -172,11 +187,14 @@ impl<E: Engine> Supervisor<E> {
     /// Runs `step`, unless the rows fail or are outvoted, or the process is told to stop first.
     async fn interruptible<T>(&self, step: impl Future<Output = T>) -> Result<T, Interruption> {
         let engine = self.state.engine();
+        // Rows that have stopped or are overruled have had their fault, and wait to be replaced.
+        let is_following = *self.state.condition.lock() == Condition::Following;
         tokio::select! {
             biased;
             () = self.state.stop_requested() => Err(Interruption::Stop),
             _ = self.state.comparison.outvoted() => Err(Interruption::Outvoted),
-            fault = engine.failed() => Err(Interruption::Fault(fault)),
+            fault = engine.failed(), if is_following => Err(Interruption::Fault(fault)),
+            overruled = self.until_overruled() => Err(overruled),
             done = step => Ok(done),
         }
     }
@@ -200,15 +218,14 @@ impl<E: Engine> Supervisor<E> {
         }
     }
 
-    /// Replaces failed rows with empty ones. If those diverge too before they catch up, then the engine cannot
-    /// apply what the log has next, and only a checkpoint can take it past that.
+    /// Replaces failed rows with empty ones. If those diverge too before they catch up, then the log alone
+    /// cannot bring them right, and only a checkpoint can take it past that.
     async fn repair(&self, carryover: &mut Carryover, fault: Fault) -> Result<(), Error> {
         self.state.withdraw();
         carryover.forget_engine();
         let failed = self.state.engine();
         let tip = failed.applied();
-        let (folder, is_diverged) =
-            (self.files.folder(), matches!(fault, Fault::Diverged(_) | Fault::Mismatch { .. }));
+        let (folder, is_diverged) = (self.files.folder(), matches!(fault, Fault::Diverged(_)));
         let earlier = folder.divergence()?.filter(|_| is_diverged);
         if is_diverged {
             folder.set_divergence(Divergence { tip, is_repeated: earlier.is_some() })?;
@@ -225,9 +242,14 @@ impl<E: Engine> Supervisor<E> {
         Ok(())
     }
 
-    /// Replaces the rows with a peer's checkpoint, if one can be had. The store stays attached
+    /// Replaces the rows with a checkpoint of one of the `donors`, if one can be had. The store stays attached
     /// meanwhile, so that its reports keep the log after that checkpoint from being trimmed.
-    async fn rebuild(&self, carryover: &mut Carryover, oldest: Position) -> Result<(), Interruption> {
+    async fn rebuild(
+        &self,
+        carryover: &mut Carryover,
+        oldest: Position,
+        donors: Vec<(MemberId, Addresses)>,
+    ) -> Result<(), Interruption> {
         // A rebuild deletes the old rows in the end. If they might hold commits that a forced recovery gave
         // up, they must be treated as diverged instead, so that they are kept for the operator.
         let doubt = Interruption::Fault(Fault::Diverged(
@@ -244,15 +266,29 @@ impl<E: Engine> Supervisor<E> {
             measure_disk: &|| self.measure_disk().map(|disk| DiskSpace { pending: 0, ..disk }),
             oldest,
         };
-        let donors = self.peers(carryover).into_iter().map(|(id, at)| (id, at.store)).collect();
+        let donors = donors.into_iter().map(|(id, at)| (id, at.store)).collect();
         let Some(checkpoint) =
             self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?
         else {
             return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         };
+        // A dispute may have begun during the transfer, or this store's own may have ended in its favour.
+        let mut disputes = self.state.disputes.subscribe();
+        self.interruptible(disputes.wait_for(|all| all.iter().all(|it| it.is_settled()))).await?.ok();
+        let mismatch = self.state.mismatch();
+        let is_void =
+            |own| self.state.find_dispute(|it| it.is_about(own) && it.verdict == Verdict::Void).is_some();
+        if mismatch.as_ref().is_some_and(is_void) {
+            return Ok(());
+        }
+        // Whoever has decided against these rows may be wrong, so they are kept.
+        let kept_because = match self.state.condition.lock().clone() {
+            Condition::Overruled(why) => Some(why),
+            _ => mismatch.map(|it| format!("position {} does not fit them: {}", it.position, it.why)),
+        };
         carryover.forget_engine();
-        let engine =
-            self.files.replace(self.state.engine(), checkpoint).await.map_err(Interruption::Fatal)?;
+        let replacing = self.files.replace(self.state.engine(), checkpoint, kept_because);
+        let engine = replacing.await.map_err(Interruption::Fatal)?;
         self.state.replace_engine(engine);
         *self.state.rebuild.lock() = None;
         self.files.remove_retired();

@@ -19,7 +19,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use super::pacing::Pacer;
 use super::watchdog::{Observation, Stall, Watchdog};
 use super::{Carryover, Interruption, Supervisor, rejoin};
-use crate::{Binlog, Engine, Term};
+use crate::{Binlog, Dispute, Engine, Term, Verdict};
 
 /// While a batch is in flight, the next follows it no sooner than this. Each batch costs system calls on all
 /// members, and a commit waits half of this on average.
@@ -52,6 +52,9 @@ pub(super) async fn serve<E: Engine>(
     let (engine, epoch, period) = (supervisor.state.engine(), lease.epoch(), attachment.period());
     let (term, writer) = engine.promote(epoch, lease.tip());
     term.set_clock(attachment.clock());
+    term.set_disputed(is_deadlocked(&supervisor.state.disputes.borrow()));
+    // A primary applies whatever it sequences, without asking.
+    *supervisor.state.given.lock() = Position(u64::MAX);
     supervisor.state.serve(Some(writer));
     supervisor.counters.promotions.inc();
     supervisor.peers(carryover);
@@ -65,6 +68,7 @@ pub(super) async fn serve<E: Engine>(
         }
         Ok(Ending::Forced(why)) => (Interruption::LeaseEnded, why),
         Err(interruption @ Interruption::LogLost(_)) => (interruption, "the log node is gone"),
+        Err(interruption @ Interruption::Overruled(_)) => (interruption, "its rows are overruled"),
         Err(interruption) => (interruption, "the store has failed"),
     };
     let chosen = pipeline.finish();
@@ -75,6 +79,7 @@ pub(super) async fn serve<E: Engine>(
         true => Some(chosen),
         false => learn_closing(supervisor, carryover, epoch, period).await,
     };
+    *supervisor.state.given.lock() = closed.unwrap_or(term.sequenced());
     match closed.map(|closed| term.settle(closed)) {
         Some(Ok(refused)) => supervisor.counters.refused.add(refused),
         // A request to stop is not lost by this: the next cycle sees it before anything else.
@@ -101,6 +106,11 @@ async fn learn_closing<E: Engine>(
         closed = rejoin::closed_at(supervisor, carryover, epoch) => closed,
         () = give_up => None,
     }
+}
+
+/// Whether no majority can apply some record. Each further commit would then add to what a ruling may lose.
+fn is_deadlocked(disputes: &[Dispute]) -> bool {
+    disputes.iter().any(|dispute| dispute.verdict == Verdict::Deadlocked)
 }
 
 /// How a term ends while the store and its log node both work.
@@ -160,6 +170,8 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         let (stop, failed) = (supervisor.state.stop_requested(), engine.failed());
         let outvoted = supervisor.state.comparison.outvoted();
         tokio::pin!(stop, failed, outvoted);
+        let mut overruled = std::pin::pin!(supervisor.until_overruled());
+        let mut disputes = supervisor.state.disputes.subscribe();
         // If there is no timer to be had, batches leave when the log answers, which is only slower.
         let mut timer = Timer::new().ok();
         let mut chosen_at_tick = Position(0);
@@ -168,6 +180,12 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             let not_before = self.next_batch_due();
             let ending = tokio::select! {
                 biased;
+                // This comes first, so that a void ends the term before it lifts the ban on writes.
+                interruption = &mut overruled => return Err(interruption),
+                Ok(()) = disputes.changed() => {
+                    term.set_disputed(is_deadlocked(&disputes.borrow_and_update()));
+                    None
+                }
                 _ = ticks.tick() => {
                     // An idle primary renews half as often, because waking up is most of its CPU cost.
                     if std::mem::replace(&mut chosen_at_tick, self.chosen) == self.chosen && self.in_flight.is_empty() {

@@ -70,11 +70,29 @@ impl EngineFiles {
         .await
     }
 
-    /// Opens a complete checkpoint in the place of `old`.
-    pub async fn replace<E: Engine>(&self, old: E, checkpoint: PathBuf) -> Result<E, Error> {
+    /// Closes an engine that could not apply a record, and opens the same rows again.
+    pub async fn restart<E: Engine>(&self, failed: E) -> Result<E, Error> {
+        let this = self.clone();
+        blocking(move || {
+            let _ = failed.close();
+            this.open_now()
+        })
+        .await
+    }
+
+    /// Opens a complete checkpoint in the place of `old`, whose rows are kept if there is a reason for that.
+    pub async fn replace<E: Engine>(
+        &self,
+        old: E,
+        checkpoint: PathBuf,
+        kept_because: Option<String>,
+    ) -> Result<E, Error> {
         let this = self.clone();
         blocking(move || {
             let _ = old.close();
+            if let Some(why) = kept_because {
+                this.set_aside(Fault::Diverged(why))?;
+            }
             this.folder.install(&checkpoint)?;
             this.folder.count_repair(|repairs| repairs.rebuilds += 1);
             let engine: E = this.open_now()?;
@@ -110,7 +128,7 @@ impl EngineFiles {
                 tracing::warn!("the rows are damaged ({why}); rebuilding them from the log or a peer");
                 self.folder.retire_engine()?;
             }
-            Fault::Diverged(why) | Fault::Mismatch { why, .. } => {
+            Fault::Diverged(why) => {
                 let kept = self.folder.keep_diverged_engine()?;
                 tracing::warn!(
                     "the rows have diverged from the log ({why}); rebuilding them, and keeping the old \
@@ -120,6 +138,7 @@ impl EngineFiles {
             }
             Fault::Full(why) | Fault::Disk(why) => return Err(Error::Disk(why)),
             Fault::Incompatible(why) => return Err(Error::Incompatible(why)),
+            Fault::Mismatch { .. } => return Err(fault.into()),
         }
         self.counters.damage.inc();
         self.folder.count_repair(|repairs| repairs.damage += 1);

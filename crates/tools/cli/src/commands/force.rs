@@ -1,4 +1,4 @@
-//! `synod member force`: the one command that can lose an acknowledged commit.
+//! `synod member force`: going on without a majority, which can lose acknowledged commits.
 
 use std::io::{self, IsTerminal};
 use std::time::Duration;
@@ -31,7 +31,7 @@ pub async fn run(args: Args) -> Result<()> {
     check_logs(&poll, &plan(&poll).await?).await?;
     let recovery = plan(&poll).await?;
     explain(&recovery);
-    ensure!(args.yes || is_confirmed()?, "nothing was changed; to accept the loss, repeat with --yes");
+    ensure!(args.yes || is_confirmed("force")?, "nothing was changed; to accept the loss, repeat with --yes");
 
     // The operator may have thought for a long time, and a member may have come back meanwhile.
     let poll = remote.poll(ANSWER_WITHIN).await;
@@ -128,10 +128,11 @@ fn kept(recovery: &Recovery) -> Vec<MemberId> {
     recovery.keep.iter().map(|node| node.member).collect()
 }
 
-fn is_confirmed() -> Result<bool> {
+/// Whether an operator at a terminal types `word`.
+pub fn is_confirmed(word: &str) -> Result<bool> {
     if !io::stdin().is_terminal() {
         return Ok(false);
     }
-    eprint!("\nType `force` to go on: ");
-    Ok(io::stdin().lines().next().transpose()?.is_some_and(|line| line.trim() == "force"))
+    eprint!("\nType `{word}` to go on: ");
+    Ok(io::stdin().lines().next().transpose()?.is_some_and(|line| line.trim() == word))
 }

@@ -5,6 +5,7 @@ mod backup_verify;
 mod cert;
 mod check;
 mod dashboard;
+mod dispute;
 mod down;
 mod finish_upgrade;
 mod fleet;
@@ -92,6 +93,9 @@ enum Command {
     ///
     /// Exits with 1 and prints the first difference, if there is any.
     Verify(verify::Args),
+    /// Settle who is wrong when stores cannot apply a record, and no majority decides it
+    #[command(subcommand)]
+    Dispute(dispute::Command),
     /// Take backups and archive the log, to a folder or to S3
     #[command(subcommand)]
     Backup(backup::Command),
@@ -163,6 +167,7 @@ fn run(command: Command) -> Result<()> {
         Command::Txn(args) => block_on(txn::run(args)),
         Command::Tail(args) => block_on(tail::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
+        Command::Dispute(command) => block_on(dispute::run(command)),
         Command::Backup(command) => block_on(backup::run(command)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Switchover(args) => block_on(switchover::run(args)),

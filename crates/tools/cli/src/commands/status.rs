@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
         let written = writeln!(io::stdout(), "{}{text}", if is_redrawn { CLEAR_SCREEN } else { "" });
         if !args.watch || written.is_err() {
             ensure!(report.differences.is_empty(), "members are known to differ");
+            ensure!(report.disputes.is_empty(), "not all members can apply the log");
             return Ok(());
         }
         next.await;

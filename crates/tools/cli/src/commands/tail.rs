@@ -1,11 +1,12 @@
 //! `synod tail`.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 use synod_client::{Client, Error, Status};
 use synod_transactions::record::{Decoded, Decoder};
 use synod_types::{MemberId, Position, Txn};
@@ -46,7 +47,14 @@ pub async fn run(args: Args) -> Result<()> {
             timeout(ANSWER_WITHIN, log.confirm()).await.ok().and_then(Result::ok).unwrap_or(status.chosen)
         }
     };
-    let mut tail = Tail { printed, end, may_skip: args.from.is_none(), decoder: Decoder::default() };
+    let mut tail = Tail {
+        start: printed,
+        printed,
+        end,
+        may_skip: args.from.is_none(),
+        voids: BTreeSet::new(),
+        describer: Describer::default(),
+    };
     loop {
         let Err(error) = tail.relay(&log).await else { return Ok(()) };
         match error.downcast_ref() {
@@ -88,11 +96,15 @@ async fn source(remote: &Remote, member: Option<MemberId>) -> Result<(Client, St
 }
 
 struct Tail {
+    /// The position before the first that it prints.
+    start: Position,
     printed: Position,
     end: Position,
     /// Whether to pass over a transaction that is partly trimmed, because no position was asked for.
     may_skip: bool,
-    decoder: Decoder,
+    /// The void records that it has heard of.
+    voids: BTreeSet<Position>,
+    describer: Describer,
 }
 
 impl Tail {
@@ -105,8 +117,20 @@ impl Tail {
         let mut out = BufWriter::new(io::stdout());
         while self.printed < end {
             let batch = timeout(SILENCE, subscription.next()).await??;
+            for &position in subscription.voids().keys() {
+                if self.voids.insert(position) && self.start < position && position <= self.printed {
+                    bail!(
+                        "position {position}, which was printed above, has been voided: undo it, and go on with --from {}",
+                        self.printed.next()
+                    );
+                }
+            }
             for txn in batch.txns().take_while(|txn| txn.position <= end) {
-                match self.describe(log, txn, subscription.chosen()).await? {
+                let mut line = self.describer.describe(log, txn, subscription.chosen()).await;
+                if self.voids.contains(&txn.position) {
+                    line = Ok(Some(as_void(txn, line.ok().flatten())));
+                }
+                match line? {
                     Some(json) => writeln!(out, "{json}")?,
                     None if self.may_skip => eprintln!("position {} is partly trimmed", txn.position),
                     None => return Err(Error::Trimmed { oldest: txn.position }.into()),
@@ -117,9 +141,29 @@ impl Tail {
         }
         Ok(())
     }
+}
 
+/// A void record has no changes. What it would have changed, if that can be read, is moved under `void`.
+fn as_void(txn: Txn<'_>, mut logged: Option<Json>) -> Json {
+    let mut void = json!({});
+    for field in ["changes", "schema"] {
+        if let Some(value) = logged.as_mut().and_then(|logged| logged.get_mut(field)) {
+            void[field] = value.take();
+        }
+    }
+    let (id, time) = (txn.id.to_string(), txn.time.to_string());
+    json!({ "position": txn.position, "id": id, "time": time, "changes": [], "void": void })
+}
+
+/// Turns consecutive transactions of either engine into JSON.
+#[derive(Default)]
+pub struct Describer {
+    decoder: Decoder,
+}
+
+impl Describer {
     /// Gives `None` if the transaction depends on others that the log no longer has.
-    async fn describe(&mut self, log: &Client, txn: Txn<'_>, chosen: Position) -> Result<Option<Json>> {
+    pub async fn describe(&mut self, log: &Client, txn: Txn<'_>, chosen: Position) -> Result<Option<Json>> {
         if synod_mariadb_record::is_record(txn.payload) {
             return Ok(Some(synod_mariadb_record::to_json(txn)?));
         }

@@ -30,6 +30,7 @@ impl From<StoreError> for Error {
             StoreError::LockTimeout => Self::lock_timeout(),
             StoreError::Overloaded => Self::overloaded(),
             StoreError::DiskFull => Self::disk_full(),
+            StoreError::Disputed => Self::disputed(),
             StoreError::Fenced => Self::fenced(),
             StoreError::TooLarge => Self::transaction_too_large(),
             StoreError::TableChanged => Self::table_changed(),

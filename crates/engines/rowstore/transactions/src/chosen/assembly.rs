@@ -88,6 +88,11 @@ impl Assembly {
         self.0.len()
     }
 
+    /// Gives up the record that began at `first`, if there is one.
+    pub fn abandon(&mut self, first: Position, stored: &mut Vec<StoredPart>) {
+        stored.extend(self.0.remove(&first).into_iter().flat_map(|unfinished| forget(unfinished.parts)));
+    }
+
     /// Gives up every record, because their epoch is over.
     pub fn abandon_all(&mut self, stored: &mut Vec<StoredPart>) {
         stored.extend(self.0.drain().flat_map(|(_, unfinished)| forget(unfinished.parts)));

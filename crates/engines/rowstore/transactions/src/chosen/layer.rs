@@ -16,6 +16,8 @@ pub(crate) struct Layer {
     batch: Batch,
     /// The records that were sent in parts and are committed in this batch, by the commit's position.
     assembled: Vec<(Position, Bytes)>,
+    /// It has one transaction, which an operator has voided, and so it changes no row.
+    pub is_void: bool,
     /// The first reader builds this, so that a store that only writes never pays for it.
     index: OnceLock<Vec<Indexed>>,
 }
@@ -34,7 +36,12 @@ impl Layer {
     }
 
     pub fn with_assembled(batch: Batch, assembled: Vec<(Position, Bytes)>) -> Self {
-        Self { batch, assembled, index: OnceLock::new() }
+        Self { batch, assembled, is_void: false, index: OnceLock::new() }
+    }
+
+    pub fn void(batch: Batch) -> Self {
+        assert_eq!(batch.count(), 1, "records are voided one by one");
+        Self { is_void: true, ..Self::new(batch) }
     }
 
     pub fn batch(&self) -> &Batch {
@@ -97,7 +104,8 @@ impl Layer {
 /// The last change that `layers` make to each key, by rising key.
 pub(super) fn net_effect<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> Vec<Put<'a>> {
     let mut puts = Vec::new();
-    for (layer, txn) in layers.into_iter().flat_map(|layer| layer.batch.txns().map(move |txn| (layer, txn))) {
+    let layers = layers.into_iter().filter(|layer| !layer.is_void);
+    for (layer, txn) in layers.flat_map(|layer| layer.batch.txns().map(move |txn| (layer, txn))) {
         for change in Changes::of(layer.assembled(txn.position).unwrap_or(txn.payload)) {
             let put = Put { row: change.after(), key: change.key, position: txn.position };
             puts.push((head(put.key.as_bytes()), put));

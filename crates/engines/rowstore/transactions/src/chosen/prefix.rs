@@ -120,21 +120,31 @@ impl Prefix {
             self.assembly.abandon_all(&mut parts);
         }
         for txn in layer.batch().txns() {
-            match ChangeRecord::decode(txn.payload)? {
+            // A record of a later version is no mismatch: the rows are right, and a newer build can go on with them.
+            let unfit = |fault: Fault| match fault {
+                _ if fault == malformed() => Fault::Mismatch(txn.position, "the record is malformed".into()),
+                other => other,
+            };
+            let record = ChangeRecord::decode(txn.payload);
+            if layer.is_void {
+                if let Ok(ChangeRecord::Part(part)) = record {
+                    self.assembly.abandon(part.first(txn.position), &mut parts);
+                }
+                continue;
+            }
+            match record.map_err(unfit)? {
                 ChangeRecord::Rows(changes) if changes.is_whole() => {}
-                ChangeRecord::Rows(_) => return Err(malformed()),
+                ChangeRecord::Rows(_) => return Err(unfit(malformed())),
                 ChangeRecord::Part(part) => {
                     let payload = layer.batch().body().slice_ref(txn.payload);
-                    let record = self.assembly.accept(txn.position, part, payload, &mut parts)?;
+                    let record =
+                        self.assembly.accept(txn.position, part, payload, &mut parts).map_err(unfit)?;
                     assembled.extend(record.map(|record| (txn.position, record)));
                 }
                 ChangeRecord::Schema(change) => {
-                    let next = catalog.with(&change, txn.position).map_err(|error| {
-                        Fault::Diverged(format!(
-                            "the schema change at position {} fails: {error}",
-                            txn.position
-                        ))
-                    })?;
+                    let fails =
+                        |error| Fault::Mismatch(txn.position, format!("the schema change fails: {error}"));
+                    let next = catalog.with(&change, txn.position).map_err(fails)?;
                     dropped.extend(catalog.dropped_by(&change).iter().map(|table| table.id()));
                     catalog = Arc::new(next);
                 }

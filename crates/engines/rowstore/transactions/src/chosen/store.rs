@@ -118,10 +118,19 @@ impl Store {
     /// Makes a chosen batch visible, skipping any part that is applied already. It waits only while the
     /// engine is too far behind. If it is cancelled, it has done nothing.
     pub async fn apply(&self, batch: Batch) -> Result<()> {
+        self.publish_with_room(Layer::new(batch)).await
+    }
+
+    /// Like [`apply`](Self::apply) for a batch of one transaction that is void, and so changes no row.
+    pub async fn skip(&self, batch: Batch) -> Result<()> {
+        self.publish_with_room(Layer::void(batch)).await
+    }
+
+    async fn publish_with_room(&self, layer: Layer) -> Result<()> {
         loop {
             let room = self.room().notified();
             if self.has_room(0) {
-                return self.publish(Arc::new(Layer::new(batch)));
+                return self.publish(Arc::new(layer));
             }
             self.check()?;
             room.await;

@@ -100,6 +100,11 @@ impl PrimaryTerm {
         was_holding_back
     }
 
+    /// Refuses all further commits with [`Error::Disputed`], or ends that.
+    pub fn set_disputed(&self, is_disputed: bool) {
+        self.shared().sequencer.lock().throttle.set_disputed(is_disputed);
+    }
+
     /// Makes this epoch's transactions visible up to `position`, which the log has chosen, and then wakes
     /// their clients. It never waits.
     pub fn chosen(&self, position: Position) -> Result<()> {

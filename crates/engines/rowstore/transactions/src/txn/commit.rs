@@ -136,6 +136,7 @@ impl Transaction {
                 error @ (Error::NotPrimary
                 | Error::Overloaded
                 | Error::DiskFull
+                | Error::Disputed
                 | Error::Fenced
                 | Error::TooLarge),
             ) => Err(error),

@@ -20,7 +20,7 @@ use synod_mysql_protocol::client::Connection;
 
 use crate::support::{Cluster, Run, Setup, run};
 
-fn mariadb(members: u8) -> Setup {
+pub fn mariadb(members: u8) -> Setup {
     Cluster::of(members).options(&["--engine", "mariadb"])
 }
 

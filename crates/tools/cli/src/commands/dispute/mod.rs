@@ -1,0 +1,256 @@
+//! `synod dispute`: the operator's ways on from a record that some stores cannot apply.
+
+mod stakes;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use synod_runtime::{Dispute, Verdict};
+use synod_types::{MemberId, Position, Ruling, Rulings};
+use tokio::time::{Instant, sleep};
+
+use self::stakes::Stakes;
+use super::Target;
+use super::force::is_confirmed;
+use crate::remote::{ClusterPoll, PolledMember, Remote, list};
+
+/// Longer than usual: a store that is merely slow may hold the rows that matter.
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the record, who stands where, and what each way on would lose
+    Show(Record),
+    /// Let the record stand, and rebuild the members that cannot apply it from one that has
+    ///
+    /// Their rows are set aside, and kept. No acknowledged transaction is undone.
+    Trust {
+        #[command(flatten)]
+        record: Record,
+        /// The member whose rows are right
+        #[arg(long)]
+        member: MemberId,
+        /// Accept the loss without being asked
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Rule for good that the record changes no row, though its commit may have been acknowledged
+    ///
+    /// It stays in the log. Members that have applied it are rebuilt, and keep their old rows aside. This needs a
+    /// majority of the log nodes, but no primary and no store.
+    Void {
+        #[command(flatten)]
+        record: Record,
+        /// Also void the later transactions that change the same rows, and those that depend on them in turn
+        #[arg(long)]
+        with_dependents: bool,
+        /// Accept the loss without being asked
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Record {
+    /// The record's position, as `synod status` names it
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    position: u64,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    let (Command::Show(record) | Command::Trust { record, .. } | Command::Void { record, .. }) = &command;
+    let (remote, position) = (record.target.remote()?, Position(record.position));
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    if poll.best_log_node()?.1.view.membership.rulings().voids.contains_key(&position) {
+        ensure!(
+            !matches!(command, Command::Trust { .. }),
+            "the record at position {position} is void, and that is final"
+        );
+        say!("The record at position {position} is void already.");
+        return Ok(());
+    }
+    let stakes = Stakes::read(&poll, position).await?;
+    if let Some(dispute) = dispute_at(&poll, position) {
+        say!("In dispute: {dispute}.\nThe reason: {}.\n", dispute.mismatch.why);
+    }
+    stakes.explain_record();
+    match command {
+        Command::Show(_) => show(&poll, &stakes),
+        Command::Trust { member, yes, .. } => trust(&remote, &poll, position, member, yes).await,
+        Command::Void { with_dependents, yes, .. } => {
+            void(&remote, &poll, &stakes, with_dependents, yes).await
+        }
+    }
+}
+
+fn show(poll: &ClusterPoll, stakes: &Stakes) -> Result<()> {
+    let position = stakes.position;
+    if let Some(dispute) = dispute_at(poll, position)
+        && let Some(member) = dispute.applied.first()
+    {
+        say!("If the record is right:  synod dispute trust {position} --member {member}");
+        explain_trust(&dispute, *member);
+    }
+    match check_void(poll, position) {
+        Ok(()) => {
+            let option = if stakes.dependents.is_empty() { "" } else { " --with-dependents" };
+            say!("If the record is wrong:  synod dispute void {position}{option}");
+            explain_void(poll, stakes, true);
+        }
+        Err(refusal) => say!("It cannot be voided: {refusal}."),
+    }
+    Ok(())
+}
+
+async fn trust(
+    remote: &Remote,
+    poll: &ClusterPoll,
+    position: Position,
+    member: MemberId,
+    yes: bool,
+) -> Result<()> {
+    explain_trust(&check_trust(poll, position, member)?, member);
+    ensure!(yes || is_confirmed("trust")?, "nothing was changed; to accept the loss, repeat with --yes");
+    // The operator may have thought for a long time.
+    check_trust(&remote.poll(ANSWER_WITHIN).await, position, member)?;
+    order(remote, Ruling::Trust(position, member)).await?;
+    say!(
+        "Member {member} is trusted. Take a new backup: an older one may not be able to apply the record either."
+    );
+    Ok(())
+}
+
+fn check_trust(poll: &ClusterPoll, position: Position, member: MemberId) -> Result<Dispute> {
+    let dispute = dispute_at(poll, position)
+        .with_context(|| format!("no store has stopped at position {position}; see `synod status`"))?;
+    ensure!(dispute.verdict != Verdict::Outvoted, "a majority has applied the record, which settles it");
+    ensure!(
+        !dispute.stopped.contains(&member),
+        "member {member} cannot apply the record, so to trust its rows, run `synod dispute void {position}`"
+    );
+    ensure!(
+        dispute.applied.contains(&member) || dispute.copied.contains(&member),
+        "member {member}'s store is not known to have applied the record; start it if it is down"
+    );
+    Ok(dispute)
+}
+
+fn explain_trust(dispute: &Dispute, member: MemberId) {
+    say!("Lost:      the rows of {}, wherever they differ from member {member}'s.", list(&dispute.stopped));
+    say!("           They are kept in `store/diverged-*`. No transaction is undone.\n");
+}
+
+async fn void(
+    remote: &Remote,
+    poll: &ClusterPoll,
+    stakes: &Stakes,
+    with_dependents: bool,
+    yes: bool,
+) -> Result<()> {
+    check_void(poll, stakes.position)?;
+    explain_void(poll, stakes, with_dependents);
+    let mut records = vec![(stakes.position, stakes.id)];
+    if with_dependents {
+        ensure!(
+            stakes.dependents.len() < Rulings::MAX_RECORDS,
+            "too many transactions depend on it: trust a member, or restore with `--before {}`",
+            stakes.id
+        );
+        records.extend(&stakes.dependents);
+    }
+    ensure!(yes || is_confirmed("void")?, "nothing was changed; to accept the loss, repeat with --yes");
+    check_void(&remote.poll(ANSWER_WITHIN).await, stakes.position)?;
+    order(remote, Ruling::Void(records.clone())).await?;
+    for (position, id) in records {
+        say!("Transaction {id} at position {position} is void.");
+    }
+    Ok(())
+}
+
+/// Rows that have applied a void record are replaced, so some rows that have not must be left to replace them with.
+fn check_void(poll: &ClusterPoll, position: Position) -> Result<()> {
+    if dispute_at(poll, position).is_some_and(|dispute| dispute.verdict != Verdict::Outvoted) {
+        return Ok(());
+    }
+    let membership = poll.membership().context("no log node that answers knows the members")?;
+    let applied = applied_by(poll, position);
+    let votes = membership.voters().filter(|voter| applied.contains(&voter.member)).count();
+    ensure!(
+        votes <= membership.voters().count() / 2,
+        "a majority has applied the record; undo it with another transaction, or restore to the point before it"
+    );
+    Ok(())
+}
+
+/// A silent store's log node remembers how far it had flushed.
+fn applied_by(poll: &ClusterPoll, position: Position) -> Vec<MemberId> {
+    let has_applied = |seen: &PolledMember| match (&seen.store, &seen.log) {
+        (Ok(store), _) => store.applied >= position,
+        (Err(_), Ok(log)) => log.holdings.flushed >= position,
+        (Err(_), Err(_)) => false,
+    };
+    poll.members().filter(|(_, seen)| has_applied(seen)).map(|(id, _)| id).collect()
+}
+
+fn explain_void(poll: &ClusterPoll, stakes: &Stakes, with_dependents: bool) {
+    stakes.explain_loss(with_dependents);
+    let applied = applied_by(poll, stakes.position);
+    if !applied.is_empty() {
+        say!(
+            "Rebuilt:   {}, for having applied it. The old rows are kept in `store/diverged-*`.",
+            list(&applied)
+        );
+    }
+    let is_unknown = |(id, seen): &(MemberId, &PolledMember)| seen.store.is_err() && !applied.contains(id);
+    let unknown = Vec::from_iter(poll.members().filter(is_unknown).map(|(id, _)| id));
+    if !unknown.is_empty() {
+        say!(
+            "Unknown:   no answer from the store of {}. Rows that have applied the record are never",
+            list(&unknown)
+        );
+        say!("           served again, so make sure that some member's have not.");
+    }
+    say!("Readers:   a binlog reader that has had the record is stopped, and needs a new snapshot.\n");
+}
+
+/// The dispute about exactly this record.
+fn dispute_at(poll: &ClusterPoll, position: Position) -> Option<Dispute> {
+    poll.disputes().into_iter().find(|it| it.mismatch.position == position && it.mismatch.through == position)
+}
+
+/// Has the log choose `ruling`, and waits until the log nodes that follow the leader answer by it.
+async fn order(remote: &Remote, ruling: Ruling) -> Result<()> {
+    raise_level(remote).await?;
+    let view = remote.insist(TIMEOUT, async |log| log.rule(ruling.clone()).await).await?;
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    while Instant::now() < deadline {
+        let poll = remote.poll(ANSWER_WITHIN).await;
+        let mut logs = poll.members().filter_map(|(_, seen)| seen.log.as_ref().ok());
+        if logs.all(|log| log.view.membership.rulings() == view.membership.rulings()) {
+            break;
+        }
+        sleep(POLL_EVERY).await;
+    }
+    Ok(())
+}
+
+/// Unlike `synod finish-upgrade`, this cannot wait for members that are down. One that is too old stops when it is back.
+async fn raise_level(remote: &Remote) -> Result<()> {
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    if poll.best_log_node()?.1.view.membership.level() >= Rulings::LEVEL {
+        return Ok(());
+    }
+    for (id, seen) in poll.members() {
+        let mut builds = seen.log.iter().map(|it| &it.build).chain(seen.store.iter().map(|it| &it.build));
+        if let Some(old) = builds.find(|build| build.level < Rulings::LEVEL) {
+            bail!("member {id} runs {}, which knows no rulings: upgrade it first", old.version);
+        }
+    }
+    remote.insist(TIMEOUT, async |log| log.raise_level(Rulings::LEVEL).await).await?;
+    say!("The cluster is now at format level {}, which a ruling needs.", Rulings::LEVEL);
+    Ok(())
+}

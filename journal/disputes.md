@@ -1,0 +1,61 @@
+# A record that a store cannot apply
+
+**Decision (2027-01-05, holds):** the store stops and keeps its rows; only a majority of voters that applied the record themselves
+outvotes it; otherwise an operator rules, and the log remembers the ruling in its membership.
+
+## The problem
+
+A store that could not apply a record took itself to be wrong. It set its rows aside, replayed the log, failed again, and copied a
+peer. With one wrong row planted on the primary, both replicas did that, and the wrong copy replaced two right ones. With a record
+that nobody could apply, a crash of the primary left no peer to copy, and the cluster never came back. This overturns that part of
+[engine-runtime](engine-runtime.md).
+
+## Who counts the votes
+
+| option | against it |
+|---|---|
+| The leader, from the stores' reports | More in Paxos and in every `Ack`, and followers would have to be told the result |
+| Every store polls the others all the time | Idle cost in 200 clusters, and the primary hears up to a period late |
+| **A stopped store calls the others, and each then counts for itself** | A primary that restarts while all who object are down takes writes again |
+
+The last sends nothing without a dispute. Its weakness follows the rule that a store which is down has no vote.
+
+A vote needs rows that met the record. So rows remember the position of the checkpoint that they came from, in a file inside the
+engine's folder, which moves with them. A copy from *before* the record still counts, although it may share its donor's wrong row:
+nobody knows since when a row is wrong, and after any rebuild no majority would be left. That is why outvoted rows are kept.
+
+Writes stop when those who have stopped leave no majority, and not only when they are one. With two members or four, a tie is
+as final as a defeat. The primary keeps its lease and refuses commits. If it stepped down, a client would get a router's timeout
+in place of a reason, and no reads.
+
+## Finding the record
+
+MariaDB merges up to 64 write sets, and a failed applier cannot be released, since the server would store its position. So the
+runtime opens the rows again and feeds the engine one record at a time. That costs a restart, works for any engine, and gives a
+failure that came from applying side by side a second chance. Until then the store reports a stretch. That may stop the writes, but
+only those who have passed all of it vote against the store: at first I counted from its start, and then a replica that had stopped
+at the very same record would have helped the primary to a majority.
+
+A schema change cannot be tried twice, and rows that stop inside one are discarded at the next start. So it is finished, and the
+member stops at its result.
+
+## Where a ruling lives
+
+| option | against it |
+|---|---|
+| A transaction that says so | Needs a primary, and lies beyond the record at which every store has stopped |
+| A new kind of entry, with a table in the base | A second thing for elections, bases, `force` and the simulator to carry |
+| **A field of the membership** | It travels in every view, so it is bounded, at 2,000 records |
+
+The last took one variant of `Change` in the Paxos crate. A subscription sends the void records ahead of any batch that was chosen
+after the ruling, so no reader can pass that point without knowing.
+
+Rows at a position do not show whether they applied a void record or passed over it. They note the second, durably, before the engine is
+given the record; rows without the note are replaced. Rows are set aside only once their replacement has arrived, so a trusted member that
+dies meanwhile leaves the others as they were, and the record can still be voided.
+
+Trusting a member rebuilds those that cannot apply the record, and leaves alone others that could. Nothing speaks against their rows,
+and the [comparison](../docs/runbook.md#stores-that-differ) goes on checking them.
+
+One void is seldom enough on a hot row, where each later payment has the void one's result as its before image. So the command finds
+those, and voids them in the same order if asked to.
