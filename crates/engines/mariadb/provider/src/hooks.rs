@@ -136,12 +136,10 @@ impl Provider for Hooks {
         wsrep::end_loan();
     }
 
-    fn release(&self, thread: &Thread, transaction: u64, has_written: bool) {
-        if has_written {
-            session::with(thread, |local| local.reservation = None);
-        }
+    fn release(&self, thread: &Thread, transaction: u64) {
         if self.member.victims.forget(transaction) == Some(Fate::Aborted) {
             self.member.counters.aborted.inc();
+            session::with(thread, |local| local.id.abandon());
             // Without an error, the server would go on with the rest of a multi-statement request, and commit each
             // of its statements alone.
             refuse(thread, Failure::aborted());

@@ -27,6 +27,7 @@ mod failure;
 mod fitness;
 mod freshness;
 mod functions;
+mod held_id;
 mod hooks;
 mod ids;
 mod keeper;

@@ -128,9 +128,8 @@ impl Sequencer {
     /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it,
     /// and if it is rows, end the loan under which the committer is running the thread.
     pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
-        let (session, mut reservation, slot) = session::with(thread, |local| {
-            (local.session.clone(), local.reservation.take(), local.take_slot())
-        });
+        let (session, mut reservation, slot) =
+            session::with(thread, |local| (local.session.clone(), local.id.take(), local.take_slot()));
         // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
         drop(slot);
         if reservation.as_ref().is_some_and(|it| it.id.epoch != self.epoch) {

@@ -15,9 +15,9 @@ use wsrep::{Cork, Event, Refusal, Thread};
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::freshness::{self, Freshness};
+use crate::held_id::{Ending, HeldId};
 use crate::member::Member;
 use crate::one_shot::is_one_shot;
-use crate::sequencer::Reservation;
 use crate::slots::Slot;
 use crate::{create_select, determinism, reads, write_sets};
 
@@ -117,12 +117,9 @@ impl Sessions {
 /// The part of a session that only its own thread uses.
 pub struct Local {
     pub session: Arc<Session>,
-    /// The ID of the open transaction, or else of the next, if the client has asked for it.
-    pub reservation: Option<Reservation>,
+    pub id: HeldId,
     pub last_commit: Position,
     pub freshness: Freshness,
-    /// Whether a `BEGIN` was in force when the last statement ended.
-    had_begun: bool,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
@@ -185,10 +182,9 @@ impl Local {
         let (session, request) = (Arc::new(session), Request::default());
         Self {
             session,
-            reservation: None,
+            id: HeldId::default(),
             last_commit: Position(0),
             freshness: Freshness::default(),
-            had_begun: false,
             has_pinned_table: false,
             unconfirmed: None,
             slot: None,
@@ -221,12 +217,14 @@ impl Local {
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         self.has_pinned_table |= !failed && thread.is_pinning_table();
         self.session.holds_locks.store(self.has_pinned_table || thread.has_locked_tables(), Release);
-        // An ID is spent when its transaction ends. One that has written rows is released by the server. These
-        // are the others: one that `BEGIN` opened, and a single statement that failed before its first row.
-        let has_ended = std::mem::replace(&mut self.had_begun, thread.has_begun()) && !self.had_begun;
-        if has_ended || (failed && thread.is_autocommitting() && !thread.is_selecting()) {
-            self.reservation = None;
-        }
+        self.id.end_statement(&Ending {
+            has_failed: failed,
+            ends_request,
+            is_select: thread.is_selecting(),
+            ends_transaction: thread.is_ending_transaction(),
+            has_begun: thread.has_begun(),
+            is_autocommitting: thread.is_autocommitting(),
+        });
         self.freshness.end_statement(thread, failed || ends_request);
         if ends_request {
             (self.slot, self.cork, self.request.is_open_text) = (None, None, false);
@@ -336,6 +334,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
             with(thread, |local| {
                 local.end_unreported_request(thread, thread.is_before_first_statement());
+                if !thread.is_before_first_statement() {
+                    local.id.begin_inner_statement();
+                }
                 local.request.is_open_text = thread.is_in_text_request();
                 local.session.is_busy.store(true, SeqCst);
                 local.request.is_one_shot = is_one_shot;
@@ -358,6 +359,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
         }
         Event::UsingTable => {
+            with(thread, |local| local.id.use_table());
             determinism::check_routine(thread);
             create_select::check_source(thread);
             freshness::before_table(member, thread);
@@ -385,6 +387,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::StatementEnded { failed, ends_request } => {
             with(thread, |local| local.end_statement(thread, failed, ends_request));
         }
+        Event::RolledBack => with(thread, |local| local.id.abandon()),
         Event::StoppedCommit => {
             refuse(
                 thread,
@@ -392,7 +395,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             );
         }
         Event::Reset => with(thread, |local| {
-            (local.reservation, local.last_commit, local.has_pinned_table) = (None, Position(0), false);
+            local.id = HeldId::default();
+            local.last_commit = Position(0);
+            local.has_pinned_table = false;
             local.freshness.note_reset();
         }),
         Event::Disconnected => {

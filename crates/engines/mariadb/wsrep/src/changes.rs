@@ -314,6 +314,12 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
         if !is_whole && !session.thread.is_autocommitting() {
             return session.roll_back(own);
         }
+        // The server rolls InnoDB back as a whole for a savepoint that was set before InnoDB joined the transaction.
+        let is_over = !session.thread.is_returning_to_savepoint();
+        let has_changed = TRANSACTION.with_borrow(|it| !it.tally.is_empty());
+        if is_over && (has_changed || !session.thread.is_autocommitting()) {
+            audit::tell(&session.thread, Event::RolledBack);
+        }
         session.forget();
         if let Some(cache) = Cache::of(&session.thread) {
             cache.truncate(0);

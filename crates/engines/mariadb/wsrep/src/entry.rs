@@ -254,7 +254,7 @@ unsafe extern "C" fn release<P: Provider>(_: Opaque, handle: &mut Handle) -> Sta
             // SAFETY: `write_set` made it, and the only pointer to it has just been cleared.
             drop(unsafe { Box::<P::WriteSet>::from_raw(state.cast()) });
         }
-        provider::<P>().release(&Thread::current(), handle.transaction, !state.is_null());
+        provider::<P>().release(&Thread::current(), handle.transaction);
     });
     OK
 }

@@ -1,4 +1,4 @@
-//! The few fields of the server's objects that [`changes`](crate::changes) needs, and no function gives.
+//! The few fields of the server's objects that this library needs, and no function gives.
 //!
 //! Their places vary with the build, so each start finds them: it inserts rows into a temporary table, and sees which
 //! words behave as those fields must. Unless exactly one does for each, the server does not start.
@@ -13,8 +13,9 @@ use crate::{Sql, Thread, snapshot};
 const DATABASE: &str = "mysql";
 const TABLE: &str = "synod_fields";
 const COLUMNS: u32 = 3;
-/// The rows that the first of the two statements inserts.
+/// The rows that the search has inserted after its first statement, and after its second. The third is a stored program.
 const FIRST_ROWS: u64 = 7;
+const PLAIN_ROWS: u64 = 10;
 
 /// How many words are searched. Transactions lie in a pool of several MiB, and the others are larger than this.
 const TRANSACTION_WORDS: usize = 1024;
@@ -35,6 +36,8 @@ pub(crate) struct Fields {
     statement_start: usize,
     /// `THD::variables.option_bits`.
     options: usize,
+    /// `THD::stmt_arena`.
+    arena: usize,
     /// `TABLE_SHARE::table_cache_key`, which has `all_set` before it, and `db` and `table_name` after it.
     names: usize,
 }
@@ -47,6 +50,7 @@ struct Search {
     undo: Vec<usize>,
     statement_start: Vec<usize>,
     options: Vec<usize>,
+    arena: Vec<usize>,
     names: Vec<usize>,
 }
 
@@ -66,11 +70,13 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         undo: (0..TRANSACTION_WORDS).collect(),
         statement_start: (0..TRANSACTION_WORDS).collect(),
         options: (0..SESSION_WORDS).collect(),
+        arena: (0..SESSION_WORDS).collect(),
         names: (BITMAP_WORDS..SHARE_WORDS).collect(),
     }));
     run("BEGIN")?;
     run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (21), (22), (23), (24), (25), (26), (27)"))?;
     run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (31), (32), (33)"))?;
+    run(&format!("BEGIN NOT ATOMIC INSERT INTO {DATABASE}.{TABLE} (i) VALUES (41); END"))?;
     let search = SEARCH.take().expect("it was set above");
     run("ROLLBACK")?;
     run(&format!("DROP TEMPORARY TABLE {DATABASE}.{TABLE}"))?;
@@ -82,6 +88,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         undo: only("undo_no", &search.undo)?,
         statement_start: only("last_stmt_start", &search.statement_start)?,
         options: only("option_bits", &search.options)?,
+        arena: only("stmt_arena", &search.arena)?,
         names: only("table_cache_key", &search.names)?,
     };
     FIELDS.set(fields).map_err(|_| "its fields were found already".into())
@@ -96,7 +103,7 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
         let Some(search) = search else { return };
         search.rows += 1;
         let rows = search.rows;
-        let start = if rows > FIRST_ROWS { FIRST_ROWS } else { 0 };
+        let start = [PLAIN_ROWS, FIRST_ROWS].into_iter().find(|&start| start < rows).unwrap_or(0);
         // SAFETY: the objects are alive and large enough, and a `TABLE` begins with its share. No word is followed as a
         // pointer. One is changed only if it equals the options, and it is put back at once.
         unsafe {
@@ -113,6 +120,7 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
                     && database_bytes == DATABASE.len()
                     && name_bytes == TABLE.len()
             });
+            search.arena.retain(|&place| is_own_arena(thread, place) == (rows <= PLAIN_ROWS));
             let options = thread.options();
             search.options.retain(|&place| {
                 let word = thread.0.cast::<i64>().add(place);
@@ -126,6 +134,14 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
             });
         }
     });
+}
+
+/// Whether the session's word at `place` points into the session's own beginning, where its arena is.
+unsafe fn is_own_arena(thread: &Thread, place: usize) -> bool {
+    const BEGINNING_BYTES: usize = 128;
+    // SAFETY: the caller vouches for the place.
+    let word = unsafe { thread.0.cast::<usize>().add(place).read_volatile() };
+    word.wrapping_sub(thread.0 as usize) < BEGINNING_BYTES
 }
 
 /// InnoDB's transaction for the thread, or null if it has never used InnoDB.
@@ -145,6 +161,12 @@ impl Fields {
         let transaction = transaction(thread);
         // SAFETY: the search has shown that this word is in the transaction, which is this thread's.
         if transaction.is_null() { 0 } else { unsafe { *transaction.add(self.undo) } }
+    }
+
+    /// Whether the thread is inside a stored program or a prepared statement, each of which has an arena of its own.
+    pub fn is_nested(&self, thread: &Thread) -> bool {
+        // SAFETY: the search has shown that this word is in the session.
+        unsafe { !is_own_arena(thread, self.arena) }
     }
 
     /// Runs `savepoint`, which InnoDB takes for the start of a statement even inside a trigger or a function. Puts the

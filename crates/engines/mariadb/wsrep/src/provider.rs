@@ -76,6 +76,8 @@ pub enum Event<'a> {
         /// Its name, likewise.
         table: &'a [u8],
     },
+    /// InnoDB has rolled back the whole of a transaction that had changed rows, or was not a single statement.
+    RolledBack,
     /// The server was about to commit changes without [`Provider::certify`]. They are rolled back, and the statement is
     /// about to fail.
     StoppedCommit,
@@ -134,8 +136,8 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// Readers can now see `seqno`. `error` describes the failure of a schema change that was applied.
     fn leave_commit_order(&self, seqno: u64, error: &[u8]);
 
-    /// The transaction is over, one way or the other.
-    fn release(&self, thread: &Thread, transaction: u64, has_written: bool);
+    /// The server is done with this number. Its transaction is over, or has returned to a savepoint before its first table.
+    fn release(&self, thread: &Thread, transaction: u64);
 
     /// Asks whether a transaction may be rolled back, for a `KILL` or because it is in the way of an applier or
     /// a schema change. The server holds locks of the victim's, so this must not block.

@@ -3,6 +3,7 @@
 use std::ffi::{CStr, CString, c_char};
 
 use crate::abi::Opaque;
+use crate::fields::Fields;
 use crate::symbols::symbols;
 
 const SELECT: i32 = 0;
@@ -16,6 +17,9 @@ const SHOW_STATUS: i32 = 16;
 const SET: i32 = 31;
 const DROP_DATABASE: i32 = 37;
 const FLUSH: i32 = 49;
+const ROLLBACK: i32 = 52;
+const ROLLBACK_TO_SAVEPOINT: i32 = 53;
+const COMMIT: i32 = 54;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
@@ -95,7 +99,8 @@ impl Thread {
 
     /// Whether a request has arrived, and none of its statements has been parsed yet.
     pub fn is_before_first_statement(&self) -> bool {
-        ask!(self, thd_sql_command) == UNPARSED
+        // An `IF` or an assignment in a stored program leaves the same mark.
+        ask!(self, thd_sql_command) == UNPARSED && !Fields::get().is_some_and(|it| it.is_nested(self))
     }
 
     /// Whether the current statement is a `SELECT`.
@@ -237,6 +242,16 @@ impl Thread {
     pub(crate) fn reads_sources_without_locks(&self) -> bool {
         let command = ask!(self, thd_sql_command);
         INSPECTIONS.contains(&command) || (COPIES.contains(&command) && !self.locks_what_writes_read())
+    }
+
+    /// Whether the current statement is a `COMMIT`, or a `ROLLBACK` of the whole transaction.
+    pub fn is_ending_transaction(&self) -> bool {
+        [COMMIT, ROLLBACK].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `ROLLBACK TO`.
+    pub(crate) fn is_returning_to_savepoint(&self) -> bool {
+        ask!(self, thd_sql_command) == ROLLBACK_TO_SAVEPOINT
     }
 
     /// Whether the current statement is a `FLUSH`.

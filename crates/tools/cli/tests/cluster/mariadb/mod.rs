@@ -6,6 +6,7 @@ mod commands;
 mod commits;
 mod copies;
 mod hostile;
+mod ids;
 mod schema;
 mod sequences;
 mod sessions;

@@ -38,6 +38,9 @@ async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary()
         cluster.wait_until_settled().await;
     }
 
+    // The step starts a transaction in the server, before the procedure starts its own.
+    cluster.write("CREATE PROCEDURE put(n INT) INSERT t VALUES (n, 0); CALL put(NEXTVAL(plain))").await;
+
     let take_many = (0..8).map(async |_| {
         let many = "FOR i IN 1..50 DO INSERT t VALUES (NEXTVAL(plain), NEXTVAL(cached)); END FOR";
         cluster.connect_primary().await.query(many).await.unwrap();
@@ -45,7 +48,7 @@ async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary()
     join_all(take_many).await;
     for member in cluster.members() {
         let row = "SELECT CONCAT(next_not_cached_value, ' ', (SELECT MAX(id) FROM t)) FROM plain";
-        assert_eq!(ask(&mut cluster.connect(member).await, row).await, "409 408", "member {member}");
+        assert_eq!(ask(&mut cluster.connect(member).await, row).await, "410 409", "member {member}");
     }
     assert_agreement(&cluster, 0).await;
 }

@@ -1,0 +1,94 @@
+//! The ID that a session holds for its open or next transaction, and when that is spent.
+//!
+//! A commit uses the ID up. Any other end of its transaction spends it, so that it reads `aborted` for ever. But a client
+//! that takes an ID and then calls a stored program cannot see that program's transactions. If a handler there tries
+//! again and commits, `aborted` would make the client pay twice. So such an ID goes to the program's first commit.
+
+use crate::sequencer::Reservation;
+
+#[derive(Default)]
+pub struct HeldId {
+    reservation: Option<Reservation>,
+    /// How many statements of stored programs are running, one inside the other. A prepared statement counts too.
+    depth: u32,
+    /// Whether the client held it, and had no transaction open, when it sent the current statement.
+    is_for_whole_statement: bool,
+    /// Whether it is spent at the end of the client's statement, unless that commits.
+    has_failed: bool,
+    /// Whether a `BEGIN` was in force when the last statement ended.
+    had_begun: bool,
+    /// Whether the transaction has used a table. With `autocommit` off, nothing else shows that one is open.
+    has_used_table: bool,
+}
+
+/// How a statement has left its session.
+pub struct Ending {
+    pub has_failed: bool,
+    pub ends_request: bool,
+    pub is_select: bool,
+    /// It is a `COMMIT` or a `ROLLBACK` of the whole transaction.
+    pub ends_transaction: bool,
+    pub has_begun: bool,
+    pub is_autocommitting: bool,
+}
+
+impl HeldId {
+    /// The ID for `synod_txn_id()`.
+    pub fn get_or_reserve(&mut self, reserve: impl FnOnce() -> Reservation) -> &Reservation {
+        self.has_failed = false;
+        self.reservation.get_or_insert_with(reserve)
+    }
+
+    /// Gives it up, for a commit or for good.
+    pub fn take(&mut self) -> Option<Reservation> {
+        self.is_for_whole_statement = false;
+        self.has_failed = false;
+        self.has_used_table = false;
+        self.reservation.take()
+    }
+
+    pub fn begin_inner_statement(&mut self) {
+        self.depth += 1;
+    }
+
+    pub fn use_table(&mut self) {
+        self.has_used_table = true;
+    }
+
+    /// The transaction has ended without a commit in the log.
+    pub fn abandon(&mut self) {
+        if self.is_for_whole_statement {
+            self.has_failed = true;
+            self.has_used_table = false;
+        } else {
+            self.take();
+        }
+    }
+
+    pub fn end_statement(&mut self, ending: &Ending) {
+        let was_open = self.is_open();
+        let has_left_begin = self.had_begun && !ending.has_begun;
+        self.had_begun = ending.has_begun;
+        if has_left_begin || (was_open && ending.ends_transaction && !ending.has_failed) {
+            self.abandon();
+        }
+        if ending.is_autocommitting {
+            self.has_used_table = false;
+            // It may have failed before InnoDB heard of it. A handler may also go on, and the statement around it commit.
+            self.has_failed |= ending.has_failed && !ending.is_select;
+        }
+        if self.depth > 0 && !ending.ends_request {
+            self.depth -= 1;
+            return;
+        }
+        self.depth = 0;
+        if self.has_failed {
+            self.take();
+        }
+        self.is_for_whole_statement = self.reservation.is_some() && !self.is_open();
+    }
+
+    fn is_open(&self) -> bool {
+        self.had_begun || self.has_used_table
+    }
+}

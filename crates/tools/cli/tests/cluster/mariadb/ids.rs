@@ -1,0 +1,63 @@
+//! The ID that a client was given tells the truth, whatever savepoints, handlers and sequences did.
+
+use super::write_sets::{assert_agreement, play};
+use super::{ask, mariadb};
+
+const SCHEMA: &str = "CREATE TABLE payment (id INT PRIMARY KEY, txn TEXT); CREATE TABLE other (id SERIAL PRIMARY KEY);
+    INSERT other VALUES (1); CREATE SEQUENCE s NOCACHE;
+    CREATE FUNCTION swallow() RETURNS INT BEGIN
+        DECLARE CONTINUE HANDLER FOR 1062 DO 0; INSERT other VALUES (1); RETURN 1;
+    END;
+    CREATE PROCEDURE go_on() BEGIN
+        DECLARE CONTINUE HANDLER FOR 1062 DO 0; INSERT other VALUES (NULL), (1); INSERT payment (id) VALUES (1);
+    END;
+    CREATE PROCEDURE try_again(is_wanted BOOL) BEGIN
+        START TRANSACTION; INSERT payment (id) VALUES (1); ROLLBACK;
+        IF is_wanted THEN START TRANSACTION; INSERT payment (id) VALUES (1); COMMIT; END IF;
+    END;
+    CREATE PROCEDURE give_up() BEGIN
+        START TRANSACTION; SET @id = synod_txn_id(); INSERT payment (id) VALUES (1); ROLLBACK; INSERT other VALUES ();
+    END";
+
+#[tokio::test]
+async fn an_id_reads_committed_just_if_its_payment_was_made() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(SCHEMA).await;
+    for (script, status) in [
+        ("BEGIN | ID | SAVEPOINT s | PAY | ROLLBACK TO s | PAY | COMMIT", "committed"),
+        ("SET autocommit = 0 | ID | SAVEPOINT s | PAY | ROLLBACK TO s | PAY | COMMIT", "committed"),
+        (
+            "BEGIN NOT ATOMIC START TRANSACTION; ID; SAVEPOINT s; PAY; ROLLBACK TO s; PAY; COMMIT; END",
+            "committed",
+        ),
+        ("BEGIN | ID | SAVEPOINT s | PAY | ROLLBACK TO s | COMMIT", "aborted"),
+        ("SET autocommit = 0 | ID | SAVEPOINT s | PAY | ROLLBACK TO s | COMMIT", "aborted"),
+        ("SET autocommit = 0 | ID | SAVEPOINT s | PAY | ROLLBACK TO s | ROLLBACK", "aborted"),
+        ("BEGIN | ID | PAY | ROLLBACK AND CHAIN", "aborted"),
+        ("ID | BEGIN; PAY; ROLLBACK; INSERT other VALUES ()", "aborted"),
+        ("ID | INSERT payment (id) VALUES (swallow())", "committed"),
+        ("INSERT payment (txn, id) VALUES (@id := synod_txn_id(), swallow())", "committed"),
+        ("ID | CALL go_on()", "committed"),
+        ("ID | EXECUTE IMMEDIATE 'CALL go_on()'", "committed"),
+        ("ID | CALL try_again(TRUE)", "committed"),
+        ("ID | CALL try_again(FALSE); INSERT other VALUES ()", "aborted"),
+        ("CALL give_up()", "aborted"),
+        ("ID | 1062 EXECUTE IMMEDIATE 'INSERT other VALUES (1)'", "aborted"),
+        ("ID | SELECT NEXTVAL(s) | PAY", "committed"),
+        ("ID | SELECT NEXTVAL(s) | BEGIN | PAY | ROLLBACK", "aborted"),
+        ("BEGIN | ID | SELECT NEXTVAL(s) | PAY | ROLLBACK", "aborted"),
+        ("SET autocommit = 0 | ID | SELECT NEXTVAL(s) | ROLLBACK", "aborted"),
+        ("ID | 1062 INSERT other VALUES (NEXTVAL(s) + 1000), (1)", "aborted"),
+    ] {
+        let mut session = cluster.connect_primary().await;
+        let steps = script.replace("ID", "SET @id = synod_txn_id()");
+        play(&mut session, &steps.replace("PAY", "INSERT payment (id) VALUES (1)")).await;
+        // An ID that is still held by mistake would go to this commit.
+        session.query("INSERT other VALUES (); COMMIT").await.unwrap();
+        let made = if status == "committed" { 1 } else { 0 };
+        let outcome = "SELECT CONCAT(synod_txn_status(@id), ' ', COUNT(*)) FROM payment";
+        assert_eq!(ask(&mut session, outcome).await, format!("{status} {made}"), "{script}");
+        session.query("DELETE FROM payment; COMMIT").await.unwrap();
+    }
+    assert_agreement(&cluster, 0).await;
+}
