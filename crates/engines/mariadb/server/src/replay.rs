@@ -12,6 +12,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Child;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -27,6 +28,9 @@ const VARIABLE: &str = "SYNOD_STORE_REPLAY";
 
 /// More appliers than this only wait for each other's turns to commit.
 const MAX_APPLIERS: usize = 16;
+
+/// A server that has failed is killed after this long.
+const EXIT_WITHIN: Duration = Duration::from_secs(30);
 
 /// One end of the socket between `synod restore` and the server. Its calls block.
 pub struct Feed {
@@ -87,6 +91,9 @@ impl Launcher<'_> {
         drop(command);
 
         let tip = converse(Feed { socket: ours, received: Vec::new() }, batches).ok().flatten();
+        if tip.is_none() {
+            wait_for_last_words(&mut server);
+        }
         let is_clean = stop(&mut server, if tip.is_some() { Signal::TERM } else { Signal::KILL });
         let messages = fs::read(&log).unwrap_or_default();
         let messages = String::from_utf8_lossy(&messages);
@@ -126,8 +133,19 @@ fn converse(mut feed: Feed, mut batches: impl Iterator<Item = Batch>) -> io::Res
     feed.receive()
 }
 
+/// A server that fails closes the socket before it has said why, and then exits by itself.
+fn wait_for_last_words(server: &mut Child) {
+    let deadline = Instant::now() + EXIT_WITHIN;
+    while matches!(server.try_wait(), Ok(None)) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 /// Returns whether the server has shut down cleanly.
 fn stop(server: &mut Child, signal: Signal) -> bool {
-    let _ = kill_process(Pid::from_child(server), signal);
+    // Once it has been waited for, its process ID may be another's.
+    if matches!(server.try_wait(), Ok(None)) {
+        let _ = kill_process(Pid::from_child(server), signal);
+    }
     server.wait().is_ok_and(|status| status.success())
 }

@@ -272,6 +272,7 @@ async fn archive_a_damaged_page(engine: &str, preparations: &[&str]) {
         let said =
             place.synod(&format!("backup verify --last 1 {modest}")).await.fails(1, "has failed").stdout;
         assert!(!said.contains("Restorable"), "{said}");
+        assert!(said.contains("ballast") || said.contains(".sst"), "it does not say what is damaged: {said}");
         place.synod(&format!("backup prune --keep 1 {modest}")).await.fails(1, "nothing was pruned");
         let (_, restore) = place.try_restore(1, "").await;
         assert!(restore.stderr.contains(&format!("fetching backup {good}-")), "{restore:?}");
