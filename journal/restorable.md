@@ -25,7 +25,8 @@ uses the word.
 One backup is restored at a time, so the scratch folder needs room for one. It is `/var/tmp` and not `/tmp`, which is often in memory.
 Many clusters may share it, so a scratch folder is locked while in use, and the next command removes one that is not.
 
-`prune` restores the oldest backup that stays before it drops another. A mark in the catalog, left by `verify`, would have saved that
+`prune` restores the oldest backup that stays before it drops another. It also replays the log up to the next backup, since sound pages can
+hold a wrong row, which only a before image shows. A mark in the catalog, left by `verify`, would have saved that
 restore. But the mark would be a week old when it is used, and `verify` would need the right to write.
 
 ## The catalog is kept twice

@@ -2,7 +2,7 @@
 //!
 //! Whole backups are dropped from the oldest on, and the log is cut at the oldest that stays. So every position from
 //! that backup on can be restored as before. No backup is dropped until that one has been restored on trial, since
-//! only the engine can tell whether its rows are sound.
+//! only the engine can tell whether its rows are sound, and whether the log fits them.
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use synod_types::{Position, Timestamp};
 
 use crate::archive::{BACKUPS, LOG};
 use crate::segment::Segment;
-use crate::{Archive, Backup, Catalog, Error, Inventory, RestorePlan, Result};
+use crate::{Archive, Backup, Catalog, Error, Inventory, Result};
 
 /// What must stay restorable. The newest backup always does.
 #[derive(Clone, Copy, Debug)]
@@ -30,11 +30,12 @@ pub struct Pruned {
     pub files: usize,
 }
 
-/// Drops what `keep` does not cover, if `restore` succeeds on the oldest backup that stays.
+/// Drops what `keep` does not cover, if `restore` succeeds. That is given the oldest backup that stays, and the position of
+/// the next, or else the last that the log reaches from it.
 pub async fn prune<E: Display>(
     archive: &Archive,
     keep: Keep,
-    restore: impl AsyncFnOnce(&Inventory, &RestorePlan) -> Result<(), E>,
+    restore: impl AsyncFnOnce(&Inventory, &Backup, Position) -> Result<(), E>,
 ) -> Result<Pruned> {
     // A backup is entered in the catalog before its files are written. So with the listing first, a file that the
     // catalog does not know is not of one that has just begun.
@@ -47,7 +48,9 @@ pub async fn prune<E: Display>(
     let before = &inventory.catalog;
     let Some(oldest) = oldest_kept(before, keep) else { return Ok(Pruned { backups: 0, files: 0 }) };
     if before.whole_backups().any(|backup| is_older(backup, oldest)) {
-        let trial = restore(&inventory, &inventory.plan(oldest, oldest.position)?).await;
+        let later = before.whole_backups().map(|backup| backup.position).filter(|it| *it > oldest.position);
+        let target = later.fold(inventory.reach_of(oldest), Position::min);
+        let trial = restore(&inventory, oldest, target).await;
         trial.map_err(|error| Error::Unproven(format!("{error:#}")))?;
     }
     let catalog = archive.update(|catalog| drop_before(catalog, oldest)).await?;

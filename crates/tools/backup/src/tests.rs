@@ -125,7 +125,9 @@ impl Fixture {
     }
 
     async fn prune(&self, keep: Keep) -> Result<Pruned> {
-        let restore = async |_: &Inventory, plan: &RestorePlan| plan.fetch_rows(TempDir::new()?.path()).await;
+        let restore = async |inventory: &Inventory, backup: &Backup, position| {
+            inventory.plan(backup, position)?.fetch_rows(TempDir::new()?.path()).await
+        };
         prune(&self.archive, keep, restore).await
     }
 

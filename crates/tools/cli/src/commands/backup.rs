@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use synod_backup::{Archive, Backup, Inventory, Keep, Place, RestorePlan};
+use synod_backup::{Archive, Backup, Inventory, Keep, Place};
 use synod_config::units;
 use synod_telemetry::logging;
 
@@ -115,8 +115,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Prune { from, keep_for, keep, trial } => {
             let keep = keep.map_or(Keep::Window(keep_for), |count| Keep::Backups(count as usize));
             let archive = from.archive().await?;
-            let restore = async |inventory: &Inventory, plan: &RestorePlan| {
-                trial.replayer(inventory)?.run(plan).await.map(drop)
+            let restore = async |inventory: &Inventory, backup: &Backup, position| {
+                trial.replayer(inventory)?.try_out(backup, position).await.map(drop)
             };
             let pruned = synod_backup::prune(&archive, keep, restore).await?;
             let held = Inventory::read(archive).await?.describe_coverage();

@@ -1,11 +1,11 @@
 //! `synod backup verify`, which calls a position restorable only after it has replayed it.
 
 use anyhow::{Result, bail};
-use synod_backup::{Archive, Backup, Coverage, Inventory};
+use synod_backup::{Backup, Coverage, Inventory};
 use synod_types::Position;
 
 use super::backup::{GAP, Source};
-use super::replay::{Replayer, TrialOptions, Unusable};
+use super::replay::{TrialOptions, Unusable};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,8 +22,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let archive: Archive = args.from.archive().await?;
-    let mut inventory = Inventory::read(archive).await?;
+    let mut inventory = Inventory::read(args.from.archive().await?).await?;
     let count = args.last.map_or(usize::MAX, |count| count as usize);
     let backups: Vec<Backup> = inventory.backups().into_iter().take(count).cloned().collect();
     // The log is read first, so that each replay can go as far as the sound files reach.
@@ -76,8 +75,9 @@ async fn restore_each(
         let mut targets = vec![reach.min(next_good), reach.min(next)];
         targets.dedup();
         for target in targets {
-            match restore_on_trial(&replayer, backup, target).await {
+            match replayer.try_out(backup, target).await {
                 Ok(reached) => {
+                    say!("Restored backup {}, and replayed the log up to position {reached}.", backup.name());
                     restored.push(backup.position..=reached);
                     next_good = backup.position;
                     break;
@@ -89,11 +89,4 @@ async fn restore_each(
         next = backup.position;
     }
     Ok(restored.into_iter().collect())
-}
-
-async fn restore_on_trial(replayer: &Replayer<'_>, backup: &Backup, target: Position) -> Result<Position> {
-    let plan = replayer.plan(backup, target, false).await?;
-    replayer.run(&plan).await?;
-    say!("Restored backup {}, and replayed the log up to position {}.", backup.name(), plan.position);
-    Ok(plan.position)
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use synod_backup::{Archive, Backup, Inventory, RestorePlan};
 use synod_config::{Config, ConfigFile, EngineKind, Ports, Setting};
 use synod_mariadb_record::Record;
-use synod_mariadb_server::{Founding, Launcher, Options};
+use synod_mariadb_server::{Founding, Launcher, Options, Programs};
 use synod_rowstore::RowStore;
 use synod_runtime::{Engine, engine_folder};
 use synod_types::{Batch, Epoch, Position, Tip, Txn};
@@ -131,6 +131,10 @@ impl<'a> Replayer<'a> {
         template.founded_at = Some(plan.position.max(Position(1)));
         template.founding_epoch = Some(self.last_epoch().restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
 
+        if template.engine == EngineKind::MariaDb {
+            // Their lack is no fault of the backup's, and should not show only once that has been fetched.
+            Programs::find(&template, &std::env::current_exe()?)?;
+        }
         let scratch = self.folder.scratch()?;
         check_room(scratch.path(), &plan.backup)?;
         let mut alone = Config { tls: None, ..template.clone() };
@@ -172,6 +176,13 @@ impl<'a> Replayer<'a> {
         let count = plan.position.since(plan.backup.position);
         tracing::info!("replayed {count} transactions in {:.2} s", began.elapsed().as_secs_f64());
         Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options })
+    }
+
+    /// Restores `position` from `backup`, throws the rows away, and returns the position that they had.
+    pub async fn try_out(&self, backup: &Backup, position: Position) -> Result<Position> {
+        let plan = self.plan(backup, position, false).await?;
+        self.run(&plan).await?;
+        Ok(plan.position)
     }
 
     fn last_epoch(&self) -> Epoch {

@@ -100,7 +100,7 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
         late.query(statement).await.expect_err(statement);
     }
     as_owner(&cluster, 1, BY_THE_OWNER).await.ok();
-    late.query("SET PASSWORD = PASSWORD('new')").await.unwrap();
+    as_owner(&cluster, 1, "SET PASSWORD FOR late = PASSWORD('new')").await.ok();
     as_owner(&cluster, 1, "GRANT INSERT ON synod.t TO late; GRANT clerks TO late").await.ok();
     cluster.write("REPLACE INTO t VALUES (100, 0)").await;
     configure(|users| drop(users.pop())).await;
@@ -124,4 +124,31 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
         let batch = log.next().await.unwrap();
         assert!(!String::from_utf8_lossy(batch.body()).contains("a-key-in-the-text"));
     }
+}
+
+/// Its pages are sound, so only the log that follows can show it.
+#[tokio::test]
+async fn a_backup_of_a_wrong_row_is_not_restorable_and_costs_no_other() {
+    let (cluster, place) = (Cluster::of(1).options(&["--engine", "mariadb"]).start().await, Place::folder());
+    cluster
+        .write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY, v INT); REPLACE INTO t VALUES (1, 100)")
+        .await;
+    place.back_up(&cluster).await;
+    let good = end_of_log(&cluster).await;
+    cluster.write("REPLACE INTO t VALUES (2, 0)").await;
+    as_owner(&cluster, 1, "SET wsrep_on = OFF, sql_log_bin = OFF; UPDATE t SET v = 7 WHERE id = 1")
+        .await
+        .ok();
+    place.back_up(&cluster).await;
+    as_owner(&cluster, 1, "SET wsrep_on = OFF, sql_log_bin = OFF; UPDATE t SET v = 100 WHERE id = 1")
+        .await
+        .ok();
+    cluster.write("UPDATE t SET v = 60 WHERE id = 1").await;
+    place.follow(&cluster).await.stop().await;
+    let end = end_of_log(&cluster).await;
+
+    let said = place.synod("backup verify --from PLACE").await.fails(1, "v = 7").stdout;
+    assert!(said.contains(&format!("Restorable: positions {good} to {end}.")), "{said}");
+    place.synod("backup prune --from PLACE --keep 1").await.fails(1, "nothing was pruned");
+    assert_eq!(scalar(&place.restore(1, "").await, "SELECT SUM(v) FROM t").await, "60");
 }
