@@ -73,9 +73,9 @@ fn small_models_are_safe() {
         Bounds { elections: 1, crashes: 1, ..led },
         Bounds { appends: 2, crashes: 1, ..led },
         Bounds { elections: 1, appends: 1, ..led },
-        Bounds { changes: 1, crashes: 1, ..led },
-        Bounds { changes: 2, ..led },
-        Bounds { members: 2, appends: 1, changes: 1, crashes: 1, ..led },
+        Bounds { changes: 1, spares: 1, crashes: 1, ..led },
+        Bounds { changes: 2, spares: 1, ..led },
+        Bounds { members: 2, appends: 1, changes: 1, spares: 1, crashes: 1, ..led },
         Bounds { appends: 1, wipes: 1, ..led },
         Bounds { appends: 1, reads: 1, ..led },
     ] {

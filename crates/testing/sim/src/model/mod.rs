@@ -7,8 +7,12 @@
 //! Messages arrive in any order or never. Duplicates are left to the simulator: they multiply the
 //! states, and take no path that a late message does not. A disk keeps any prefix of its unsynced
 //! writes, as the contract of `Write` allows; the simulator checks that the real files keep it.
+//!
+//! A rollback across a change of voters takes too many messages to try them in every order. So the
+//! bounds can also ask for larger steps, in which two members talk until they have nothing more to say.
 
 mod node;
+mod rollback;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -27,6 +31,13 @@ pub struct Bounds {
     /// A connection may lose any message but reorders none, as with TCP. This leaves far fewer states.
     #[arg(long)]
     pub in_order: bool,
+    /// Messages are not delivered one by one. In one step two members exchange all that they have for each
+    /// other, answers included, while the rest hear nothing. This leaves fewer states still.
+    #[arg(long)]
+    pub in_pairs: bool,
+    /// Machines that can be added as members.
+    #[arg(long, default_value_t = 0)]
+    pub spares: u8,
     /// Elections begun.
     #[arg(long, default_value_t = 0)]
     pub elections: u8,
@@ -36,15 +47,22 @@ pub struct Bounds {
     /// Strong reads.
     #[arg(long, default_value_t = 0)]
     pub reads: u8,
-    /// Power cuts. While any are left, each fsync is a step of its own.
+    /// Restarts that lose unsynced writes, and need no survey. While any are left, each fsync is a step of
+    /// its own.
     #[arg(long, default_value_t = 0)]
     pub crashes: u8,
     /// Disks replaced by empty ones. Their votes move by themselves.
     #[arg(long, default_value_t = 0)]
     pub wipes: u8,
-    /// Members removed, or one new member added.
+    /// Members removed or added.
     #[arg(long, default_value_t = 0)]
     pub changes: u8,
+    /// Disks that are copied at any moment, and at any later one reboot from that copy.
+    #[arg(long, default_value_t = 0)]
+    pub rollbacks: u8,
+    /// Reboots of all machines at once, after which each surveys.
+    #[arg(long, default_value_t = 0)]
+    pub outages: u8,
 }
 
 /// What a finished check covered.

@@ -4,8 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use synod_paxos::{Config, Core, StoreReport, Time, WriteId};
-use synod_types::{Durable, Epoch, Recovered, Tip, Write};
+use synod_paxos::{Config, Core, Envelope, Message, Output, StoreReport, Time, WriteId};
+use synod_types::{Durable, Epoch, MemberId, Recovered, Tip, Write};
 
 use crate::ideal_disk;
 
@@ -22,16 +22,30 @@ pub(super) struct Node {
 
 impl Node {
     pub fn on_new_disk(durable: Durable) -> Self {
-        Self::start(Recovered { durable, entries: Vec::new(), verified: true })
+        Self::start(Recovered { durable, entries: Vec::new(), verified: true }, 0)
     }
 
-    pub fn start(disk: Recovered) -> Self {
+    /// `salt` must differ between two starts from the same disk, as their random nonces would.
+    pub fn start(disk: Recovered, salt: u8) -> Self {
         // Each message carries one entry, so that a follower can hold any prefix of the leader's log.
         let config = Config { slice_bytes: 1, ..Config::new(Duration::from_secs(1)) };
-        let nonce = disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
+        let nonce = u64::from(salt) << 56 | disk.durable.node.incarnation.0 << 8 | disk.durable.boots;
         let mut core = Core::new(config, disk.clone(), nonce, NOW);
         core.handle_store(NOW, Some(StoreReport { stands: true, ..StoreReport::default() }));
         Self { core, disk, unsynced: Vec::new(), term: None }
+    }
+
+    /// The survey that this node would send to `peer` again, if time were to pass.
+    pub fn repeated_survey(&self, peer: MemberId) -> Option<Envelope> {
+        self.core.awaited()?;
+        let mut outputs = Vec::new();
+        self.core.clone().poll(NOW + self.core.config().heartbeat(), &mut outputs);
+        outputs.into_iter().find_map(|output| match output {
+            Output::Send { to, envelope } if to == peer && envelope.message == Message::Survey => {
+                Some(envelope)
+            }
+            _ => None,
+        })
     }
 
     /// Makes the oldest `count` unsynced writes durable, and returns the last of them.

@@ -1,10 +1,13 @@
 //! The states of the model, and the steps between them.
 
 use synod_paxos::{Change, Coverage, Envelope, Message, Output};
-use synod_types::{Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, NodeId, Position};
+use synod_types::{
+    Base, BatchBuilder, Durable, Epoch, Incarnation, MemberId, Membership, NodeId, Position, Recovered,
+};
 
 use super::Bounds;
 use super::node::{NOW, Node, Shared};
+use super::rollback::Rollbacks;
 use crate::Oracle;
 
 /// How often a leader may go back and resend to one follower. Without a bound, each resend could be reordered
@@ -14,6 +17,8 @@ const MAX_BACK_UPS: u32 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Deliver(usize),
+    /// The two members talk until neither has a message for the other.
+    Exchange(MemberId, MemberId),
     Sync(MemberId),
     Stand(MemberId),
     Append(MemberId),
@@ -21,6 +26,9 @@ pub enum Action {
     /// The member loses power, and this many of its unsynced writes survive.
     Crash(MemberId, usize),
     Wipe(MemberId),
+    Snapshot(MemberId),
+    RollBack(MemberId),
+    Outage,
     /// The first member adds the second to the cluster, or removes it if it is a member.
     Toggle(MemberId, MemberId),
 }
@@ -32,6 +40,7 @@ pub struct State {
     /// sending are equal. With `in_order` they are sorted by connection only.
     messages: Vec<Shared<(MemberId, Envelope)>>,
     oracle: Shared<Oracle>,
+    rollbacks: Shared<Rollbacks>,
     left: Bounds,
     has_heartbeats: bool,
     pub(super) violation: Option<String>,
@@ -54,11 +63,12 @@ impl State {
             true => Durable::new(MemberId::new(n), Incarnation::FOUNDING, Base::founding(founders.clone())),
             false => Durable::new(MemberId::new(n), Incarnation(2), Base::default()),
         };
-        let machines = 1..=bounds.members + bounds.changes.min(1);
+        let machines = 1..=bounds.members + bounds.spares;
         let mut state = Self {
             nodes: machines.map(|n| Shared::new(Node::on_new_disk(disk(n)))).collect(),
             messages: Vec::new(),
             oracle: Shared::new(Oracle::new(founders)),
+            rollbacks: Shared::new(Rollbacks::default()),
             left: Bounds { crashes: 0, ..bounds },
             has_heartbeats: bounds.reads > 0,
             violation: None,
@@ -81,15 +91,20 @@ impl State {
 
     pub(super) fn has_done_all(&self, bounds: &Bounds) -> bool {
         let base = self.oracle.base();
-        let Bounds { members, led, in_order, .. } = *bounds;
-        self.left == Bounds { members, led, in_order, ..Bounds::default() }
+        let Bounds { members, spares, led, in_order, in_pairs, .. } = *bounds;
+        self.left == Bounds { members, spares, led, in_order, in_pairs, ..Bounds::default() }
             && base.tip.position.0 == u64::from(bounds.appends)
             && !base.epochs.is_empty()
             && self.members().all(|member| !self.oracle.is_reading(member))
     }
 
     pub(super) fn actions(&self, actions: &mut Vec<Action>) {
-        actions.extend((0..self.messages.len()).map(Action::Deliver));
+        if !self.left.in_pairs {
+            actions.extend((0..self.messages.len()).map(Action::Deliver));
+        }
+        if self.left.outages > 0 {
+            actions.push(Action::Outage);
+        }
         for (member, node) in self.members().zip(&self.nodes) {
             let (left, leads) = (self.left, node.core.leader() == Some(member));
             let mut offer = |allowed: bool, action| actions.extend(allowed.then_some(action));
@@ -98,6 +113,12 @@ impl State {
             offer(left.appends > 0 && leads, Action::Append(member));
             offer(left.reads > 0, Action::Read(member));
             offer(left.wipes > 0, Action::Wipe(member));
+            let snapshots = &self.rollbacks.snapshots;
+            let may_copy = snapshots.len() < left.rollbacks.into() && !snapshots.contains_key(&member);
+            offer(may_copy, Action::Snapshot(member));
+            offer(self.rollbacks.allows(member, &self.oracle.base().membership), Action::RollBack(member));
+            self.members()
+                .for_each(|other| offer(left.in_pairs && member < other, Action::Exchange(member, other)));
             (0..=node.unsynced.len()).for_each(|kept| offer(left.crashes > 0, Action::Crash(member, kept)));
             self.members().for_each(|other| offer(left.changes > 0 && leads, Action::Toggle(member, other)));
         }
@@ -120,15 +141,9 @@ impl State {
                     self.messages.drain(first..at);
                 }
                 let (to, envelope) = (*message).clone();
-                self.change(to, |node, _| {
-                    // A lease may seem to have run out at any moment.
-                    if let (Message::Prepare { .. }, Some(leader)) = (&envelope.message, node.core.leader()) {
-                        node.core.handle_peer_down(NOW, leader);
-                    }
-                    node.core.handle_message(NOW, envelope);
-                    Some(())
-                })
+                self.deliver(to, envelope)
             }
+            Action::Exchange(a, b) => self.exchange(a, b),
             Action::Sync(member) => self.change(member, |node, _| {
                 node.persist(node.unsynced.len()).map(|id| node.core.handle_synced(NOW, id))
             }),
@@ -154,11 +169,28 @@ impl State {
             }
             Action::Crash(member, kept) => {
                 self.left.crashes -= 1;
-                self.change(member, |node, oracle| {
-                    node.persist(kept);
-                    *node = Node::start(node.disk.clone());
-                    oracle.forget_reads(member);
-                    Some(())
+                let mut node = (*self.nodes[index(member)]).clone();
+                node.persist(kept);
+                self.restart(member, node.disk)
+            }
+            Action::Snapshot(member) => {
+                let (mut rollbacks, node) = ((*self.rollbacks).clone(), &self.nodes[index(member)]);
+                rollbacks.take_snapshot(&node.core, &node.disk);
+                self.rollbacks = Shared::new(rollbacks);
+                Some(())
+            }
+            Action::RollBack(member) => {
+                self.left.rollbacks -= 1;
+                let mut rollbacks = (*self.rollbacks).clone();
+                let disk = rollbacks.roll_back(member);
+                self.rollbacks = Shared::new(rollbacks);
+                self.restart(member, disk)
+            }
+            Action::Outage => {
+                self.left.outages -= 1;
+                self.members().try_for_each(|member| {
+                    let disk = self.nodes[index(member)].disk.clone();
+                    self.restart(member, Recovered { verified: false, ..disk })
                 })
             }
             Action::Wipe(member) => {
@@ -181,6 +213,42 @@ impl State {
                 })
             }
         }
+    }
+
+    fn deliver(&mut self, to: MemberId, envelope: Envelope) -> Option<()> {
+        self.change(to, |node, _| {
+            // A lease may seem to have run out at any moment.
+            if let (Message::Prepare { .. }, Some(leader)) = (&envelope.message, node.core.leader()) {
+                node.core.handle_peer_down(NOW, leader);
+            }
+            node.core.handle_message(NOW, envelope);
+            Some(())
+        })
+    }
+
+    fn exchange(&mut self, a: MemberId, b: MemberId) -> Option<()> {
+        for (from, to) in [(a, b), (b, a)] {
+            if let Some(survey) = self.nodes[index(from)].repeated_survey(to) {
+                self.deliver(to, survey)?;
+            }
+        }
+        let is_between = |message: &Shared<(MemberId, Envelope)>| {
+            let (from, to, _) = connection(message);
+            (from, to) == (a, b) || (from, to) == (b, a)
+        };
+        while let Some(at) = self.messages.iter().position(is_between) {
+            self.apply(Action::Deliver(at))?;
+        }
+        Some(())
+    }
+
+    fn restart(&mut self, member: MemberId, disk: Recovered) -> Option<()> {
+        let salt = self.left.rollbacks;
+        self.change(member, |node, oracle| {
+            *node = Node::start(disk, salt);
+            oracle.forget_reads(member);
+            Some(())
+        })
     }
 
     fn stand(&mut self, member: MemberId) -> Option<()> {
@@ -224,10 +292,15 @@ impl State {
             let Some(id) = node.persist(at_once) else { break };
             node.core.handle_synced(NOW, id);
         }
+        if self.left.rollbacks > 0 || !self.rollbacks.forgetful.is_empty() {
+            let mut rollbacks = (*self.rollbacks).clone();
+            rollbacks.observe(&node.core, &oracle.base().membership);
+            self.rollbacks = Shared::new(rollbacks);
+        }
         (self.nodes[index(member)], self.oracle) = (Shared::new(node), Shared::new(oracle));
         let messages = std::mem::take(&mut self.messages);
         self.messages = messages.into_iter().filter(|message| self.matters(message.0, &message.1)).collect();
-        match self.left.in_order {
+        match self.left.in_order || self.left.in_pairs {
             true => self.messages.sort_by_key(|message| connection(message)),
             false => self.messages.sort_by_key(|message| message.digest),
         }
@@ -236,12 +309,13 @@ impl State {
     }
 
     /// Whether the last entry of `chosen` is durable on a majority. `changed` is newer than its place
-    /// in `nodes`. A disk that has been wiped may have acknowledged the entry first.
+    /// in `nodes`. A disk that has been wiped or rolled back may have acknowledged the entry first.
     fn is_on_a_majority(&self, chosen: &Base, voters: &Membership, changed: &Node) -> bool {
         let holds = |voter: &NodeId| {
             let is_changed = voter.member == changed.core.node().member;
             let disk = if is_changed { &changed.disk } else { &self.nodes[index(voter.member)].disk };
             disk.durable.node != *voter
+                || self.rollbacks.rolled_back.contains(&voter.member)
                 || disk.durable.base.slot >= chosen.slot
                 || disk.entries.iter().any(|entry| (entry.slot, entry.epoch) == (chosen.slot, chosen.epoch()))
         };
@@ -249,12 +323,16 @@ impl State {
     }
 
     /// False for messages that are left out, and for those that their receiver will only ignore.
-    /// Promises never go back, so a message of an epoch below the durable promise stays useless.
+    /// Unless a disk may yet be lost, promises never go back, so a message of an epoch below the durable promise stays useless.
     fn matters(&self, to: MemberId, envelope: &Envelope) -> bool {
-        let promised =
-            if self.left.wipes > 0 { Epoch(0) } else { self.nodes[index(to)].disk.durable.promised };
+        let may_forget = self.left.wipes > 0 || self.left.rollbacks > 0;
+        let promised = if may_forget { Epoch(0) } else { self.nodes[index(to)].disk.durable.promised };
         match &envelope.message {
             Message::Probe { .. } => false,
+            // An exchange begins with a survey anyway, unless the receiver is a stranger to the sender.
+            Message::Survey if self.left.in_pairs => {
+                self.nodes[index(envelope.from.node.member)].core.membership().get(to).is_none()
+            }
             Message::Heartbeat(_) => self.has_heartbeats,
             Message::Prepare { epoch, .. } | Message::Promise { epoch, .. } => *epoch > promised,
             Message::Reject { attempt, .. } if *attempt >= MAX_BACK_UPS => false,
