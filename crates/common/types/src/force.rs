@@ -142,11 +142,15 @@ impl Survivor {
     /// The stretch of this member's unchosen transactions that `log` has too. The rest will be cut.
     fn unchosen_in(&self, log: &Base) -> (Position, Position) {
         let after = self.chosen_position();
+        // An entry that both logs hold bears out all before it, even those whose epochs are forgotten.
+        if self.log.slot <= log.slot && log.epoch_at(self.log.slot) == Some(self.log.epoch()) {
+            return (after, self.log.tip.position);
+        }
+        // Otherwise, if the epoch table has forgotten a transaction's epoch, an unchosen one cannot be shown
+        // to be in the log.
+        let is_in_log = |tip: &Tip| log.closing(tip.id.epoch) != Closing::Forgotten && log.includes(*tip);
         let tips = self.unchosen.iter().zip(after.next().0..);
         let tips = tips.map(|(&id, position)| Tip { id, position: Position(position), ..Tip::default() });
-        // If the epoch table has forgotten a transaction's epoch, an unchosen one cannot be shown to be in
-        // the log.
-        let is_in_log = |tip: &Tip| log.closing(tip.id.epoch) != Closing::Forgotten && log.includes(*tip);
         (after, tips.take_while(is_in_log).last().map_or(after, |tip| tip.position))
     }
 
@@ -225,6 +229,22 @@ mod tests {
         best.log.epochs.push(next);
         let refusal = ForceRefused::Incomplete { held: Position(12), needed: Position(20) };
         assert_eq!(Recovery::plan(&[best, survivor(2, 10, 15, &[], None)]), Err(refusal));
+    }
+
+    #[test]
+    fn unchosen_transactions_of_a_forgotten_epoch_bridge_a_hole_if_a_later_entry_bears_them_out() {
+        let next = EpochStart { epoch: Epoch(21), slot: Slot(18), after: Position(15), primary: None };
+        let mut best = survivor(1, 15, 15, &[(0, 10)], None);
+        best.log.epochs = vec![next];
+        best.log.slot = next.slot;
+        best.chosen = next.slot;
+        let mut bridge = survivor(2, 10, 15, &[], None);
+        let refusal = ForceRefused::Incomplete { held: Position(10), needed: Position(15) };
+        assert_eq!(Recovery::plan(&[bridge.clone(), best.clone()]), Err(refusal));
+
+        bridge.log.epochs.push(next);
+        bridge.log.slot = next.slot;
+        assert_eq!(Recovery::plan(&[bridge, best]).unwrap().safe, Position(15));
     }
 
     #[test]
