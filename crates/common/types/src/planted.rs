@@ -33,6 +33,12 @@ pub enum Bug {
     SpareNotZeroed,
     /// Reuse a trimmed segment whose zeros are only in the page cache.
     SpareNotSynced,
+    /// End a survey on the answers of a majority of the *other* voters: two, where there are four in all.
+    SurveyShortOfMajority,
+    /// End a survey on the answers of all voters, though a learner or a leaving voter may know better.
+    SurveyOnlyVoters,
+    /// End the survey of a sole voter, which has nobody to ask.
+    SoleVoterTrustsItself,
 }
 
 #[cfg(feature = "planted")]

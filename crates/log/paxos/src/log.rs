@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use synod_types::{Base, Entry, Epoch, Membership, Position, Record, Slot, Tip};
+use synod_types::{Base, Entry, Epoch, MemberId, Membership, Position, Record, Slot, Tip};
 
 use crate::{Fork, LogSlice, LogSummary, MatchHint};
 
@@ -24,8 +24,16 @@ pub(crate) struct Log {
     unchosen_bytes: usize,
     tip: Tip,
     /// The newest membership record, while it is unchosen.
-    change: Option<(Slot, Membership)>,
+    change: Option<PendingChange>,
     forks: Vec<Fork>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct PendingChange {
+    slot: Slot,
+    membership: Membership,
+    /// The voter that it removes, if any.
+    leaving: Option<MemberId>,
 }
 
 impl Log {
@@ -75,7 +83,7 @@ impl Log {
 
     /// The membership that governs: the newest, chosen or not.
     pub fn membership(&self) -> &Membership {
-        self.change.as_ref().map_or(&self.base.membership, |(_, membership)| membership)
+        self.change.as_ref().map_or(&self.base.membership, |change| &change.membership)
     }
 
     pub fn is_changing_membership(&self) -> bool {
@@ -84,7 +92,13 @@ impl Log {
 
     pub fn summary(&self) -> LogSummary {
         let (last_epoch, end) = self.height();
-        LogSummary { last_epoch, end, chosen: self.base.tip.position, membership: self.membership().clone() }
+        LogSummary {
+            last_epoch,
+            end,
+            chosen: self.base.tip.position,
+            membership: self.membership().clone(),
+            leaving: self.change.as_ref().and_then(|change| change.leaving),
+        }
     }
 
     pub fn match_hint(&self, matched: Slot) -> MatchHint {
@@ -182,7 +196,12 @@ impl Log {
         assert!(self.is_continued_by(&entry), "slot {} does not continue the log", entry.slot);
         match &entry.record {
             Record::Epoch { previous, .. } => self.forks.extend(fork(entry.epoch, entry.slot, *previous)),
-            Record::Membership(membership) => self.change = Some((entry.slot, membership.clone())),
+            Record::Membership(membership) => {
+                let is_removed = |voter: &MemberId| membership.get(*voter).is_none();
+                let leaving = self.membership().voters().map(|voter| voter.member).find(is_removed);
+                self.change =
+                    Some(PendingChange { slot: entry.slot, membership: membership.clone(), leaving });
+            }
             Record::Batch(batch) => self.tip = batch.through(),
         }
         self.unchosen_bytes += entry.bytes();
@@ -205,7 +224,7 @@ impl Log {
         self.base.advance(entry);
         self.unchosen_bytes -= entry.bytes();
         self.window_bytes += entry.bytes();
-        self.change.take_if(|(slot, _)| *slot == entry.slot);
+        self.change.take_if(|change| change.slot == entry.slot);
         entry
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use synod_types::codec::Added;
 use synod_types::{Base, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Symptom, Witness};
 
 use crate::{Retention, StoreProgress, Ticket, Vitals};
@@ -84,6 +85,9 @@ pub struct LogSummary {
     pub chosen: Position,
     /// The newest membership in it.
     pub membership: Membership,
+    /// The voter that this membership removes, until the removal is known to be chosen.
+    #[serde(default, with = "Added::<40>")]
+    pub leaving: Option<MemberId>,
 }
 
 impl LogSummary {

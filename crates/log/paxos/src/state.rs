@@ -44,6 +44,8 @@ pub struct Core {
     /// False from a start with a disk that may be old, until the survey is over. Meanwhile this node
     /// votes in no election but a forced one.
     pub(crate) verified: bool,
+    /// An operator has said that the disk with which this process started had not gone back.
+    pub(crate) is_vouched_for: bool,
     /// The epoch of the last forced `Prepare`. Its leader needs no survey of this node's disk.
     pub(crate) forced_epoch: Option<Epoch>,
     pub(crate) owed_promise: Option<OwedPromise>,
@@ -69,6 +71,7 @@ impl Core {
         let mut core = Self {
             identity_saved: WriteId::default(),
             verified,
+            is_vouched_for: false,
             forced_epoch: None,
             owed_promise: None,
             owed_surveys: Vec::new(),

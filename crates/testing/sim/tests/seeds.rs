@@ -1,7 +1,9 @@
 //! The simulator and the model checker, at a size that every change can afford.
 
 use synod_sim::model::{self, Bounds};
-use synod_sim::simulation::{self, ARCHIVING_SEEDS, Counts, INHERITING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS};
+use synod_sim::simulation::{
+    self, ARCHIVING_SEEDS, Counts, INHERITING_SEEDS, REGROUPING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS,
+};
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -43,6 +45,13 @@ fn three_hundred_seeds_with_short_lived_leaders_are_safe_and_make_progress() {
 }
 
 #[test]
+fn a_thousand_seeds_with_rollbacks_across_changes_of_voters_are_safe_and_make_progress() {
+    let counts = simulation::run_many(REGROUPING_SEEDS.start..REGROUPING_SEEDS.start + 1000, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    assert!(counts.rollbacks >= 300, "disks hardly go back any more: {counts:?}");
+}
+
+#[test]
 fn five_hundred_seeds_with_an_archiver_are_safe_and_make_progress() {
     let counts = simulation::run_many(ARCHIVING_SEEDS..ARCHIVING_SEEDS + 500, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
@@ -63,6 +72,10 @@ fn a_seed_replays_exactly() {
     }
 }
 
+fn rolled_back() -> Bounds {
+    Bounds { members: 3, led: true, in_pairs: true, rollbacks: 1, elections: 1, ..Bounds::default() }
+}
+
 /// `make model` explores larger bounds.
 #[test]
 fn small_models_are_safe() {
@@ -78,7 +91,18 @@ fn small_models_are_safe() {
         Bounds { members: 2, appends: 1, changes: 1, spares: 1, crashes: 1, ..led },
         Bounds { appends: 1, wipes: 1, ..led },
         Bounds { appends: 1, reads: 1, ..led },
+        Bounds { members: 1, spares: 2, changes: 2, ..rolled_back() },
+        Bounds { changes: 1, elections: 2, ..rolled_back() },
+        Bounds { outages: 1, vouches: 1, ..rolled_back() },
     ] {
         model::check(bounds, threads()).unwrap_or_else(|story| panic!("{bounds:?}: {story}"));
     }
+}
+
+/// This is why a majority waits for an operator after a power cut to all.
+#[test]
+fn a_majority_that_went_on_by_itself_after_a_power_cut_could_lose_a_commit() {
+    let bounds = Bounds { outages: 1, vouches: 1, vouches_blindly: true, appends: 1, ..rolled_back() };
+    let story = model::check(bounds, threads()).expect_err("a rolled-back disk is found out after all");
+    assert!(story.contains("RollBack") && story.contains("Vouch"), "{story}");
 }

@@ -3,17 +3,16 @@
 //! A node surveys whenever it starts with a disk that is not [verified], which is so after every
 //! reboot of its machine, and not after a mere restart of its process.
 //!
-//! Witnesses cannot expose a disk that went back while everyone who knows better is unreachable.
-//! But whatever this node helped to decide, it decided with others, and any majority of the
-//! *other* voters includes one of them. So before it votes again it takes over the highest
-//! promise and the highest log among such a majority. The price is that it must wait for them.
+//! Whatever this node helped to decide, it decided with others. So it asks until one of those others
+//! must be among the answers, and takes over the highest promise and the highest log. The voters are
+//! those of that log, but the decision may be one of the voters just before or after them. Three kinds
+//! of answers suffice, and `docs/old-disks.md` has the argument:
 //!
-//! A member that is surveying too may have forgotten the same things, so it does not count toward
-//! that majority. Where no majority can be had without such members, as after a power cut, the
-//! answers of *all* the others will do: while only a minority of disks has lost anything, one of
-//! them holds each decision.
+//! - those of a majority of the voters, not counting this node or any other that is surveying;
+//! - those of everybody, as after a power cut to all, unless there is only one voter;
+//! - those of any majority, once an operator has [vouched](Core::vouch) for this disk.
 //!
-//! That leaves decisions still in the making: a leader outside that majority may hold a vote that
+//! That leaves decisions still in the making: a leader that has not answered may hold a vote that
 //! this node has forgotten, and be about to add to it one from a node just surveyed. So a node
 //! answers a survey only once it has saved a witness of the new boot, and shows its witnesses with
 //! every vote. The later vote then cancels the forgotten one.
@@ -54,6 +53,12 @@ impl Survey {
 }
 
 impl Core {
+    /// An operator says that this disk has not gone back. The survey then needs only a majority, which saves a
+    /// witness of this boot. If the node is not surveying, nothing changes.
+    pub fn vouch(&mut self) {
+        self.is_vouched_for = true;
+    }
+
     /// A survey is answered in every state, or members that restart together would wait for each other.
     pub(crate) fn handle_survey(&mut self, now: Time, from: Witness) {
         let asker = (from.node.member, from.nonce);
@@ -108,7 +113,10 @@ impl Core {
             &mut self.state
         {
             let count = answers.count(&self.local);
-            if count.covers_the_others(unverified) {
+            let has_enough = count.has_sound_majority(unverified)
+                || count.has_everybody()
+                || (self.is_vouched_for && count.has_majority());
+            if has_enough {
                 let highest = *promised;
                 if highest > self.local.promised {
                     self.promise(now, highest);
@@ -118,7 +126,8 @@ impl Core {
                 self.state = State::Surveying(Survey::Adopting { adoption, gives_up_at });
             } else if now >= *resend_at {
                 *resend_at = now + self.local.config.heartbeat();
-                let recipients = answers.recipients(self.local.log.membership());
+                let mut recipients = answers.recipients(self.local.log.membership());
+                recipients.extend(count.best.leaving);
                 self.local.broadcast(recipients, &Message::Survey);
             }
         }
@@ -126,7 +135,10 @@ impl Core {
         // it.
         if matches!(&self.state, State::Surveying(Survey::Adopting { adoption, .. }) if adoption.is_done(&self.local.log))
         {
-            self.local.me.surveyed = self.local.me.boot;
+            // An operator's word makes up for nothing, so a peer that knows better may still expose the disk.
+            if !self.is_vouched_for {
+                self.local.me.surveyed = self.local.me.boot;
+            }
             self.local.save(now);
             self.end_survey();
             self.local.emit(Event::SurveyEnded);
@@ -144,10 +156,13 @@ impl Core {
     }
 
     /// The members whose answers this node's survey still lacks, or `None` if it is not surveying. The
-    /// list is empty while it fetches the highest log.
+    /// list is empty while it fetches the highest log. A sole voter is on it, be it this node itself, until
+    /// an operator has vouched for its disk.
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
         let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };
-        Some(answers.count(&self.local).silent_voters())
+        let count = answers.count(&self.local);
+        let voters: Vec<_> = count.best.membership.voters().map(|voter| voter.member).collect();
+        Some(if voters.len() == 1 { voters } else { count.silent_deciders() })
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use synod_types::planted::{self, Bug};
 use synod_types::{MemberId, Membership, NodeId, Witness};
 
 use crate::local::Local;
@@ -62,26 +63,50 @@ impl Tally {
 impl Count {
     /// Whether these answers make this node the leader. The voters are those of the highest log.
     pub fn elects(&self) -> bool {
-        let membership = &self.best.membership;
-        membership.is_voter(self.me) && quorum::holds(membership, |voter| self.includes(&[voter]))
+        self.best.membership.is_voter(self.me) && self.has_majority()
     }
 
-    /// Whether every other voter has answered, or a majority of them whose own disks are beyond
-    /// doubt. A member that has lost its disk still answers, and counts for the first only.
-    pub fn covers_the_others(&self, unverified: &BTreeSet<MemberId>) -> bool {
-        if self.best.membership.members().is_empty() {
-            return false;
+    /// Whether a majority of the voters has answered with disks that are beyond doubt. This node's own disk is
+    /// not, but its vote is one of those of which a majority is needed.
+    pub fn has_sound_majority(&self, unverified: &BTreeSet<MemberId>) -> bool {
+        let is_sound = |voter: NodeId| self.others.contains(&voter) && !unverified.contains(&voter.member);
+        if planted::is_on(Bug::SurveyShortOfMajority) {
+            return quorum::holds(&self.best.membership.without(self.me.member), is_sound);
         }
-        let is_verified = |voter: NodeId| self.includes(&[voter]) && !unverified.contains(&voter.member);
-        self.silent_voters().is_empty()
-            || quorum::holds(&self.best.membership.without(self.me.member), is_verified)
+        quorum::holds(&self.best.membership, is_sound)
+    }
+
+    /// Whether everybody has answered who may hold the last copy of a decision. A sole voter decides with nobody
+    /// else, so no answers can show that its disk is current.
+    pub fn has_everybody(&self) -> bool {
+        let fewest_voters = if planted::is_on(Bug::SoleVoterTrustsItself) { 1 } else { 2 };
+        self.best.membership.voters().count() >= fewest_voters && self.silent_deciders().is_empty()
+    }
+
+    /// Whether a majority of the voters has answered, this node included.
+    pub fn has_majority(&self) -> bool {
+        quorum::holds(&self.best.membership, |voter| self.includes(&[voter]))
     }
 
     /// The other members with a vote for which no disk has answered.
     pub fn silent_voters(&self) -> Vec<MemberId> {
-        let has_answered =
-            |member| member == self.me.member || self.others.iter().any(|node| node.member == member);
-        self.best.membership.voters().map(|voter| voter.member).filter(|&id| !has_answered(id)).collect()
+        let voters = self.best.membership.voters().map(|voter| voter.member);
+        voters.filter(|&member| !self.has_answered(member)).collect()
+    }
+
+    /// The silent members that may hold the last copy of a decision. Those are the voters, and where their number
+    /// is even, also whoever has a vote just before or after them: with that member, half of them are a majority.
+    pub fn silent_deciders(&self) -> Vec<MemberId> {
+        let is_even = self.best.membership.voters().count().is_multiple_of(2);
+        if !is_even || planted::is_on(Bug::SurveyOnlyVoters) {
+            return self.silent_voters();
+        }
+        let members = self.best.membership.members().iter().map(|member| member.id);
+        members.chain(self.best.leaving).filter(|&member| !self.has_answered(member)).collect()
+    }
+
+    fn has_answered(&self, member: MemberId) -> bool {
+        member == self.me.member || self.others.iter().any(|node| node.member == member)
     }
 
     pub fn includes(&self, nodes: &[NodeId]) -> bool {
@@ -119,6 +144,7 @@ mod tests {
                 end: Slot(34),
                 chosen: Position(0),
                 membership: of(&[2, 3, 4]),
+                leaving: None,
             },
         );
         assert_eq!(tally.recipients(&of(&[2, 3, 5])), [1, 2, 3, 4, 5].map(MemberId::new).into());

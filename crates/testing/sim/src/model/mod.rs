@@ -63,6 +63,13 @@ pub struct Bounds {
     /// Reboots of all machines at once, after which each surveys.
     #[arg(long, default_value_t = 0)]
     pub outages: u8,
+    /// An operator's words that no disk has gone back, each for all members at once, and after the last outage.
+    #[arg(long, default_value_t = 0)]
+    pub vouches: u8,
+    /// The operator vouches even if a disk has gone back. That is what members would do if they went on by
+    /// themselves with a mere majority, so a violation shows that they must not.
+    #[arg(long)]
+    pub vouches_blindly: bool,
 }
 
 /// What a finished check covered.

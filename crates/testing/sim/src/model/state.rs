@@ -29,6 +29,7 @@ pub enum Action {
     Snapshot(MemberId),
     RollBack(MemberId),
     Outage,
+    Vouch,
     /// The first member adds the second to the cluster, or removes it if it is a member.
     Toggle(MemberId, MemberId),
 }
@@ -91,8 +92,8 @@ impl State {
 
     pub(super) fn has_done_all(&self, bounds: &Bounds) -> bool {
         let base = self.oracle.base();
-        let Bounds { members, spares, led, in_order, in_pairs, .. } = *bounds;
-        self.left == Bounds { members, spares, led, in_order, in_pairs, ..Bounds::default() }
+        let Bounds { members, spares, led, in_order, in_pairs, vouches_blindly, .. } = *bounds;
+        self.left == Bounds { members, spares, led, in_order, in_pairs, vouches_blindly, ..Bounds::default() }
             && base.tip.position.0 == u64::from(bounds.appends)
             && !base.epochs.is_empty()
             && self.members().all(|member| !self.oracle.is_reading(member))
@@ -104,6 +105,15 @@ impl State {
         }
         if self.left.outages > 0 {
             actions.push(Action::Outage);
+        }
+        let is_true = self.rollbacks.forgetful.is_empty();
+        let is_needed = self.nodes.iter().any(|node| node.core.awaited().is_some());
+        if self.left.vouches > 0
+            && self.left.outages == 0
+            && is_needed
+            && (is_true || self.left.vouches_blindly)
+        {
+            actions.push(Action::Vouch);
         }
         for (member, node) in self.members().zip(&self.nodes) {
             let (left, leads) = (self.left, node.core.leader() == Some(member));
@@ -185,6 +195,15 @@ impl State {
                 let disk = rollbacks.roll_back(member);
                 self.rollbacks = Shared::new(rollbacks);
                 self.restart(member, disk)
+            }
+            Action::Vouch => {
+                self.left.vouches -= 1;
+                self.members().try_for_each(|member| {
+                    self.change(member, |node, _| {
+                        node.core.vouch();
+                        Some(())
+                    })
+                })
             }
             Action::Outage => {
                 self.left.outages -= 1;

@@ -58,6 +58,7 @@ impl World {
         let source = source.ok_or("force goes on from a log that is not the best")?;
         self.accept_the_loss(&recovery, source, &kept)?;
         self.force(&recovery, &kept)?;
+        self.vouch_if_stranded(&kept)?;
         self.plan.loses_majority_of_disks = false;
         demand_progress(self, &kept, self.now + RECOVERY_PERIODS * LEASE)?;
 
@@ -198,6 +199,21 @@ impl World {
                 self.inject(member, Fault::PowerCut(LEASE / 10))?;
             }
             self.run_for(2 * LEASE)?;
+        }
+        Ok(())
+    }
+
+    /// If one voter is kept or an even number, one that has rebooted meanwhile cannot finish its survey without the
+    /// members that were given up. The operator has just taken its disk as it is, and says so.
+    fn vouch_if_stranded(&mut self, kept: &[MemberId]) -> Verdict {
+        if kept.len() > 1 && !kept.len().is_multiple_of(2) {
+            return Ok(());
+        }
+        for &member in kept {
+            if let Some(process) = &mut self.machine(member).process {
+                process.core.vouch();
+            }
+            self.poll(member)?;
         }
         Ok(())
     }

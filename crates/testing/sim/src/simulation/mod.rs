@@ -39,7 +39,7 @@ use rand::seq::SliceRandom;
 use synod_types::MemberId;
 
 pub use self::faults::{DiskFault, Fault};
-pub use self::plan::{ARCHIVING_SEEDS, INHERITING_SEEDS, LEASE, Plan, TURBULENT_SEEDS};
+pub use self::plan::{ARCHIVING_SEEDS, INHERITING_SEEDS, LEASE, Plan, REGROUPING_SEEDS, TURBULENT_SEEDS};
 pub use self::sickness::Sickness;
 pub use self::world::{Counts, World};
 use crate::Verdict;
@@ -67,6 +67,10 @@ pub fn run(seed: u64, trace: bool) -> Result<Counts, String> {
 }
 
 fn play(world: &mut World) -> Verdict {
+    if REGROUPING_SEEDS.contains(&world.plan.seed) {
+        world.roll_back_across_changes()?;
+        return heal_and_audit(world);
+    }
     let fault_plan = world.plan.clone();
     world.run_for(world.plan.chaos)?;
     if world.plan.loses_majority_of_disks {

@@ -20,6 +20,10 @@ pub const LEASE: Duration = Duration::from_secs(1);
 /// epochs that only a minority holds. Other seeds hardly ever line up the four such elections of Raft's Figure 8.
 pub const TURBULENT_SEEDS: Range<u64> = 500_000_000_000..INHERITING_SEEDS;
 
+/// In these seeds a cluster of any size changes its voters while the network is split, and disks then go back to
+/// before that. Other seeds lose a disk only while everybody agrees on three or more voters.
+pub const REGROUPING_SEEDS: Range<u64> = 400_000_000_000..TURBULENT_SEEDS.start;
+
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
 
@@ -200,6 +204,15 @@ impl Plan {
         if plan.is_turbulent {
             (plan.config.in_flight_bytes, plan.config.slice_bytes) = (1, 1);
             (plan.chaos, plan.gap, plan.targeting) = (4 * plan.chaos, 30 * plan.gap, 0.0);
+        }
+        if REGROUPING_SEEDS.contains(&seed) {
+            plan.founders = random.random_range(1..=5);
+            plan.spares = 2;
+            plan.kinds.retain(|kind| !matches!(kind, LoseDisk | ChangeMembers));
+            plan.loses_majority_of_disks = false;
+            plan.gap *= 10;
+            plan.targeting /= 10.0;
+            plan.loss /= 10.0;
         }
         // No run has enough elections to fill an epoch table of the real size.
         if random.random_bool(0.25) {

@@ -1,14 +1,19 @@
-//! The worst rollback, which single faults drawn at random hardly ever add up to.
+//! The worst rollbacks, which single faults drawn at random hardly ever add up to.
 //!
 //! A bare majority commits for a while. Then one of it returns without those commits, while the
 //! rest of it is down. The forgetful member and those that were cut off must not go on together.
+//!
+//! In a harder form the voters change meanwhile, and those that were cut off do not know it.
 
 use std::time::Duration;
 
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use synod_paxos::Role;
 use synod_types::MemberId;
 
 use super::faults::{DiskFault, Fault};
-use super::plan::LEASE;
+use super::plan::{LEASE, around};
 use super::world::{Step, World};
 use crate::Verdict;
 
@@ -43,5 +48,85 @@ impl World {
             }
         }
         self.inject(member, Fault::LoseDisk(DiskFault::RolledBack, Duration::ZERO))
+    }
+
+    /// Changes the members a few times, and splits the network just before or in the middle of the last change.
+    /// One or two disks then go back to before the split, if they are a minority, and return on its other side.
+    pub(super) fn roll_back_across_changes(&mut self) -> Verdict {
+        let count = if self.plan.founders >= 4 { self.random.random_range(1..=2) } else { 1 };
+        let founders = self.members().into_iter().take(self.plan.founders.into());
+        let forgetful = founders.choose_multiple(&mut self.random, count);
+        self.run_for(2 * LEASE)?;
+        forgetful.iter().try_for_each(|&member| self.inject(member, Fault::BackUp))?;
+        for _ in 0..self.random.random_range(0..=2) {
+            self.change_members(2 * count)?;
+            self.run_for(LEASE)?;
+        }
+
+        let is_split_first = self.random.random_bool(0.5);
+        if !is_split_first {
+            self.change_members(2 * count)?;
+            let delay = around(&mut self.random, 4 * (self.plan.latency + self.plan.fsync));
+            self.run_for(delay)?;
+        }
+        // A peer that has seen a disk further on than its backup exposes it, so a late backup is the harder case.
+        if self.random.random_bool(0.8) {
+            forgetful.iter().try_for_each(|&member| self.inject(member, Fault::BackUp))?;
+        }
+        let mut side = self.members();
+        side.retain(|member| !forgetful.contains(member) && self.random.random());
+        self.split(&side, 3 * LEASE);
+        if is_split_first {
+            self.change_members(2 * count)?;
+        }
+        self.run_for(3 * LEASE)?;
+
+        if self.fewest_voters_to_come() > 2 * count {
+            for &member in &forgetful {
+                self.inject(member, Fault::LoseDisk(DiskFault::RolledBack, Duration::ZERO))?;
+            }
+        }
+        side.extend(forgetful);
+        self.split(&side, 3 * LEASE);
+        self.run_for(3 * LEASE)
+    }
+
+    /// Cuts the links between `side` and the other machines.
+    fn split(&mut self, side: &[MemberId], time: Duration) {
+        for other in self.members().into_iter().filter(|other| !side.contains(other)) {
+            for &member in side {
+                self.network.cut(member, other, self.now + time);
+                self.network.cut(other, member, self.now + time);
+            }
+        }
+    }
+
+    /// Asks whoever believes that it leads to add or remove a member, and to keep at least `fewest` voters.
+    fn change_members(&mut self, fewest: usize) -> Verdict {
+        for leader in self.members() {
+            let other = self.draw_member();
+            let Some(status) = self.core(leader).map(|core| core.status(Duration::ZERO)) else { continue };
+            let has_spare_voter = status.membership.voters().count() > fewest;
+            if status.role == Role::Leader && (has_spare_voter || status.membership.get(other).is_none()) {
+                self.inject(leader, Fault::Toggle(other))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The fewest voters among the chosen membership and those that may yet be chosen, or 0 if it cannot be told.
+    fn fewest_voters_to_come(&self) -> usize {
+        let chosen = self.oracle.base();
+        let mut fewest = chosen.membership.voters().count();
+        for member in self.members() {
+            let Some(core) = self.core(member).filter(|core| core.waiting_removal().is_none()) else {
+                return 0;
+            };
+            let status = core.status(Duration::ZERO);
+            if (status.last_epoch, status.end) > (chosen.epoch(), chosen.slot) {
+                fewest = fewest.min(status.membership.voters().count());
+            }
+        }
+        fewest
     }
 }

@@ -339,6 +339,10 @@ impl World {
             }
             Input::Upkeep => return self.run_upkeep(member),
             Input::Report => {
+                // A sole voter waits for an operator after every reboot. This one knows which disks have gone back.
+                if core.awaited() == Some(vec![member]) && !machine.has_lost_vote {
+                    core.vouch();
+                }
                 if database_runs {
                     self.report_store_delay(member);
                     self.run_store(member)?;
