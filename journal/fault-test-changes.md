@@ -281,6 +281,14 @@ follower with no room has a third case. While strict rejoin was the default, the
 
 *Check:* The first three only add. The last changed no seed, since each still drew that setting for itself.
 
+### The simulator's operator vouches, where a survey can no longer end by itself
+
+A sole voter now waits after a reboot, and so does one of an even number of voters while a learner is down
+([why](rollbacks-across-changes.md)). The simulator asked for progress in both cases. Its operator now vouches for a sole voter whose
+disk has not been lost, and after a forced recovery that keeps one member or an even number. Nowhere else, and no limit has changed.
+
+*Check: pending.*
+
 ## The model checker
 
 ### `small_models_are_safe` (761b054)
@@ -315,6 +323,12 @@ was dropped, as said above. 761b054 dropped a second model too, an election with
 commit: the two-member form still passed with a leader that chose on its own disk alone, which a model with an election
 caught at once. Since then every model also checks that a chosen entry is on the disks of a majority, and the two-member
 form catches that bug.
+
+### `--spares`
+
+A model with `--changes` had one spare machine. The number is now a bound of its own, and every model that had one names it.
+
+*Check: pending.*
 
 ## The fault harness and its stories
 
@@ -816,6 +830,14 @@ The code that takes room on a disk, and the code that raises the limit on descri
 another test shares.
 
 *Check:* As strict: the sizes and the number of routers are the same.
+
+### `old_disks` and `runbook::outages`: vouching in place of force
+
+After a power cut with a member missing, status and the runbook named `synod member force`. They now name `synod member vouch`, so
+the first test demands those words, and the second runs that command. Both still check every payment. `force` on rebooted members
+is still covered in `force`.
+
+*Check: pending.*
 
 ## Cluster tests on MariaDB
 

@@ -16,6 +16,22 @@ tests:
           - exp_labels: {cluster: a, severity: page}
             exp_annotations: {summary: "a takes no writes. Run `synod status`."}
 
+  - name: a survey pages only while it stops writes
+    interval: 1m
+    input_series:
+      - {series: 'synod_log_surveying{cluster="a", instance="1"}', values: "1x10"}
+      - {series: 'synod_store_primary{cluster="a", instance="2"}', values: "1x4 0x5"}
+    alert_rule_test:
+      - {alertname: SynodWaitsAfterReboot, eval_time: 4m, exp_alerts: []}
+      - alertname: SynodWaitsAfterReboot
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations:
+              summary: >-
+                a waits for a member after a reboot. Start it, or if no disk was restored,
+                run `synod member vouch`, or `synod fleet vouch` for all clusters.
+
   - name: two votes of three leave none to spare
     interval: 1m
     input_series:

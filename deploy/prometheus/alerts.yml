@@ -11,6 +11,15 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} takes no writes. Run `synod status`."
 
+      - alert: SynodWaitsAfterReboot
+        expr: max by (cluster) (synod_log_surveying) == 1 unless max by (cluster) (synod_store_primary) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ $labels.cluster }} waits for a member after a reboot. Start it, or if no disk was restored,
+            run `synod member vouch`, or `synod fleet vouch` for all clusters.
+
       - alert: SynodNoVoteToSpare
         expr: sum by (cluster) (synod_log_voter) - 1 <= count by (cluster) (up{job="synod", process="log"}) / 2
         for: 10m

@@ -85,6 +85,12 @@ impl Client {
         }
     }
 
+    /// Says that this log node's disk has not been rolled back, so that a majority of the voters is enough to end
+    /// its survey. **If the disk has been rolled back, commits can be lost.**
+    pub async fn vouch(&self) -> Result<View, Error> {
+        self.carry_out(Question::Vouch).await
+    }
+
     /// What this log node has to offer to a forced recovery: see [`synod_types::Recovery::plan`].
     pub async fn survivor(&self) -> Result<Survivor, Error> {
         match self.ask(&Question::Survivor).await? {

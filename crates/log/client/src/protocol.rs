@@ -142,6 +142,7 @@ pub enum Question {
     CheckLog {
         after: Position,
     },
+    Vouch,
 }
 
 impl Question {
@@ -149,7 +150,9 @@ impl Question {
     /// so it may not even look up an outcome, which can abort a transaction.
     pub fn permits(&self, caller: Identity) -> bool {
         match self {
-            Self::Order(_) | Self::Force { .. } | Self::CheckLog { .. } => caller == Identity::Admin,
+            Self::Order(_) | Self::Force { .. } | Self::CheckLog { .. } | Self::Vouch => {
+                caller == Identity::Admin
+            }
             Self::Confirm | Self::Outline => true,
             Self::ClosedAt { .. }
             | Self::Outcome { .. }

@@ -53,7 +53,7 @@ fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport
         present - members.iter().filter(|it| it.voter && it.obstacle == Some(Obstacle::CutOff)).count();
     match primary {
         None if present < majority => {
-            Some(format!("No writes: only {present} of {votes} voters answer and can vote. {}", to_regain_majority(members)))
+            Some(format!("No writes: only {present} of {votes} voters answer and can vote. {}", to_regain_majority(majority, members)))
         }
         None if members.iter().any(|member| member.obstacle == Some(Obstacle::NoLeader)) => Some(
             "No writes: no log node leads. An election takes about a lease period. If this lasts, they cannot \
@@ -68,8 +68,16 @@ fn on_the_whole(primary: Option<MemberId>, votes: usize, members: &[MemberReport
     }
 }
 
-fn to_regain_majority(members: &[MemberReport]) -> &'static str {
-    if members.iter().any(|member| member.log_error.is_some()) {
+fn to_regain_majority(majority: usize, members: &[MemberReport]) -> &'static str {
+    let waiting = members.iter().filter(|member| member.awaited.is_some()).count();
+    let is_up = |id: &MemberId| members.iter().any(|member| member.id == *id && member.log_error.is_none());
+    let waits_in_vain = |member: &MemberReport| {
+        member.awaited.iter().flatten().any(|awaited| *awaited == member.id || !is_up(awaited))
+    };
+    if present(members) + waiting >= majority && members.iter().any(waits_in_vain) {
+        "If no disk was restored from a snapshot or a backup, `synod member vouch` lets those that are up go on, \
+         and loses nothing."
+    } else if members.iter().any(|member| member.log_error.is_some()) {
         "Bring the others back with their disks. Only if those are lost for good, see `synod member force --help`."
     } else if members.iter().any(|member| member.awaited.is_some()) {
         "The others are checking their disks against each other."
@@ -87,6 +95,9 @@ fn on_waiting(member: &MemberReport, members: &[MemberReport]) -> Option<String>
     );
     if awaited.is_empty() {
         return Some(format!("{why} it has fetched the newest log from its peers."));
+    }
+    if *awaited == [id] {
+        return Some(format!("{why} you vouch for it: its log names no other voter to ask."));
     }
     let names: Vec<_> = awaited.iter().map(|id| format!("member {id}")).collect();
     let is_down = |other: &MemberReport| awaited.contains(&other.id) && other.log_error.is_some();

@@ -1,5 +1,5 @@
-//! Carrying out what only the leader can do: fences, switchovers and member changes. `force` is here
-//! too, for when there can be no leader.
+//! Carrying out what only the leader can do: fences, switchovers and member changes. `vouch` and `force`
+//! are here too, for when there can be no leader.
 //!
 //! An order that meets an election or another change is tried again, here or by whoever leads next.
 //! All orders are harmless to repeat.
@@ -198,6 +198,12 @@ async fn change(node: &Shared, change: Change) -> Result<Answer, String> {
         }
     }
     Ok(done(node))
+}
+
+pub fn vouch(node: &Shared) -> Answer {
+    warn!("an operator says that this disk has not been rolled back");
+    node.update(|node, _| node.core.vouch());
+    done(node)
 }
 
 /// Makes the disks that now answer for `keep` the only voters.

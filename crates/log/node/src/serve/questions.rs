@@ -79,6 +79,7 @@ async fn answer(
             })))
         }
         Question::Force { keep } => orders::force(node, relay, keep).await.map_err(Refusal::OrderRefused)?,
+        Question::Vouch => orders::vouch(node),
         Question::Order(order) => {
             vetting::check(node, relay, shown, &order).await.map_err(Refusal::OrderRefused)?;
             orders::route(node, order).await?

@@ -10,7 +10,7 @@ use synod_config::{Config, ConfigFile, Ports, units};
 use synod_types::{Addresses, Identity, MemberId, Preference};
 
 use super::options::parse_ports;
-use super::{Target, Usage, cert, force, switchover};
+use super::{Target, Usage, cert, force, switchover, vouch};
 use crate::layout::{Folder, Host, Process};
 use crate::remote::{ANSWER_WITHIN, ClusterPoll, ClusterReport, MemberReport, Remote};
 
@@ -78,6 +78,14 @@ pub enum Command {
     Bar(Wish),
     /// Neither prefer a member nor bar it
     Allow(Wish),
+    /// Say that no member's disk was restored, so that a majority goes on after a power cut
+    ///
+    /// After a reboot a member cannot tell whether its disk went back to a snapshot, and may wait for members
+    /// that are down. If no disk did, this loses nothing. If one did, it can lose acknowledged commits.
+    Vouch {
+        #[command(flatten)]
+        target: Target,
+    },
     /// Restore votes when no majority can form; acknowledged commits may be lost
     ///
     /// The last resort, for when most members' disks are gone for good. The cluster goes on from the best
@@ -131,6 +139,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Prefer(wish) => set_preference(wish, Preference::Preferred).await,
         Command::Bar(wish) => set_preference(wish, Preference::Barred).await,
         Command::Allow(wish) => set_preference(wish, Preference::Normal).await,
+        Command::Vouch { target } => vouch::run(target).await,
         Command::Force(args) => force::run(args).await,
     }
 }

@@ -26,6 +26,7 @@ mod target;
 mod txn;
 mod up;
 mod verify;
+mod vouch;
 
 use std::io::{self, Write};
 

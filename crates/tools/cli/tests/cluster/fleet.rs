@@ -1,7 +1,10 @@
 //! Many clusters at once.
 
+use std::process::Stdio;
+
 use serde_json::Value;
 use synod::layout::Folder;
+use synod::remote::Remote;
 use synod_mysql_protocol::client::{Connection, Options};
 
 use crate::support::*;
@@ -29,6 +32,36 @@ async fn fleet_status_puts_the_unhealthy_first() {
     assert!(health(&home).await.iter().all(|line| line.ends_with("unavailable")));
     synod(&format!("fleet up --dir {home}")).await.ok();
     wait_until("health", async || health(&home).await.iter().all(|line| line.ends_with(" healthy"))).await;
+}
+
+#[tokio::test]
+async fn one_command_vouches_for_a_fleet_after_a_power_cut() {
+    let home = Home::new(3);
+    synod(&format!("fleet up --dir {home} --clusters 3 --members 3,1 --port {}", home.port())).await.ok();
+
+    // The first cluster comes back without its third member, the second has only one, and the third is spared.
+    let mut restarted = Vec::new();
+    for (name, back) in [("c001", &[1, 2][..]), ("c002", &[1])] {
+        let folder = Folder::new(home.path().join(name));
+        let logs: Vec<_> = folder.members().into_iter().map(Process::Log).collect();
+        folder.stop(&logs).await.unwrap();
+        back.iter().for_each(|&member| synod_cluster::Folder(folder.path().into()).clear_memory(member));
+        for &member in back {
+            let file = folder.config_file(log(member));
+            let mut command = tokio::process::Command::new(BINARY);
+            command.args(["log", "--config"]).arg(file).stderr(Stdio::null()).kill_on_drop(true);
+            restarted.push(command.spawn().unwrap());
+        }
+        let remote = Remote::load(&folder.admin_file()).unwrap();
+        wait_until("status to name the command", async || {
+            remote.report().await.advice.iter().any(|line| line.contains("`synod member vouch`"))
+        })
+        .await;
+    }
+
+    assert!(synod(&format!("fleet vouch --dir {home}")).await.ok().contains("3 of 3"));
+    let expected = ["c001 degraded", "c002 healthy", "c003 healthy"];
+    wait_until("writes", async || health(&home).await == expected).await;
 }
 
 #[tokio::test]

@@ -30,6 +30,7 @@ mod mariadb;
 mod membership;
 mod monitoring;
 mod old_disks;
+mod old_voters;
 mod older_folders;
 mod package;
 mod protocol;

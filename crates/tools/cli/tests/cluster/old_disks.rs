@@ -135,7 +135,7 @@ async fn with_a_member_down_the_others_may_restart_but_a_power_cut_waits_for_it(
         report.members[..2].iter().all(|member| member.awaited == Some(vec![MemberId::new(3)]))
     };
     let advice = cluster.wait_for("both to wait for member 3", awaits_3).await.advice.join("\n");
-    assert!(advice.contains("synod member force") && !advice.contains("needs no help"), "{advice}");
+    assert!(advice.contains("synod member vouch") && !advice.contains("needs no help"), "{advice}");
     assert_eq!(cluster.metric(log(1), "synod_log_surveying").await, 1.0);
 
     cluster.restart_member(3).await;

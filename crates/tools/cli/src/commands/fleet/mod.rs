@@ -18,8 +18,9 @@ use synod_types::{Identity, MemberId};
 
 use self::placement::Machine;
 use super::options::{ClusterOptions, parse_ports};
-use super::{Usage, up};
+use super::{Usage, up, vouch};
 use crate::layout::{Folder, Host, Plan, Process};
+use crate::remote::Remote;
 
 /// Clusters started or stopped together. More would only queue at the disk, and miss their leases.
 const AT_ONCE: usize = 8;
@@ -62,6 +63,14 @@ pub enum Command {
     ///
     /// Preferred members get their primaries, and barred, sick or lagging ones get none.
     Balance(primaries::BalanceArgs),
+    /// Say that no disk was restored, so that each cluster with a majority up goes on after a power cut
+    ///
+    /// This is `synod member vouch` for every cluster. Those that take writes are left alone.
+    Vouch {
+        /// The fleet's folder
+        #[arg(long, value_name = "F")]
+        dir: PathBuf,
+    },
     /// Stop the fleet's processes on this machine, and keep the data
     Down {
         /// The fleet's folder
@@ -127,6 +136,10 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Status { dir, json } => status::run(&dir, json).await,
         Command::Drain(args) => primaries::drain(args).await,
         Command::Balance(args) => primaries::balance(args).await,
+        Command::Vouch { dir } => {
+            let vouch = async |folder: &Folder| vouch::vouch(&Remote::load(&folder.admin_file())?).await;
+            each("need no more vouching", clusters(&dir)?, vouch).await
+        }
         Command::Down { dir } => {
             let running_here = folders(&dir, |folder| !folder.processes().is_empty())?;
             each("are stopped", running_here, async |folder| folder.stop(&folder.processes()).await).await

@@ -99,11 +99,12 @@ async fn a_reboot_beside_a_dead_member_ends_with_that_members_log_node() {
 }
 
 #[tokio::test]
-async fn a_power_cut_beside_a_member_that_is_dead_for_good_ends_with_force_and_loses_nothing() {
+async fn a_power_cut_beside_a_member_that_is_dead_for_good_ends_with_vouching_and_loses_nothing() {
     let scene = Scene::of(3).await;
     scene.reboot(&[1, 2]).await;
     scene.expect_waiting(1, 3).await;
-    scene.force(&Section::named(REBOOT)).await;
+    scene.site.follow(Operator, &Section::named(REBOOT).inline("synod member vouch --dir")).await;
+    scene.payments.wait_for_more(20).await;
     scene.replace_the_dead_member().await;
 }
 

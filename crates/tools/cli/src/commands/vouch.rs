@@ -1,0 +1,60 @@
+//! `synod member vouch`: the operator's word that no disk has gone back, so that a majority goes on.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use synod_types::MemberId;
+use tokio::time::{sleep, timeout};
+
+use super::Target;
+use crate::remote::{ANSWER_WITHIN, ClusterPoll, Remote, list};
+
+/// A survey takes a few round trips and a sync on each member.
+const TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+pub async fn run(target: Target) -> Result<()> {
+    let vouched = vouch(&target.remote()?).await?;
+    if vouched.is_empty() {
+        say!("Nothing was changed: the cluster is not waiting for anybody's word.");
+    } else {
+        say!("Vouched for the disks of {}, which vote again.", list(&vouched));
+    }
+    Ok(())
+}
+
+/// Vouches for the members that are surveying, waits until they have finished, and returns them.
+pub async fn vouch(remote: &Remote) -> Result<Vec<MemberId>> {
+    let poll = remote.poll(ANSWER_WITHIN).await;
+    let (_, best) = poll.best_log_node()?;
+    // A primary has a majority that is beyond doubt, and that ends any survey without an operator's word.
+    if best.view.primary.is_some() {
+        return Ok(Vec::new());
+    }
+    let vouched = surveying(&poll);
+    for member in &vouched {
+        let answer = timeout(ANSWER_WITHIN, poll.0[member].client.vouch()).await;
+        answer.with_context(|| format!("member {member} has stopped answering: run this again"))??;
+    }
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let poll = remote.poll(ANSWER_WITHIN).await;
+        let has_finished = |member| {
+            poll.0.get(member).is_some_and(|it| it.log.as_ref().is_ok_and(|log| log.awaited.is_none()))
+        };
+        if vouched.iter().all(has_finished) {
+            return Ok(vouched);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "vouching helps only if a majority of the voters is up, and they reach each other; see `synod status`"
+        );
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+fn surveying(poll: &ClusterPoll) -> Vec<MemberId> {
+    let waiting =
+        poll.members().filter(|(_, polled)| polled.log.as_ref().is_ok_and(|log| log.awaited.is_some()));
+    waiting.map(|(member, _)| member).collect()
+}

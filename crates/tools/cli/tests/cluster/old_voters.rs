@@ -1,0 +1,137 @@
+//! Disks that go back to a time when the voters were others, on both engines.
+
+use synod_types::MemberId;
+
+use crate::support::*;
+
+const ENGINES: [&str; 2] = ["rowstore", "mariadb"];
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS payments (id INT PRIMARY KEY)";
+
+async fn in_folder_of(cluster: &Cluster, member: u8, line: &str) {
+    let line = format!("cd {}/..; {line}", cluster.data(log(member)).display());
+    run("sh", &["-ec", &line]).await.ok();
+}
+
+/// Copies what a snapshot of the member's disk would hold of its log node.
+async fn take_snapshot(cluster: &Cluster, member: u8) {
+    cluster.freeze(log(member));
+    in_folder_of(cluster, member, "mkdir snapshot; cp -a log tls snapshot").await;
+    cluster.wake(log(member));
+}
+
+/// Boots the member from its snapshot, with an empty store. The state files keep their inodes, as they do when
+/// blocks are restored, so nothing on the disk shows that it is old.
+async fn boot_from_snapshot(cluster: &Cluster, member: u8) {
+    cluster.kill_member(member);
+    let restore = "find log tls -type f ! -name 'state-?' -delete; cp -a snapshot/* .; rm -r store";
+    in_folder_of(cluster, member, restore).await;
+    cluster.clear_memory(member);
+    cluster.restart_member(member).await;
+}
+
+/// Waits until the member's survey lacks only the answer of `awaited`, and fails if it ends instead.
+async fn expect_waiting(cluster: &Cluster, member: u8, awaited: u8) {
+    wait_until("the survey to get as far as it can", async || {
+        let Ok(status) = cluster.admin(member).status().await else { return false };
+        status.awaited.expect("the old disk votes") == [MemberId::new(awaited)]
+    })
+    .await;
+}
+
+async fn payments_of(cluster: &Cluster, member: u8) -> Vec<String> {
+    let mut session = cluster.connect(member).await;
+    session.query("SELECT id FROM payments ORDER BY id").await.unwrap().text().concat()
+}
+
+/// Member 1 has a snapshot from when it was alone. Members 2 and 3 have joined since, and are down now.
+async fn grown_from_one(engine: &str) -> Cluster {
+    let cluster = Cluster::of(1).options(&["--engine", engine]).start().await;
+    cluster.write(CREATE).await;
+    take_snapshot(&cluster, 1).await;
+    cluster.restart(log(1)).await;
+    cluster.write("INSERT INTO payments VALUES (1)").await;
+    cluster.synod("member add").await.ok();
+    cluster.synod("member add").await.ok();
+    cluster.synod("switchover --to 2").await.ok();
+    cluster
+}
+
+#[tokio::test]
+async fn a_former_sole_voter_that_is_rolled_back_does_not_lead_alone() {
+    for engine in ENGINES {
+        let cluster = grown_from_one(engine).await;
+        cluster.kill_member(2);
+        cluster.kill_member(3);
+        boot_from_snapshot(&cluster, 1).await;
+        expect_waiting(&cluster, 1, 1).await;
+
+        cluster.restart_member(2).await;
+        cluster.restart_member(3).await;
+        cluster.wait_until_settled().await;
+        for member in cluster.members() {
+            assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member} on {engine}");
+        }
+    }
+}
+
+/// Four voters are what three become in the middle of `synod member replace`.
+#[tokio::test]
+async fn two_of_four_that_missed_a_removal_do_not_end_a_survey() {
+    for engine in ENGINES {
+        // The leader outlasts the loss of its majority by half a lease, and the removal must be ordered meanwhile.
+        let cluster = Cluster::of(4).options(&["--engine", engine]).set("lease=16s").start().await;
+        cluster.write(CREATE).await;
+        let leader = cluster.wait_until_settled().await.primary.unwrap().get();
+        let [forgetful, stale, removed] = cluster.others(leader)[..] else { unreachable!() };
+        cluster.kill(log(stale));
+        cluster.kill(log(removed));
+        take_snapshot(&cluster, forgetful).await;
+        let order = async || cluster.admin(leader).remove_member(MemberId::new(removed)).await.is_ok();
+        wait_until("the removal", order).await;
+        cluster.write("INSERT INTO payments VALUES (1)").await;
+
+        cluster.kill(log(leader));
+        boot_from_snapshot(&cluster, forgetful).await;
+        cluster.restart(log(stale)).await;
+        cluster.restart(log(removed)).await;
+        expect_waiting(&cluster, forgetful, leader).await;
+
+        cluster.restart(log(leader)).await;
+        cluster.wait_until_settled().await;
+        for member in [leader, forgetful, stale] {
+            assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member} on {engine}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for() {
+    for engine in ENGINES {
+        let cluster = Cluster::of(3).options(&["--engine", engine]).start().await;
+        cluster.write(CREATE).await;
+        cluster.write("INSERT INTO payments VALUES (1)").await;
+        assert!(cluster.synod("member vouch").await.ok().contains("Nothing was changed"));
+        for member in cluster.members() {
+            cluster.kill_member(member);
+            cluster.clear_memory(member);
+        }
+        for member in [1, 2] {
+            cluster.restart_member(member).await;
+        }
+        for member in [1, 2] {
+            expect_waiting(&cluster, member, 3).await;
+        }
+        assert!(cluster.status().await.advice[0].contains("`synod member vouch`"));
+
+        cluster.synod("member vouch").await.ok();
+        cluster.write("INSERT INTO payments VALUES (2)").await;
+
+        // Unlike one that `force` has given up, the third member keeps its vote.
+        let before = cluster.admin(1).status().await.unwrap().view.membership;
+        assert_eq!(before.voters().count(), 3);
+        cluster.restart_member(3).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.admin(3).status().await.unwrap().view.membership, before);
+        assert_eq!(payments_of(&cluster, 3).await, ["1", "2"]);
+    }
+}
