@@ -289,6 +289,13 @@ disk has not been lost, and after a forced recovery that keeps one member or an 
 
 *Check: pending.*
 
+### `bad_messages::a_follower_cuts_nothing_to_make_room_for_an_entry_that_it_cannot_take`
+
+It moves a slice back by one slot. A slice now names the checksum at its start, and with the old one the follower stopped before it
+reached the code under test. The test now takes the checksum out, and demands the same.
+
+*Check: pending.*
+
 ## The model checker
 
 ### `small_models_are_safe` (761b054)

@@ -20,6 +20,12 @@ groups:
             {{ $labels.cluster }} waits for a member after a reboot. Start it, or if no disk was restored,
             run `synod member vouch`, or `synod fleet vouch` for all clusters.
 
+      - alert: SynodLogContradicted
+        expr: synod_log_contradicted == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The log of {{ $labels.instance }} contradicts a peer's, so commits may have been lost. Run `synod status`."
+
       - alert: SynodNoVoteToSpare
         expr: sum by (cluster) (synod_log_voter) - 1 <= count by (cluster) (up{job="synod", process="log"}) / 2
         for: 10m

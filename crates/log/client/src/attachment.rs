@@ -138,6 +138,7 @@ impl Client {
         let (attachment, period) = match control.receiver.recv().await? {
             ToStore::Attached { attachment, lease } => (attachment, lease),
             ToStore::AlreadyAttached => return Err(Error::AlreadyAttached),
+            ToStore::Contradicted => return Err(Error::Contradicted),
             _ => return Err(Error::unexpected_answer()),
         };
         let appends = self.0.endpoint.dial(Call::Append { attachment }, None).await?;
@@ -249,7 +250,9 @@ impl Attachment {
             ToStore::HandOver { epoch } => Event::HandOver { epoch },
             ToStore::LeaseEnded { epoch } => Event::LeaseEnded { epoch },
             ToStore::Closed { epoch, at } => Event::Closed { epoch, at },
-            ToStore::Attached { .. } | ToStore::AlreadyAttached => return Err(Error::unexpected_answer()),
+            ToStore::Attached { .. } | ToStore::AlreadyAttached | ToStore::Contradicted => {
+                return Err(Error::unexpected_answer());
+            }
         }))
     }
 }

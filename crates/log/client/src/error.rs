@@ -17,6 +17,9 @@ pub enum Error {
     /// A log node takes one store at a time. Try again: one that has died is let go within a lease period.
     #[error("another store is attached to this log node; stop that one first")]
     AlreadyAttached,
+    /// The log node has stopped for good, because a peer's log contradicts its own. Serve nothing that came from it.
+    #[error("a peer's log contradicts this log node's, so it has stopped; see `synod status`")]
+    Contradicted,
     /// Too many questions are open on this connection. Ask again when some have been answered.
     #[error("too many questions are open; ask again later")]
     Overloaded,
@@ -73,6 +76,7 @@ impl From<Refusal> for Error {
             Refusal::OrderTimedOut => Self::OrderTimedOut,
             Refusal::OrderRefused(why) => Self::OrderRefused(why),
             Refusal::UnknownQuestion => Self::UnknownQuestion,
+            Refusal::Contradicted => Self::Contradicted,
         }
     }
 }

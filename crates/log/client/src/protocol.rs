@@ -91,6 +91,7 @@ pub enum ToStore {
     Closed { epoch: Epoch, at: Position },
     Headroom(Headroom),
     Time(Timestamp),
+    Contradicted,
 }
 
 /// What a subscription brings.
@@ -225,4 +226,5 @@ pub enum Refusal {
     OrderTimedOut,
     OrderRefused(String),
     UnknownQuestion,
+    Contradicted,
 }

@@ -109,4 +109,7 @@ pub struct Status {
     /// What it runs.
     #[serde(default, with = "Added::<2>")]
     pub build: Build,
+    /// How a peer's log has contradicted its own, if one has. It then answers nothing else, and casts no vote.
+    #[serde(default, with = "Added::<42>")]
+    pub contradicted: Option<String>,
 }

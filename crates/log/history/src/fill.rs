@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use synod_paxos::Halt;
 use synod_segments::{Seek, Span};
 use synod_storage::{Filler, Read};
 use synod_types::{Entry, Position, Slot};
@@ -108,9 +109,16 @@ async fn copy<H: Host>(shared: &Shared<H>, peer: &mut PeerConnection<H>, piece: 
         let (count, bytes) = (entries.len() as u64, entries.iter().map(Entry::bytes).sum::<usize>());
         unsynced += bytes;
         let sync = unsynced >= SYNC_BYTES;
+        let (files, is_first) = (shared.files.clone(), next == first);
+        let check_and_write = move |filler: &mut Filler| {
+            // The core matches a log that skips ahead by its epochs alone, so the checksums first meet here.
+            if is_first && files.is_broken_by(&entries)? {
+                return Err(io::Error::other(Halt::Differs { slot: first.previous() }));
+            }
+            write(filler, &entries, sync)
+        };
         let taken;
-        (filler, taken) =
-            blocking_with(&shared.host, filler, move |filler| write(filler, &entries, sync)).await?;
+        (filler, taken) = blocking_with(&shared.host, filler, check_and_write).await?;
         if !taken {
             break;
         }

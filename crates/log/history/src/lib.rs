@@ -150,7 +150,8 @@ impl<H: Host> History<H> {
         Ok(Self(Arc::new(shared)))
     }
 
-    /// Does all the background work. It ends only if the disk fails.
+    /// Does all the background work. It ends only if the disk fails, or with a [`synod_paxos::Halt`] inside the
+    /// error if a peer's entries do not continue this log's.
     pub async fn run(self) -> io::Error {
         let Err(error) = tokio::select! {
             biased;

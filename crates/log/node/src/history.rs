@@ -67,9 +67,12 @@ impl History {
         Ok(Self { inner, lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)) })
     }
 
-    /// Does all the background work. It ends only if the disk fails.
+    /// Does all the background work. It ends only if the disk fails, or a peer's log contradicts this one.
     pub async fn run(self) -> anyhow::Error {
-        Error::from(self.inner.run().await).into()
+        match self.inner.run().await.downcast::<synod_paxos::Halt>() {
+            Ok(halt) => halt.into(),
+            Err(error) => Error::from(error).into(),
+        }
     }
 
     /// Answers a peer until it hangs up.

@@ -16,6 +16,7 @@
 //! Any disk error stops the node: after a failed fsync nobody knows what the file holds.
 
 mod clocks;
+mod contradicted;
 mod disk;
 mod failovers;
 mod given_up;

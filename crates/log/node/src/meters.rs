@@ -17,6 +17,7 @@ pub struct Meters {
     pub leader: Gauge,
     pub voter: Gauge,
     pub surveying: Gauge,
+    pub contradicted: Gauge,
     pub has_primary: Gauge,
     refusals: [Counter; REASONS.len()],
     /// For sickness, and for a preference.
@@ -66,6 +67,10 @@ impl Meters {
             epoch: metrics.gauge("synod_log_epoch", "The newest epoch known to be chosen"),
             leader: metrics.gauge("synod_log_leader", "1 if this node leads"),
             voter: metrics.gauge("synod_log_voter", "1 if this node's disk holds a vote, and may cast it"),
+            contradicted: metrics.gauge(
+                "synod_log_contradicted",
+                "1 if this node has stopped because a peer's log contradicts its own",
+            ),
             surveying: metrics
                 .gauge("synod_log_surveying", "1 while this node checks its disk against its peers"),
             has_primary: metrics.gauge("synod_log_has_primary", "1 if this node knows of a live lease"),
@@ -130,6 +135,7 @@ impl Meters {
     /// Healthy means doing its share: whether the others do theirs is for their own checks to say.
     pub fn health(&self) -> Health {
         match (self.voter.get(), self.leader.get()) {
+            _ if self.contradicted.get() == 1 => Err("stopped: a peer's log contradicts this one".into()),
             (0, _) if self.surveying.get() == 1 => Err("no vote: waiting for peers to check its disk".into()),
             (0, _) => Err("no vote: still catching up, or not a member".into()),
             (_, 0) => Ok("voter".into()),

@@ -15,13 +15,13 @@ use synod_types::{Base, Incarnation, Level, Recovered};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::task::LocalSet;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 use crate::disk::Disk;
 use crate::history::History;
 use crate::meters::Meters;
 use crate::node::{Context as NodeContext, Shared};
-use crate::{clocks, given_up, revocations, serve};
+use crate::{clocks, contradicted, given_up, revocations, serve};
 
 /// Writes a founding member's first state. The folder must be empty or missing.
 pub fn create(config: &Config) -> Result<()> {
@@ -44,9 +44,9 @@ pub fn revoke_vote(config: &Config) -> Result<()> {
     Ok(Storage::revoke_vote(&*folder(config)?)?)
 }
 
-/// Whether [`run`] has ended only so that a new process can start with an empty log.
+/// Whether [`run`] has ended only so that a new process can act on a mark that it has left in the folder.
 pub fn must_restart(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Halt::GivenUp { .. }))
+    matches!(error.downcast_ref(), Some(Halt::GivenUp { .. } | Halt::Diverged { .. } | Halt::Differs { .. }))
 }
 
 /// Runs a log node until `shutdown` completes and any lease is handed over, or until it fails.
@@ -54,6 +54,19 @@ pub fn must_restart(error: &anyhow::Error) -> bool {
 /// Consensus, the disk and handshakes get a thread each. The caller's runtime serves history,
 /// routers and metrics.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let dir = config.log.dir.clone();
+    let Err(error) = run_threads(config, shutdown).await else { return Ok(()) };
+    match error.downcast_ref() {
+        Some(Halt::GivenUp { .. }) => given_up::mark(&dir).context("cannot mark the log as given up")?,
+        Some(halt @ (Halt::Diverged { .. } | Halt::Differs { .. })) => {
+            contradicted::mark(&dir, &halt.to_string()).context("cannot mark the log as contradicted")?;
+        }
+        Some(Halt::TooOld { .. }) | None => {}
+    }
+    Err(error)
+}
+
+async fn run_threads(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     let credentials = credentials(&config)?;
     let metrics = Metrics::new();
     credentials.maintain(&metrics)?;
@@ -63,7 +76,9 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let meters = Meters::new(&metrics);
 
     let history = History::open(&config, storage.history(), credentials.clone(), &metrics)?;
-    let upkeep = history.clone().run();
+    let contradicted = contradicted::reason(&config.log.dir).context("cannot read `log.dir`")?;
+    meters.contradicted.set(contradicted.is_some().into());
+    let (upkeep, takes_part) = (history.clone().run(), contradicted.is_none());
     let listener = Listener::bind(&credentials, &config.log.listen.to_string(), &metrics).await?;
     let http = serve_metrics(&config, metrics, &meters);
 
@@ -71,6 +86,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         config,
         credentials,
         has_asked_peers: SetOnce::new(),
+        contradicted,
         history,
         meters,
         background: Handle::current(),
@@ -88,7 +104,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     };
     tokio::select! {
         outcome = &mut finished => outcome.map_err(|_| anyhow!("the log node's loop has died"))?,
-        error = upkeep => Err(error),
+        error = upkeep, if takes_part => Err(error),
         error = http => Err(error),
         never = shut_down => never,
     }
@@ -114,6 +130,11 @@ fn run_loop(
         let (disk, synced) = Disk::start(storage, context.meters.fsync.clone())?;
         let node = Shared::new(context, recovered, disk);
         tokio::task::spawn_local(serve::accept(node.clone(), listener));
+        if let Some(why) = &node.contradicted {
+            error!("{why}; this member neither votes nor serves: see `synod status`");
+            let _ = stopped.await;
+            return Ok(());
+        }
         revocations::ask_peers(&node).await;
         tokio::task::spawn_local(clocks::compare(node.clone()));
         let driver = tokio::task::spawn_local(node.clone().drive(synced));
@@ -123,13 +144,7 @@ fn run_loop(
             serve::retire(&node).await;
         };
         tokio::select! {
-            error = driver => {
-                let error = error?;
-                if must_restart(&error) {
-                    given_up::mark(&node.config.log.dir).context("cannot mark the log as given up")?;
-                }
-                Err(error)
-            }
+            error = driver => Err(error?),
             () = retired => Ok(()),
         }
     })

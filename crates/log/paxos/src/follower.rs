@@ -10,7 +10,7 @@ use synod_types::{Base, Entry, Epoch, Mark, MemberId, Slot, Write};
 use crate::health::Rehearsal;
 use crate::log::Log;
 use crate::state::State;
-use crate::{Accept, Ack, Core, Event, Heartbeat, LogSlice, Message, Output, Reason, Time, Vitals};
+use crate::{Accept, Ack, Core, Event, Halt, Heartbeat, LogSlice, Message, Output, Reason, Time, Vitals};
 
 /// How far this node has followed the leader of the promised epoch. A new promise resets it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,6 +35,8 @@ pub(crate) enum Mismatch {
     /// The slice contradicts an entry that this node knows to be chosen, or that a forced
     /// recovery has given up.
     Diverged,
+    /// Both logs have this slot with the same epoch, and yet they differ there or before.
+    Differs(Slot),
     /// No sound peer can have sent the slice: it breaks the chain, or it contradicts what the same
     /// leader has sent before.
     Unsound,
@@ -57,6 +59,7 @@ impl Core {
                 self.local.send(leader, Message::Reject { epoch, attempt, hint });
             }
             Err(Mismatch::Diverged) => self.local.out.push(Output::Halt(self.divergence())),
+            Err(Mismatch::Differs(slot)) => self.local.out.push(Output::Halt(Halt::Differs { slot })),
             Err(Mismatch::Unsound) => self.local.emit(Event::Implausible { from: leader }),
         }
     }
@@ -122,6 +125,9 @@ impl Core {
         if self.is_given_up_by(&slice) {
             return Err(Mismatch::Diverged);
         }
+        if let Some(slot) = self.first_difference(&slice) {
+            return Err(Mismatch::Differs(slot));
+        }
         if let Some(base) = slice.base {
             self.take_base(now, *base)?;
         }
@@ -149,6 +155,31 @@ impl Core {
         Ok(matched)
     }
 
+    /// Paxos lets an epoch write each slot only once, so logs are matched by their epochs. Disks that have
+    /// forgotten more than they may can break that. This looks for such a slot, as far as both logs are in memory.
+    fn first_difference(&self, slice: &LogSlice) -> Option<Slot> {
+        let log = &self.local.log;
+        if log.epoch_at(slice.after) == Some(slice.after_epoch)
+            && let (Some(own), Some(theirs)) = (log.tip_at_slot(slice.after), slice.checksum)
+            && own.checksum != theirs
+        {
+            return Some(slice.after);
+        }
+        // If a skip passes over transactions, history compares the checksums when it fills them in.
+        if let Some(base) = slice.base.as_ref().filter(|_| slice.checksum.is_some())
+            && let kept = log.borne_out_by(base)
+            && kept < base.slot
+            && base.epoch_at(kept).is_some_and(|epoch| log.epoch_at(kept) == Some(epoch))
+            && log.tip_at_slot(kept).is_some_and(|own| own.position >= base.tip.position && own != base.tip)
+        {
+            return Some(kept);
+        }
+        let differs = |entry: &&Entry| {
+            log.entry(entry.slot).is_some_and(|own| own.epoch == entry.epoch && own != *entry)
+        };
+        slice.entries.iter().find(differs).map(|entry| entry.slot)
+    }
+
     /// Cuts the log back to the slot before `entry`, but only if `entry` can then be taken. What is cut
     /// may be a copy of a commit that this node does not know to be chosen.
     fn make_room_for(&mut self, entry: &Entry) -> Result<(), Mismatch> {
@@ -170,13 +201,7 @@ impl Core {
     /// Moves the chosen point to a peer's base. Entries that agree with the base are kept, and the rest
     /// of the way becomes a hole.
     fn take_base(&mut self, now: Time, base: Base) -> Result<(), Mismatch> {
-        // One entry that the base bears out vouches for all before it, even for those whose epochs the
-        // base has forgotten. So the search goes backward.
-        let agrees = |&slot: &Slot| {
-            base.epoch_at(slot).is_some_and(|epoch| self.local.log.epoch_at(slot) == Some(epoch))
-        };
-        let unchosen = self.local.log.chosen().next().0..=self.local.log.end().min(base.slot).0;
-        let keep = unchosen.map(Slot).rfind(agrees).unwrap_or(self.local.log.chosen());
+        let keep = self.local.log.borne_out_by(&base);
         if keep == self.local.log.chosen() && !self.local.log.is_in_line_with(&base) {
             return Err(Mismatch::Diverged);
         }

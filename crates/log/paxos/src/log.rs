@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use synod_types::{Base, Entry, Epoch, MemberId, Membership, Position, Record, Slot, Tip};
+use synod_types::{Base, Batch, Entry, Epoch, MemberId, Membership, Position, Record, Slot, Tip};
 
 use crate::{Fork, LogSlice, LogSummary, MatchHint};
 
@@ -122,6 +122,23 @@ impl Log {
         Some(self.entries.get(at)?.batch()?.split(position).0?.through())
     }
 
+    /// Where the chain stood at the end of `slot`, if that is in memory.
+    pub fn tip_at_slot(&self, slot: Slot) -> Option<Tip> {
+        if slot < self.floor || slot > self.end() {
+            return None;
+        }
+        let next_batch = self.entries.range(self.index_after(slot)..).find_map(Entry::batch);
+        Some(next_batch.map_or(self.tip, Batch::after))
+    }
+
+    /// The entry in `slot`, if that is in memory.
+    pub fn entry(&self, slot: Slot) -> Option<&Entry> {
+        if slot <= self.floor {
+            return None;
+        }
+        self.entries.get(self.index_after(slot.previous()))
+    }
+
     /// The chosen entries with transactions beyond `position`, unless some have left memory.
     pub fn chosen_since(&self, position: Position) -> Option<impl Iterator<Item = &Entry>> {
         let chosen = self.index_after(self.chosen());
@@ -136,6 +153,16 @@ impl Log {
     /// The last slot that this log surely has in common with the one that `hint` describes.
     pub fn common(&self, hint: MatchHint) -> Slot {
         if self.epoch_at(hint.end) == Some(hint.last_epoch) { hint.end } else { hint.agreed.min(self.end()) }
+    }
+
+    /// The last unchosen slot that has the same epoch in `other`, or else the chosen point.
+    pub fn borne_out_by(&self, other: &Base) -> Slot {
+        // One entry that the base bears out vouches for all before it, even for those whose epochs the
+        // base has forgotten. So the search goes backward.
+        let agrees =
+            |&slot: &Slot| other.epoch_at(slot).is_some_and(|epoch| self.epoch_at(slot) == Some(epoch));
+        let unchosen = self.chosen().next().0..=self.end().min(other.slot).0;
+        unchosen.map(Slot).rfind(agrees).unwrap_or(self.chosen())
     }
 
     /// Whether this log's chosen entries and those of `other` are sure to be one chain, as far as both go.
@@ -169,7 +196,8 @@ impl Log {
     pub fn marker(&self, after: Slot) -> LogSlice {
         assert!(after <= self.end(), "a slice starts within the log");
         let Some(after_epoch) = self.epoch_at(after) else { return self.base_slice() };
-        LogSlice { base: None, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
+        let checksum = self.tip_at_slot(after).map(|tip| tip.checksum);
+        LogSlice { base: None, checksum, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
     }
 
     fn base_slice(&self) -> LogSlice {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use synod_types::codec::Added;
-use synod_types::{Base, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Symptom, Witness};
+use synod_types::{
+    Base, Checksum, Entry, Epoch, Headroom, MemberId, Membership, Position, Slot, Symptom, Witness,
+};
 
 use crate::{Retention, StoreProgress, Ticket, Vitals};
 
@@ -123,6 +125,10 @@ pub struct LogSlice {
     pub entries: Vec<Entry>,
     /// Every forced recovery in the whole log, oldest first. Nearly always there is none.
     pub forks: Vec<Fork>,
+    /// The running checksum at `after`, to catch a log that has that slot and epoch but other transactions. A
+    /// leader leaves it out once the follower has matched, since each later batch names the tip that it follows.
+    #[serde(default, with = "Added::<41>")]
+    pub checksum: Option<Checksum>,
 }
 
 /// Where a forced recovery went on from.

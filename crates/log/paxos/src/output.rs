@@ -121,11 +121,21 @@ pub enum Halt {
     /// Two logs have chosen different entries, which takes disks that have forgotten their votes.
     #[error(
         "the leader contradicts this log's chosen entries (up to slot {chosen}), so acknowledged commits \
-         may have been lost; move this member's log and store folders aside, keep them, and start it again"
+         may have been lost"
     )]
     Diverged {
         /// This node's chosen point.
         chosen: Slot,
+    },
+    /// Two logs have different entries in one slot of one epoch, which takes a leader's disk that has forgotten
+    /// that epoch.
+    #[error(
+        "this log and a peer's hold different entries of one epoch, in slot {slot} or before, so acknowledged \
+         commits may have been lost"
+    )]
+    Differs {
+        /// A slot by which they differ.
+        slot: Slot,
     },
     /// A peer has sent what this build cannot keep whole. None of it has been written.
     #[error(

@@ -126,6 +126,29 @@ impl HistoryFiles {
         entries.truncate(entries.iter().take_while(is_ours).count());
     }
 
+    /// Whether `entries`, which are consecutive and of this history's epochs, fail to continue the transactions
+    /// that the files hold just before them. Where the files hold none, they are taken to continue them.
+    pub fn is_broken_by(&self, entries: &[Entry]) -> io::Result<bool> {
+        let Some(first) = entries.first().filter(|first| first.slot.previous() > Base::FOUNDING_SLOT) else {
+            return Ok(false);
+        };
+        let (mut reader, last) = (self.reader(), first.slot.previous());
+        let mut read = |from| match reader.read_through(from, last, 1)? {
+            Read::Entries(own) => io::Result::Ok(own.into_iter().next()),
+            Read::Hole | Read::End => Ok(None),
+        };
+        let Some(before) = read(Seek::Index(last.0))? else { return Ok(false) };
+        if before.position.0 != span_of(first).after.key {
+            return Ok(true);
+        }
+        let Some(theirs) = entries.iter().find_map(Entry::batch).filter(|_| before.position > Position(0))
+        else {
+            return Ok(false);
+        };
+        let own = read(Seek::Key(before.position.0))?;
+        Ok(own.as_ref().and_then(Entry::batch).is_some_and(|own| own.through() != theirs.after()))
+    }
+
     /// The slot and the epoch of the last entry of history.
     pub fn last_chosen(&self) -> (Slot, Epoch) {
         let slot = self.chosen();

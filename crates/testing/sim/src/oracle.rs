@@ -221,6 +221,9 @@ impl Oracle {
             Output::Halt(Halt::Diverged { chosen }) => {
                 return Err(format!("a leader contradicts its chosen log, which ends at slot {chosen}"));
             }
+            Output::Halt(Halt::Differs { slot }) => {
+                return Err(format!("its log differs from a peer's by slot {slot}"));
+            }
             _ => {}
         }
         Ok(())

@@ -115,7 +115,7 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
         false => "Start it again: it takes a majority to replace a member.".into(),
     };
     let has_leader = member.obstacle != Some(Obstacle::NoLeader);
-    let obstacle = member.obstacle.filter(|_| member.store_error.is_none());
+    let obstacle = member.obstacle.filter(|it| member.store_error.is_none() || *it == Obstacle::Contradicted);
     if let Some(advice) = obstacle.and_then(|obstacle| obstacle.advice(id)) {
         return Some(advice);
     }

@@ -25,10 +25,15 @@ pub enum Obstacle {
     CheckpointOutrun,
     /// Its store has stopped at a record that it cannot apply.
     Mismatch,
+    /// A peer's log contradicts its own, so it has stopped.
+    Contradicted,
 }
 
 impl Obstacle {
     pub(super) fn of(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Option<Self> {
+        if seen.is_contradicted {
+            return Some(Self::Contradicted);
+        }
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
         let logs = || poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
         let leads = |log: &&Status| log.leader == Some(log.node.member);
@@ -64,6 +69,11 @@ impl Obstacle {
             Self::CutOff => format!(
                 "Member {id} is cut off from the leader. If that lasts, check the network and the addresses \
                  between them, and its log node's messages."
+            ),
+            Self::Contradicted => format!(
+                "Member {id}'s log contradicts a peer's, so it has stopped voting and serving. Acknowledged \
+                 commits may be on only one of the two. Nothing was deleted. See \"Logs that contradict each \
+                 other\" in the runbook."
             ),
             Self::NoDonor => format!(
                 "Member {id}'s store needs a checkpoint, and no member has sent it one. Another store must be \

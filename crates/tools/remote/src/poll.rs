@@ -26,6 +26,8 @@ pub struct PolledMember {
     pub log: Result<Status, String>,
     /// Its store's answer.
     pub store: Result<StoreStatus, String>,
+    /// Whether its log node has stopped because a peer's log contradicts its own.
+    pub is_contradicted: bool,
 }
 
 /// The connections to each member's log node and store, which a poll leaves open for the next one.
@@ -59,6 +61,11 @@ impl Remote {
                 }
             }
             poll.0.entry(id).and_modify(|polled| match answer {
+                // Nothing else that such a node says can be relied on, so it counts as one that gave no answer.
+                PollAnswer::Log(Ok(Status { contradicted: Some(why), .. })) => {
+                    polled.log = Err(why);
+                    polled.is_contradicted = true;
+                }
                 PollAnswer::Log(answer) => polled.log = answer,
                 PollAnswer::Store(answer) => polled.store = answer,
             });
@@ -88,7 +95,7 @@ impl Remote {
         });
         let silent = |address: &str| format!("{address} is silent: frozen, or cut off");
         let (log, store) = (Err(silent(&addresses.log)), Err(silent(&addresses.store)));
-        PolledMember { addresses: addresses.clone(), client, log, store }
+        PolledMember { addresses: addresses.clone(), client, log, store, is_contradicted: false }
     }
 }
 

@@ -210,6 +210,10 @@ impl<E: Engine> Supervisor<E> {
                 Ok(attachment) => return attachment,
                 Err(error) if complaint.as_ref() == Some(&error) => {}
                 Err(error) => {
+                    if error == synod_client::Error::Contradicted {
+                        self.state.withdraw();
+                        carryover.may_stand = false;
+                    }
                     tracing::warn!("waiting for the log node at {}: {error}", self.log.address());
                     complaint = Some(error);
                 }

@@ -30,6 +30,8 @@ pub struct Context {
     pub credentials: Credentials,
     /// Set once the node has [asked its peers](crate::revocations) for revocations, and may deal with them.
     pub has_asked_peers: SetOnce<()>,
+    /// Why this node [stays out of the cluster](crate::contradicted), if it does. Its core is then never polled.
+    pub contradicted: Option<String>,
     pub history: History,
     pub meters: Meters,
     /// For work that must not hold up the loop thread.
@@ -88,8 +90,8 @@ impl Node {
         Status {
             node: self.core.node(),
             view: view_of(&self.core, now),
-            voter: self.is_voter(),
-            awaited: self.core.awaited(),
+            voter: self.is_voter() && context.contradicted.is_none(),
+            awaited: self.core.awaited().filter(|_| context.contradicted.is_none()),
             leader: self.core.leader(),
             promised: self.core.promised(),
             chosen: self.core.base().tip.position,
@@ -107,6 +109,7 @@ impl Node {
             },
             failovers: self.failovers.list(),
             build: Build::this(),
+            contradicted: context.contradicted.clone(),
         }
     }
 

@@ -44,6 +44,9 @@ async fn serve(
     caller: Caller,
     call: Call,
 ) -> Result<(), Error> {
+    if node.contradicted.is_some() && call != Call::Ask {
+        return if call == Call::Attach { store::turn_away(caller.into_connection()).await } else { Ok(()) };
+    }
     // Questions are answered at once, or nodes that start together would wait for each other's answers.
     if call != Call::Ask {
         node.has_asked_peers.wait().await;

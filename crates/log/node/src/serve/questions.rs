@@ -59,6 +59,9 @@ async fn answer(
     shown: Option<Serial>,
     question: Question,
 ) -> Result<Answer, Refusal> {
+    if node.contradicted.is_some() && question != Question::Status {
+        return Err(Refusal::Contradicted);
+    }
     Ok(match question {
         Question::Confirm => Answer::Position(confirm(node).await),
         Question::ClosedAt { epoch, wait } => {

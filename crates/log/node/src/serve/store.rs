@@ -49,6 +49,11 @@ pub async fn attach(node: &Shared, Connection { mut receiver, sender, .. }: Conn
     }
 }
 
+/// Tells the store that its rows come from a log that a peer has contradicted.
+pub async fn turn_away(connection: Connection) -> Result<(), Error> {
+    connection.sender.send(&ToStore::Contradicted).await
+}
+
 /// Reads batches, and stops reading while the log is overloaded: TCP then slows the store down,
 /// and nothing has to be sent twice.
 pub async fn append(node: &Shared, connection: Connection, number: u64) -> Result<(), Error> {

@@ -66,6 +66,7 @@ impl Core {
             Err(Mismatch::Diverged) if matches!(self.divergence(), Halt::GivenUp { .. }) => {
                 return self.local.out.push(Output::Halt(self.divergence()));
             }
+            Err(Mismatch::Differs(slot)) => return self.local.out.push(Output::Halt(Halt::Differs { slot })),
             // Any other slice that does not fit ends the attempt, by letting it run out of time.
             Err(_) => return,
         };

@@ -120,7 +120,11 @@ impl Leader {
     }
 }
 
-fn accept(from: Witness, epoch: Epoch, chosen: Slot, peer: &mut Progress, slice: LogSlice) -> Output {
+fn accept(from: Witness, epoch: Epoch, chosen: Slot, peer: &mut Progress, mut slice: LogSlice) -> Output {
+    // A message with an added field is decoded twice, so the commit path does without this one.
+    if peer.matched > Slot(0) {
+        slice.checksum = None;
+    }
     peer.told = chosen;
     let message = Message::Accept(Accept { epoch, attempt: peer.attempt, chosen, slice });
     Output::Send { to: peer.member, envelope: Envelope { from, witnesses: Vec::new(), message } }

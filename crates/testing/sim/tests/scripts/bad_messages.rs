@@ -183,6 +183,7 @@ fn a_follower_cuts_nothing_to_make_room_for_an_entry_that_it_cannot_take() {
     deliver_altered(&mut cluster, A, B, |sent| {
         if let Message::Accept(accept) = &mut sent.message {
             accept.slice.after = before.previous();
+            accept.slice.checksum = None;
             accept.slice.entries[0].slot = before;
         }
     });

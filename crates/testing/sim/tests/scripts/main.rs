@@ -7,6 +7,7 @@ mod absurd_numbers;
 mod appends;
 mod bad_messages;
 mod copies;
+mod differences;
 mod disks;
 mod elections;
 mod every_message;

@@ -55,7 +55,7 @@ pub fn log(args: LogArgs) -> Result<()> {
     system::make_private(&config.log.dir);
     match system::run(LOG_WORKERS, async { synod_node::run(config, system::termination()?).await }) {
         Err(why) if synod_node::must_restart(&why) => {
-            tracing::warn!("{why}; starting again with an empty log");
+            tracing::warn!("{why}; starting again");
             Err(why.context(format!("cannot restart ({}): start it again", system::restart())))
         }
         ended => ended,

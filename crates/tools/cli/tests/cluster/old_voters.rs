@@ -1,5 +1,6 @@
 //! Disks that go back to a time when the voters were others, on both engines.
 
+use synod_mysql_protocol::client::Connection;
 use synod_types::MemberId;
 
 use crate::support::*;
@@ -70,6 +71,55 @@ async fn a_former_sole_voter_that_is_rolled_back_does_not_lead_alone() {
         cluster.wait_until_settled().await;
         for member in cluster.members() {
             assert_eq!(payments_of(&cluster, member).await, ["1"], "member {member} on {engine}");
+        }
+    }
+}
+
+/// The operator's word is false here, so two logs get different entries in one slot. If the others have gone
+/// further by the time that they meet, the difference shows only when the hole between is filled.
+#[tokio::test]
+async fn a_member_whose_log_differs_stops_and_keeps_its_files() {
+    for (engine, later) in [("rowstore", vec![]), ("rowstore", vec!["3"]), ("mariadb", vec!["3"])] {
+        let cluster = grown_from_one(engine).await;
+        for id in &later {
+            cluster.write(&format!("INSERT INTO payments VALUES ({id})")).await;
+        }
+        cluster.kill_member(2);
+        cluster.kill_member(3);
+        boot_from_snapshot(&cluster, 1).await;
+        expect_waiting(&cluster, 1, 1).await;
+        cluster.admin(1).vouch().await.unwrap();
+        let insert = async || cluster.connect(1).await.query("INSERT INTO payments VALUES (2)").await.is_ok();
+        wait_until("member 1 to commit alone", insert).await;
+
+        cluster.restart_member(2).await;
+        cluster.restart_member(3).await;
+        let is_named = |report: &ClusterReport| {
+            report.advice.iter().any(|line| line.starts_with("Member 1's log contradicts a peer's"))
+        };
+        for _ in 0..2 {
+            cluster.wait_for("status to name member 1", is_named).await;
+            wait_until("its store to refuse reads", async || {
+                let Ok(mut session) = Connection::open(&cluster.options(1)).await else { return true };
+                session.query("SELECT id FROM payments").await.is_err()
+            })
+            .await;
+            assert_eq!(cluster.metric(log(1), "synod_log_contradicted").await, 1.0);
+            cluster.restart(log(1)).await;
+        }
+        assert!(cluster.output(log(1)).contains("acknowledged commits may have been lost"));
+        assert!(
+            files_in(&cluster.data(log(1)))
+                .iter()
+                .any(|file| file.extension().is_some_and(|it| it == "tail"))
+        );
+
+        cluster.kill_member(1);
+        in_folder_of(&cluster, 1, "mv log log.kept; mv store store.kept").await;
+        cluster.restart_member(1).await;
+        cluster.wait_until_settled().await;
+        for member in cluster.members() {
+            assert_eq!(payments_of(&cluster, member).await, [&["1"], &later[..]].concat(), "on {engine}");
         }
     }
 }
