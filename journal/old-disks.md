@@ -31,7 +31,8 @@ with, and a sticky flag.
 
 ## The survey, and five holes in it
 
-A node takes over the highest promise and log of a majority of the other voters before it votes.
+A node takes over the highest promise and log of a majority of the other voters before it votes. That rule was wrong when the voters
+change, and [rollbacks-across-changes](rollbacks-across-changes.md) overturns it.
 
 1. **It could wait for ever** (simulator, seed 110 at the time). One member loses its disk, another restarts, and waits
    for an answer from an identity that no longer exists. Now an answer from every *member* is enough.
