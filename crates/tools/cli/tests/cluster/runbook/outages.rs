@@ -128,7 +128,8 @@ async fn going_on_without_a_majority_and_bringing_the_members_back() {
     site.follow(Member(3), &[format!("rm -r {LEDGER}/log {LEDGER}/store")]).await;
     for member in [2, 3] {
         scene.boot(&[member]).await;
-        let wait = Section::named("Stores that differ").blocks::<1>()[0].split_off(3);
+        let [_, _, mut start] = Section::named("Stores that differ").blocks();
+        let wait = start.split_off(1);
         site.follow(Member(member), &wait).await;
     }
     site.follow(Operator, &section.inline("synod verify")).await;
