@@ -5,9 +5,11 @@ use super::check::Finding;
 
 /// The warnings that ordinary work, a lost link or a change of primary explains. Any other is a finding, so that a new way to
 /// notice a difference is heard here without being listed.
-const ROUTINE: [&str; 7] = [
-    // A schema change can interrupt this read, which is then repeated.
+const ROUTINE: [&str; 9] = [
+    // A schema change can interrupt this read or hold it up. It is then repeated.
     "cannot read the tables' keys: Query execution was interrupted",
+    "cannot read the tables' keys: Lock wait timeout exceeded",
+    "the scrub stopped early: the store is closed",
     // A member says why its rows are replaced before it says this.
     "its rows have been replaced",
     "lost the log node",

@@ -11,6 +11,7 @@ use super::client::PATIENCE;
 use super::contents::{Contents, rows};
 use super::model::Claim;
 use crate::workload::HEALTH_PATIENCE;
+use crate::workload::dialect::Dialect;
 use crate::workload::session::{Failure, Session};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -26,14 +27,22 @@ pub fn settle(target: &Target) -> Result<(), Finding> {
     target.await_health(position, HEALTH_PATIENCE).map_err(Finding::new)?;
     for member in target.member_list() {
         insist(&format!("member {member} does not come to rest"), || {
-            let mut session = Session::open(target, Some(member), PATIENCE)?;
-            let own = session.id().to_string();
-            let mut others = rows(&mut session, "SHOW FULL PROCESSLIST")?;
-            others.retain(|row| row[0] != own && row[1] == target.user);
+            let others = sessions(target, member)?;
             if others.is_empty() { Ok(()) } else { Err(Failure::Lost(format!("it still runs {others:?}"))) }
         })?;
     }
     Ok(())
+}
+
+/// What clients' sessions are doing, a line for each.
+pub fn running(target: &Target) -> String {
+    let mut text = String::new();
+    for member in target.member_list() {
+        for session in sessions(target, member).unwrap_or_default() {
+            text += &format!("\n    on member {member}: {:.200}", session.join(" | "));
+        }
+    }
+    text
 }
 
 /// Reads every member of a settled cluster, and judges it. The IDs of the claims from `first_new` on are looked up.
@@ -86,6 +95,15 @@ pub fn prepare(target: &Target) -> anyhow::Result<()> {
         session.query("CREATE TABLE shelf (id INT PRIMARY KEY); INSERT INTO shelf VALUES (1)")?;
     }
     Ok(())
+}
+
+fn sessions(target: &Target, member: Member) -> Result<Vec<Vec<String>>, Failure> {
+    let mut session = Session::open(target, Some(member), PATIENCE)?;
+    session.query(target.engine.read_local())?;
+    let own = session.id().to_string();
+    let mut others = rows(&mut session, "SHOW FULL PROCESSLIST")?;
+    others.retain(|row| row[0] != own && row[1] == target.user);
+    Ok(others)
 }
 
 fn look_up(session: &mut Session, id: &str) -> Result<String, Failure> {

@@ -129,7 +129,9 @@ impl<'a> Run<'a> {
             self.work(round, clients, harm, rng)?;
             let findings = self.judge(first_new, harm.is_some_and(|harm| harm.is_crash()));
             if !findings.is_empty() {
-                println!("{:6.1} s: round {round} has findings", self.start.elapsed().as_secs_f64());
+                let time = self.start.elapsed().as_secs_f64();
+                let primary = self.cluster.target.primary(Duration::ZERO);
+                println!("{time:6.1} s: round {round} has findings, and the primary is {primary:?}");
                 return Ok(findings);
             }
         }
@@ -198,9 +200,14 @@ impl<'a> Run<'a> {
     /// Judges the round whose transcripts start at `first_new`.
     fn judge(&mut self, first_new: usize, had_crash: bool) -> Vec<Finding> {
         let (old, new) = self.transcripts.split_at(first_new);
+        let mut findings = Vec::new();
+        // The first request to hang tends to hold up the others.
         let hung = new.iter().flat_map(|it| &it.exchanges).filter(|exchange| exchange.took >= PATIENCE);
-        let mut findings: Vec<Finding> =
-            hung.map(|it| Finding::new(format!("a request hung: {}", it.sql)).about([&it.sql])).collect();
+        if let Some(first) = hung.min_by_key(|exchange| exchange.sent) {
+            let running = inspect::running(&self.cluster.target);
+            findings
+                .push(Finding::new(format!("a request hung: {}{running}", first.sql)).about([&first.sql]));
+        }
 
         let claims: Vec<&Claim> = self.transcripts.iter().flat_map(|it| &it.claims).collect();
         let old_claims = old.iter().map(|it| it.claims.len()).sum();
