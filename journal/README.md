@@ -114,6 +114,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [following-the-runbook](following-the-runbook.md): tests that read the document, and what status may promise
 - [walk-through](walk-through.md): where a first reader got lost, and what was changed
 - [fuzzing](fuzzing.md): four targets, and what they leave out
+- [sql-fuzzer](sql-fuzzer.md): random SQL against a whole cluster, and what says that an answer is right
 
 ## Bugs, and how each was found
 
