@@ -57,8 +57,10 @@ impl Model {
             Role::Commit | Role::Make | Role::Rollback | Role::Reset | Role::Opaque => true,
             Role::Begin => self.is_in_transaction(),
             Role::Automatic => self.is_manual,
-            Role::Do | Role::Mark | Role::Call => !self.is_in_transaction(),
-            Role::Savepoint | Role::RollbackTo | Role::Manual | Role::Id => false,
+            Role::Manual | Role::Id => false,
+            Role::Do | Role::Mark | Role::Call | Role::Savepoint | Role::RollbackTo => {
+                !self.is_in_transaction()
+            }
         }
     }
 
