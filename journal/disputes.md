@@ -59,3 +59,13 @@ and the [comparison](../docs/runbook.md#stores-that-differ) goes on checking the
 
 One void is seldom enough on a hot row, where each later payment has the void one's result as its before image. So the command finds
 those, and voids them in the same order if asked to.
+
+## Readers that had the record before the ruling
+
+The binlog server could send only what a majority of stores has applied. But then every reader would lag by the replicas' apply time, and
+stand still while stores are down, to guard against something that should never happen. So it sends what is chosen, and a ruling records
+where the log ended. A reader between the record and that point may have applied it, and is stopped; one beyond was served by somebody who
+knew. That wrongly stops a reader which got the empty transaction and reconnects inside that stretch, which costs a new snapshot.
+
+The archive keeps the record, and its catalog lists the voids. Each backup lists those that its rows passed over, and is never used if they
+passed another.

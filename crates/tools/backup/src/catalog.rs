@@ -1,5 +1,7 @@
 //! What has been put into an archive.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use synod_types::{ArchiveState, MemberId, Position, Timestamp, Tip};
 
@@ -17,6 +19,9 @@ pub struct Catalog {
     pub backups: Vec<Backup>,
     /// In the order of the log, with a gap between any two.
     pub log: Vec<Stretch>,
+    /// The records that an operator has voided, perhaps after they were archived. A restore passes over them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub voids: BTreeSet<Position>,
     /// How often it has been changed. This tells which of its two files is newer.
     #[serde(default)]
     pub(crate) revision: u64,
@@ -43,6 +48,9 @@ pub struct Backup {
     pub piece_bytes: u64,
     /// Whether all of it is in the archive. Until then it restores nothing.
     pub is_whole: bool,
+    /// The void records that its rows are known not to have applied.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped: Vec<Position>,
     #[serde(flatten)]
     pub(crate) unknown: Unknown,
 }
@@ -77,9 +85,14 @@ impl Stretch {
 }
 
 impl Catalog {
-    /// The backups that were finished.
+    /// The backups that were finished, apart from those whose rows hold a void record.
     pub fn whole_backups(&self) -> impl DoubleEndedIterator<Item = &Backup> {
-        self.backups.iter().filter(|backup| backup.is_whole)
+        self.backups.iter().filter(|backup| backup.is_whole && self.void_in(backup).is_none())
+    }
+
+    /// A record that the rows of `backup` had applied before it was voided.
+    pub fn void_in(&self, backup: &Backup) -> Option<Position> {
+        self.voids.range(..=backup.position).copied().find(|void| !backup.skipped.contains(void))
     }
 
     /// The last position to which the log was archived without a gap after `backup`.

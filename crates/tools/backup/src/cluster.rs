@@ -81,6 +81,17 @@ pub(crate) async fn check_history(poll: &ClusterPoll, tips: impl Iterator<Item =
     Ok(())
 }
 
+/// Enters in the catalog the void records that the cluster knows of. Call it only once the cluster's history is known
+/// to be the archive's.
+pub(crate) async fn note_voids(poll: &ClusterPoll, archive: &Archive, catalog: Catalog) -> Result<Catalog> {
+    let Ok((_, status)) = poll.best_log_node() else { return Ok(catalog) };
+    let voids = &status.view.membership.rulings().voids;
+    if voids.keys().all(|position| catalog.voids.contains(position)) {
+        return Ok(catalog);
+    }
+    archive.update(|catalog| catalog.voids.extend(voids.keys())).await
+}
+
 /// A position that covers every commit which has been acknowledged so far.
 pub(crate) async fn confirm(poll: &ClusterPoll) -> Result<Position> {
     ask(best_log_node(poll)?.0.confirm()).await

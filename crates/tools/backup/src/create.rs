@@ -66,6 +66,7 @@ impl Job<'_> {
         let poll = self.remote.poll(ANSWER_WITHIN).await;
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
+        let catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
         let (backup, mut download) = match self.resume(&catalog, &poll).await? {
             Some(resumed) => resumed,
             None => self.begin().await?,
@@ -81,8 +82,14 @@ impl Job<'_> {
         let mark_whole = |catalog: &mut Catalog| {
             catalog.backups.iter_mut().for_each(|it| it.is_whole |= it.name() == backup.name());
         };
+        cluster::note_voids(&poll, &self.archive, catalog).await?;
         let catalog = self.archive.update(mark_whole).await?;
         download.finish().await;
+        if let Some(position) = catalog.void_in(&backup) {
+            return Err(Error::unreachable(format!(
+                "the rows that were copied hold position {position}, which is void"
+            )));
+        }
         let whole = catalog.whole_backups().find(|it| it.name() == backup.name()).cloned();
         let whole = whole
             .ok_or_else(|| Error::Refused("a later backup to the same place has replaced this one".into()))?;
@@ -140,11 +147,13 @@ impl Job<'_> {
         let status = timeout(SILENCE, admin::status(&self.remote.credentials, &seen.addresses.store, member));
         let (status, manifest) = (status.await.ok().and_then(Result::ok), download.manifest());
         let status = status.filter(|status| status.tip.position >= manifest.position);
+        let status = status.ok_or_else(|| Error::unreachable(format!("member {member} has stopped")))?;
         let backup = Backup {
             position: manifest.position,
             member,
             checkpoint: manifest.id,
-            witness: status.ok_or_else(|| Error::unreachable(format!("member {member} has stopped")))?.tip,
+            witness: status.tip,
+            skipped: seen.store.as_ref().map(|before| before.skipped.clone()).unwrap_or_default(),
             taken_at,
             bytes: manifest.bytes(),
             piece_bytes: PIECE_BYTES,

@@ -83,6 +83,7 @@ impl Archiver<'_> {
         let poll = self.remote.poll(ANSWER_WITHIN).await;
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
+        catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
         let (_, best) = cluster::best_log_node(&poll)?;
         if catalog.log.is_empty() {
             let after = catalog.backups.iter().map(|it| it.position).min().unwrap_or(best.history.trimmed);
@@ -124,12 +125,13 @@ impl Archiver<'_> {
         let mut segment = reader.collect(self.interval, &self.is_stopping).await;
         while let Some(through) = segment.last().map(Batch::through) {
             let lag = reader.subscription.chosen().since(through.position);
+            let voids = Vec::from_iter(reader.subscription.voids().keys().copied());
             let collect = async {
                 let is_over = Instant::now() >= session_ends;
                 Ok(if is_over { Vec::new() } else { reader.collect(self.interval, &self.is_stopping).await })
             };
             let is_counted;
-            (is_counted, segment) = tokio::try_join!(self.write(segment), collect)?;
+            (is_counted, segment) = tokio::try_join!(self.write(segment, &voids), collect)?;
             if !is_counted {
                 return self.stand_by().await;
             }
@@ -145,10 +147,15 @@ impl Archiver<'_> {
     }
 
     /// Returns whether the segment is now the end of the archived log. If not, another archiver was first.
-    async fn write(&self, batches: Vec<Batch>) -> Result<bool> {
+    /// The `voids` are counted with it, so that no restore gets beyond a ruling without knowing of it.
+    async fn write(&self, batches: Vec<Batch>, voids: &[Position]) -> Result<bool> {
         let (after, through) = (batches[0].after().position, batches[batches.len() - 1].through());
         Segment::write(&self.archive, batches).await?;
-        let catalog = self.archive.update(|catalog| catalog.extend(after, through)).await?;
+        let count = |catalog: &mut Catalog| {
+            catalog.extend(after, through);
+            catalog.voids.extend(voids);
+        };
+        let catalog = self.archive.update(count).await?;
         self.publish(&catalog, Timestamp::default())?;
         Ok(catalog.log.last().is_some_and(|stretch| stretch.last == Some(through)))
     }
@@ -251,8 +258,11 @@ impl Archiver<'_> {
         stop.await;
         let _ = self.is_stopping.set(());
         let catch_up = async {
-            let end = cluster::confirm(&self.remote.poll(ANSWER_WITHIN).await).await.ok()?;
-            self.reported.subscribe().wait_for(|reported| *reported >= Some(end)).await.ok().map(drop)
+            let poll = self.remote.poll(ANSWER_WITHIN).await;
+            let end = cluster::confirm(&poll).await.ok()?;
+            self.reported.subscribe().wait_for(|reported| *reported >= Some(end)).await.ok()?;
+            // A ruling adds no transaction to wait for.
+            cluster::note_voids(&poll, &self.archive, self.archive.catalog().await.ok()?).await.ok().map(drop)
         };
         let is_current = timeout(FINISH_WITHIN, catch_up).await.ok().flatten().is_some();
         let archived = self.state.borrow().archived.unwrap_or_default();

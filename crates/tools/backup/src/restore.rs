@@ -1,5 +1,6 @@
 //! Reading back a backup, and the log from there to a position.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -22,12 +23,20 @@ pub struct RestorePlan {
     pub backup: Backup,
     /// The last position to apply.
     pub position: Position,
+    /// The records on the way there that are void. They are sent like any other, and must change no row.
+    pub voids: BTreeSet<Position>,
     segments: Vec<Segment>,
 }
 
 impl Inventory {
     /// The whole backup with that name.
     pub fn backup(&self, name: &str) -> Result<&Backup> {
+        let named = self.catalog.backups.iter().find(|it| it.name() == name);
+        if let Some(position) = named.and_then(|backup| self.catalog.void_in(backup)) {
+            return Err(Error::Refused(format!(
+                "the rows of backup {name} hold position {position}, which is void"
+            )));
+        }
         self.backups()
             .into_iter()
             .find(|it| it.name() == name)
@@ -52,7 +61,9 @@ impl Inventory {
         self.require_log(backup.position, position)?;
         let is_needed = |it: &&Segment| backup.position.max(it.after.0) < position.min(it.through.0);
         let segments = self.segments.iter().filter(is_needed).cloned().collect();
-        Ok(RestorePlan { archive: self.archive.clone(), backup: backup.clone(), position, segments })
+        let voids =
+            self.catalog.voids.iter().copied().filter(|&it| backup.position < it && it <= position).collect();
+        Ok(RestorePlan { archive: self.archive.clone(), backup: backup.clone(), position, voids, segments })
     }
 
     fn not_covered(&self, position: Position) -> Error {

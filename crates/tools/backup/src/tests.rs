@@ -74,6 +74,7 @@ impl Fixture {
             bytes: ROWS.len() as u64,
             piece_bytes: 4,
             is_whole: true,
+            skipped: Vec::new(),
             unknown: Default::default(),
         };
         let files = [("a", 3), ("empty", 0), ("d/b", 7)].map(|(name, size)| (name.into(), size)).into();

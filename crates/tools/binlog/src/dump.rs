@@ -13,7 +13,7 @@ use crate::Server;
 use crate::error::{Error, Stranded};
 use crate::events::{Encoder, Options};
 use crate::link::Link;
-use crate::source::Feed;
+use crate::source::{Feed, Step};
 
 /// The flags of the request: end at the end of the log; send the statements' text with their rows.
 const NON_BLOCKING: u16 = 1;
@@ -145,7 +145,7 @@ async fn send(
     server: &Server,
     reader: &mut Link,
     mut encoder: Encoder,
-    mut steps: mpsc::Receiver<Vec<Batch>>,
+    mut steps: mpsc::Receiver<Step>,
     mut current_until: watch::Receiver<Instant>,
     goal: Goal,
 ) -> Result<(), Error> {
@@ -158,8 +158,12 @@ async fn send(
             biased;
             step = steps.recv() => {
                 let (Some(step), before) = (step, encoder.sent()) else { return Ok(()) };
-                for txn in step.iter().flat_map(Batch::txns) {
-                    encoder.add(txn, goal.until, &mut reader.outbox)?;
+                for txn in step.batches.iter().flat_map(Batch::txns) {
+                    if step.voids.contains(&txn.position) {
+                        encoder.add_void(txn, goal.until, &mut reader.outbox)?;
+                    } else {
+                        encoder.add(txn, goal.until, &mut reader.outbox)?;
+                    }
                     if reader.outbox.bytes().len() >= FLUSH_BYTES {
                         reader.flush().await?;
                     }

@@ -41,6 +41,15 @@ pub enum Stranded {
     )]
     GivenUp(Position),
     #[error(
+        "Transaction {void} has been voided, and you may have applied it. Start over from a snapshot that lies beyond \
+         transaction {head}"
+    )]
+    Voided { void: Position, head: Position },
+    #[error(
+        "The result of the schema change at position {0} has been voided. Start over from a new snapshot"
+    )]
+    VoidResult(Position),
+    #[error(
         "Transaction {wanted} has been trimmed: the log starts at {first}. Start over from a new snapshot"
     )]
     Trimmed { wanted: Position, first: Position },

@@ -6,6 +6,7 @@
 //! a write set                        GTID, [BEGIN,] its table maps and rows, XID
 //! a schema change                    GTID, its statement; sent once its result is known
 //! a result, or a change that failed  GTID, [BEGIN,] XID
+//! a record that an operator voided   GTID, [BEGIN,] XID
 //! ```
 
 use bytes::BufMut;
@@ -142,6 +143,18 @@ impl Encoder {
             Record::SchemaChange { events, .. } => self.change = Some((point, time, events.to_vec())),
         }
         Ok(())
+    }
+
+    /// The same for a transaction that an operator has voided, which is sent without its changes.
+    pub fn add_void(&mut self, txn: Txn<'_>, last: Position, out: &mut Outbox) -> Result<(), Stranded> {
+        // The members have ended that change otherwise than the log says, and nothing tells how.
+        if let Some((change, ..)) = &self.change {
+            return Err(Stranded::VoidResult(change.position));
+        }
+        if txn.position > last {
+            return Ok(());
+        }
+        self.transaction(Point { epoch: txn.id.epoch, position: txn.position }, seconds(txn.time), &[], out)
     }
 
     /// Shows an idle reader that the stream is alive.

@@ -1,10 +1,11 @@
 //! Reads the chosen log from whichever log node can supply it, through any failover or change of members.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use synod_client::{Client, Credentials, Error as LogError, Outline, Subscription};
 use synod_router::route::Route;
-use synod_types::{Batch, Position};
+use synod_types::{Batch, Position, Voids};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -30,9 +31,16 @@ pub struct Source {
     pub lease: Duration,
 }
 
+/// Consecutive batches.
+pub struct Step {
+    pub batches: Vec<Batch>,
+    /// Their records that are void.
+    pub voids: BTreeSet<Position>,
+}
+
 /// What a stream gets from its source.
 pub struct Feed {
-    pub steps: mpsc::Sender<Vec<Batch>>,
+    pub steps: mpsc::Sender<Step>,
     /// Until when the stream counts as current, because a majority has lately confirmed that no step is missing.
     pub current_until: watch::Sender<Instant>,
 }
@@ -45,9 +53,10 @@ impl Source {
 
     /// Sends all that follows `after`, as fast as `feed` takes it, for as long as the log continues it.
     pub async fn follow(&self, mut after: Point, feed: Feed) -> Stranded {
+        let mut voids = BTreeSet::new();
         loop {
             if let Some((log, outline)) = self.reach().await
-                && let Err(stranded) = self.relay(&log, &outline, &mut after, &feed).await
+                && let Err(stranded) = self.relay(&log, &outline, &mut after, &mut voids, &feed).await
             {
                 return stranded;
             }
@@ -82,6 +91,7 @@ impl Source {
         log: &Client,
         outline: &Outline,
         after: &mut Point,
+        voids: &mut BTreeSet<Position>,
         feed: &Feed,
     ) -> Result<(), Stranded> {
         if Point::at(after.position, outline)? != *after {
@@ -107,8 +117,11 @@ impl Source {
             if first.after().id.epoch != after.epoch {
                 return Err(Stranded::GivenUp(after.position));
             }
-            let (step, is_sound) = gather(first, &mut subscription);
-            let tip = step.last().expect("it has the first").through();
+            let (batches, is_sound) = gather(first, &mut subscription);
+            learn_voids(voids, subscription.voids(), after.position)?;
+            let tip = batches.last().expect("it has the first").through();
+            let step =
+                Step { batches, voids: voids.range(after.position.next()..=tip.position).copied().collect() };
             *after = Point { epoch: tip.id.epoch, position: tip.position };
             if feed.steps.send(step).await.is_err() || !is_sound {
                 return Ok(());
@@ -133,6 +146,20 @@ impl Source {
             }
         }
     }
+}
+
+/// Adds to the voids that a stream has `known` of, which has `sent` all up to there. A reader that stands between a void
+/// record and the ruling on it may have got that record whole. One that is further on was served by somebody who knew.
+fn learn_voids(known: &mut BTreeSet<Position>, voids: &Voids, sent: Position) -> Result<(), Stranded> {
+    if voids.len() <= known.len() {
+        return Ok(());
+    }
+    for (&position, void) in voids {
+        if known.insert(position) && position <= sent && sent <= void.head {
+            return Err(Stranded::Voided { void: position, head: void.head });
+        }
+    }
+    Ok(())
 }
 
 /// Adds to `first` what has arrived behind it, and says whether the subscription can still be used.

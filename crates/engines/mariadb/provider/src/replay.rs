@@ -4,6 +4,7 @@
 //! of a replay until its end. So a long run of write sets is replaced by its [net changes](NetChanges), which are
 //! fewer, and which the appliers can make side by side.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 
 use synod_mariadb_audit::find_unreadable_table;
@@ -53,8 +54,9 @@ impl Replay {
         read_all_pages(self.member)?;
         let (member, mut tip) = (self.member, self.member.order.tip());
         let (mut window, mut bytes) = (Vec::new(), 0);
+        let voids: BTreeSet<Position> = feed.receive()?.unwrap_or_default();
         while let Some(batch) = feed.receive::<Batch>()? {
-            for entry in Entry::all_after(tip, &batch, |_| false)? {
+            for entry in Entry::all_after(tip, &batch, |position| voids.contains(&position))? {
                 (tip, bytes) = (entry.tip, bytes + entry.payload.len());
                 let is_plain = entry.is_plain();
                 if !is_plain || bytes > WINDOW_BYTES {

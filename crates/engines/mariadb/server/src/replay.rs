@@ -1,11 +1,12 @@
 //! Replaying an archived log on a restored data directory.
 //!
-//! The server is started as for a member, but with no network and no log node. Its provider reads batches from
-//! the standard input instead, gives them to the usual appliers, and answers with the tip that the rows have reached.
+//! The server is started as for a member, but with no network and no log node. Its provider reads the void positions and
+//! then batches from the standard input instead, gives those to the usual appliers, and answers with the tip that the rows have reached.
 //!
 //! A logged statement must end here as it did on the primary. So nothing that a statement could notice is set otherwise
 //! than on a replica: only the network, the number of appliers, and how soon InnoDB writes to its disk.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
@@ -18,7 +19,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use synod_net::frame;
-use synod_types::{Batch, Tip};
+use synod_types::{Batch, Position, Tip};
 
 use crate::error::at;
 use crate::{Error, Launcher};
@@ -72,9 +73,13 @@ impl Feed {
 }
 
 impl Launcher<'_> {
-    /// Applies `batches` to the rows in the store's folder, shuts the server down, and returns the rows' tip.
+    /// Applies `batches`, apart from the `voids`, to the rows in the store's folder, shuts the server down, and returns the rows' tip.
     /// The batches must not end between a schema change and its result.
-    pub fn replay(&self, batches: impl Iterator<Item = Batch>) -> Result<Tip, Error> {
+    pub fn replay(
+        &self,
+        voids: &BTreeSet<Position>,
+        batches: impl Iterator<Item = Batch>,
+    ) -> Result<Tip, Error> {
         let appliers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_APPLIERS);
         let mut command = self.prepare_existing()?;
         command.args(["--skip-networking", &format!("--wsrep-slave-threads={appliers}")]);
@@ -90,7 +95,7 @@ impl Launcher<'_> {
         // The command holds the server's end of the socket, which must close when the server exits.
         drop(command);
 
-        let tip = converse(Feed { socket: ours, received: Vec::new() }, batches).ok().flatten();
+        let tip = converse(Feed { socket: ours, received: Vec::new() }, voids, batches).ok().flatten();
         if tip.is_none() {
             wait_for_last_words(&mut server);
         }
@@ -127,7 +132,12 @@ fn is_of_a_damaged_page(line: &str) -> bool {
     line.contains("[ERROR] InnoDB:") && line.contains("page") && line.contains("corrupt")
 }
 
-fn converse(mut feed: Feed, mut batches: impl Iterator<Item = Batch>) -> io::Result<Option<Tip>> {
+fn converse(
+    mut feed: Feed,
+    voids: &BTreeSet<Position>,
+    mut batches: impl Iterator<Item = Batch>,
+) -> io::Result<Option<Tip>> {
+    feed.send(voids)?;
     batches.try_for_each(|batch| feed.send(&batch))?;
     feed.socket.shutdown(Shutdown::Write)?;
     feed.receive()

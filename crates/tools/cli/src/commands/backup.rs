@@ -137,7 +137,11 @@ fn describe(inventory: &Inventory) -> String {
     let mut lines = vec![format!("Cluster {}, on {}.\n", archive.cluster(), catalog.engine)];
     for backup in &catalog.backups {
         let (name, position, taken_at) = (backup.name(), backup.position, backup.taken_at);
-        let note = if backup.is_whole { "" } else { "; unfinished" };
+        let note = match catalog.void_in(backup) {
+            _ if !backup.is_whole => "; unfinished".into(),
+            Some(void) => format!("; of no use, since it holds position {void}, which is void"),
+            None => String::new(),
+        };
         lines.push(format!(
             "backup  {name}: position {position}, taken at {taken_at}, {}{note}",
             size(backup)
@@ -161,7 +165,7 @@ fn to_json(inventory: &Inventory) -> String {
     let (archive, catalog) = (inventory.archive(), &inventory.catalog);
     let backups = catalog.backups.iter().map(|it| {
         let taken_at = it.taken_at.to_string();
-        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole})
+        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it)})
     });
     let log = catalog.log.iter().filter_map(|it| {
         Some(json!({"first": it.after.next(), "last": it.last?.position, "last_time": it.last?.time.to_string()}))

@@ -3,6 +3,7 @@
 //! `synod restore` founds a cluster with them. `synod backup verify` and `prune` make them in the same way and throw
 //! them away, so whatever those take for restorable has been restored.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -156,13 +157,18 @@ impl<'a> Replayer<'a> {
         alone.save(&config_file)?;
         let config = Config::load(&config_file)?;
 
+        for position in &plan.voids {
+            tracing::warn!("the record at position {position} is void, and is left out");
+        }
         let began = Instant::now();
         let (sender, batches) = mpsc::channel(QUEUED_BATCHES);
         let send = async { plan.send_log(sender).await.context("cannot replay the log") };
         let apply = async {
             let applied = match config.engine {
-                EngineKind::RowStore => replay_on_row_store(&config, batches).await,
-                EngineKind::MariaDb => replay_on_mariadb(&config, &config_file, batches).await,
+                EngineKind::RowStore => replay_on_row_store(&config, &plan.voids, batches).await,
+                EngineKind::MariaDb => {
+                    replay_on_mariadb(&config, &config_file, plan.voids.clone(), batches).await
+                }
             };
             applied.with_context(unusable)
         };
@@ -206,12 +212,16 @@ fn check_room(scratch: &Path, backup: &Backup) -> Result<()> {
 }
 
 /// Returns the tip that the rows had reached before they were given the new cluster's.
-async fn replay_on_row_store(config: &Config, batches: mpsc::Receiver<Batch>) -> Result<Tip> {
+async fn replay_on_row_store(
+    config: &Config,
+    voids: &BTreeSet<Position>,
+    batches: mpsc::Receiver<Batch>,
+) -> Result<Tip> {
     let dir = engine_folder(config);
     // The archive's checksums cannot show damage that the replica's files had already.
     RowStore::scrub_checkpoint(&dir, &mut |_| true)?;
     let store = RowStore::open(&dir, config)?;
-    let reached = synod_runtime::replay(&store, batches).await?;
+    let reached = synod_runtime::replay(&store, voids, batches).await?;
     let founding = config.founding_tip();
     ensure!(reached.position <= founding.position, "the backup lies beyond its position in the catalog");
     store.close_for_founding(founding)?;
@@ -222,6 +232,7 @@ async fn replay_on_row_store(config: &Config, batches: mpsc::Receiver<Batch>) ->
 async fn replay_on_mariadb(
     config: &Config,
     config_file: &Path,
+    voids: BTreeSet<Position>,
     mut batches: mpsc::Receiver<Batch>,
 ) -> Result<Tip> {
     let (config, config_file) = (config.clone(), config_file.to_owned());
@@ -229,7 +240,7 @@ async fn replay_on_mariadb(
         let binary = &std::env::current_exe()?;
         let launcher =
             Launcher { config: &config, config_file: &config_file, binary, tie: system::die_with_parent };
-        let reached = launcher.replay(std::iter::from_fn(|| batches.blocking_recv()))?;
+        let reached = launcher.replay(&voids, std::iter::from_fn(|| batches.blocking_recv()))?;
         Founding::begin(&engine_folder(&config), config.founding_tip())?;
         Ok(reached)
     };

@@ -6,6 +6,7 @@ mod recipes;
 mod replaying;
 mod restoring;
 mod summing;
+mod voids;
 
 use std::fs::File;
 use std::path::PathBuf;

@@ -10,8 +10,8 @@ use super::document::Section;
 use crate::mariadb::{as_owner, mariadb};
 use crate::support::*;
 
-const ACCOUNTS: &str = "CREATE TABLE account (id INT PRIMARY KEY, balance INT)";
-const OPENING: &str = "INSERT INTO account VALUES (1, 100), (2, 100), (3, 100)";
+pub const ACCOUNTS: &str = "CREATE TABLE account (id INT PRIMARY KEY, balance INT)";
+pub const OPENING: &str = "INSERT INTO account VALUES (1, 100), (2, 100), (3, 100)";
 
 /// The runbook's commands for the record at one position.
 struct Runbook<'a> {
@@ -219,7 +219,7 @@ async fn ledger_on_mariadb() -> (Cluster, u8, [u8; 2]) {
 }
 
 /// Changes rows behind the log's back, durably.
-async fn plant(cluster: &Cluster, member: u8, sql: &str) {
+pub async fn plant(cluster: &Cluster, member: u8, sql: &str) {
     as_owner(cluster, member, &format!("SET wsrep_on = OFF, sql_log_bin = OFF; {sql}")).await.ok();
     let is_flushed = "SELECT MIN(VARIABLE_VALUE + 0) = MAX(VARIABLE_VALUE + 0) FROM information_schema.GLOBAL_STATUS \
         WHERE VARIABLE_NAME IN ('INNODB_LSN_CURRENT', 'INNODB_LSN_FLUSHED')";
@@ -227,7 +227,7 @@ async fn plant(cluster: &Cluster, member: u8, sql: &str) {
         .await;
 }
 
-async fn commit(cluster: &Cluster, sql: &str) -> Position {
+pub async fn commit(cluster: &Cluster, sql: &str) -> Position {
     let written = cluster.write(&format!("{sql}; SELECT synod_last_commit()")).await;
     Position(written.text()[0][0].parse().unwrap())
 }
@@ -238,7 +238,7 @@ async fn id_at(cluster: &Cluster, position: Position) -> TxnId {
 }
 
 /// Takes the place of member 1's store, and appends a copy of the record at `original`.
-async fn append_again(cluster: &Cluster, original: Position) -> (Position, TxnId) {
+pub async fn append_again(cluster: &Cluster, original: Position) -> (Position, TxnId) {
     let client = cluster.client(1);
     let original = client.subscribe(original.previous()).await.unwrap().next().await.unwrap();
     let applied = client.confirm().await.unwrap();
@@ -263,7 +263,7 @@ async fn append_again(cluster: &Cluster, original: Position) -> (Position, TxnId
 }
 
 /// Waits until the members have narrowed their mismatches down to exactly `position`.
-async fn wait_for_dispute(
+pub async fn wait_for_dispute(
     cluster: &Cluster,
     position: Position,
     condition: impl Fn(&Dispute) -> bool,
@@ -297,7 +297,7 @@ async fn assert_void_everywhere(cluster: &Cluster, position: Position, id: TxnId
     }
 }
 
-async fn assert_balances(cluster: &Cluster, balances: &str) {
+pub async fn assert_balances(cluster: &Cluster, balances: &str) {
     cluster.wait_until_settled().await;
     for member in cluster.members() {
         let rows = cluster.connect(member).await.query("SELECT balance FROM account ORDER BY id").await;

@@ -3,7 +3,7 @@
 //! The commands are read from the document, so that the two cannot drift apart.
 
 mod adoption;
-mod disputes;
+pub mod disputes;
 pub mod document;
 mod incidents;
 mod mariadb;

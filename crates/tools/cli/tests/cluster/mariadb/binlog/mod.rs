@@ -3,6 +3,7 @@
 mod refusals;
 mod replicas;
 mod statements;
+mod voids;
 
 use std::collections::HashMap;
 use std::path::PathBuf;

@@ -1,0 +1,67 @@
+//! Restoring from an archive that had a record before an operator voided it.
+
+use synod_runtime::Verdict;
+
+use super::Place;
+use crate::mariadb::mariadb;
+use crate::runbook::disputes::{
+    ACCOUNTS, OPENING, append_again, assert_balances, commit, plant, wait_for_dispute,
+};
+use crate::support::*;
+
+#[tokio::test]
+async fn a_record_that_nobody_can_apply_ends_no_restore_once_it_is_void() {
+    let (cluster, place) = (Cluster::of(1).start().await, Place::folder());
+    let created = commit(&cluster, ACCOUNTS).await;
+    cluster.write(OPENING).await;
+    place.back_up(&cluster).await;
+    let archiver = place.follow(&cluster).await;
+    assert!(cluster.stop(store(1)).await.success());
+    let (position, _) = append_again(&cluster, created).await;
+    place.catch_up(&cluster).await;
+    place.try_restore(1, "").await.1.fails(1, &format!("position {position}"));
+
+    // No store runs, and no transaction follows the ruling.
+    cluster.synod(&format!("dispute void {position} --yes")).await.ok();
+    archiver.stop().await;
+    assert_balances(&place.restore(1, "").await, "100 100 100").await;
+
+    cluster.spawn(store(1));
+    cluster.write("UPDATE account SET balance = 7 WHERE id = 1").await;
+    place.follow(&cluster).await.stop().await;
+    assert_balances(&place.restore(1, "").await, "7 100 100").await;
+}
+
+#[tokio::test]
+async fn a_backup_that_has_applied_a_void_record_is_not_used() {
+    let (cluster, place) = (mariadb(4).options(&["--lease", "3s"]).start().await, Place::folder());
+    cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    place.back_up(&cluster).await;
+    let archiver = place.follow(&cluster).await;
+    for member in [primary, cluster.others(primary)[0]] {
+        plant(&cluster, member, "UPDATE account SET balance = 900 WHERE id = 1").await;
+    }
+    let position = commit(&cluster, "UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+    wait_for_dispute(&cluster, position, |it| it.verdict == Verdict::Deadlocked && it.applied.len() == 2)
+        .await;
+    place.back_up(&cluster).await;
+    place.catch_up(&cluster).await;
+    let spoiled = place.list().await["backups"][1]["name"].as_str().unwrap().to_string();
+
+    cluster.synod(&format!("dispute void {position} --yes")).await.ok();
+    assert_balances(&cluster, "100 100 100").await;
+    cluster.write("UPDATE account SET balance = 7 WHERE id = 2").await;
+    place.catch_up(&cluster).await;
+    place.try_restore(1, &format!("--backup {spoiled}")).await.1.fails(1, "which is void");
+    assert!(place.synod("backup list --from PLACE").await.ok().contains("which is void"));
+    assert_balances(&place.restore(1, "").await, "100 7 100").await;
+
+    // A later backup has passed the record too, but without applying it. A cluster that is founded with it goes on.
+    place.back_up(&cluster).await;
+    archiver.stop().await;
+    let later = place.list().await["backups"][2]["name"].as_str().unwrap().to_string();
+    let restored = place.restore(1, &format!("--backup {later}")).await;
+    restored.write("UPDATE account SET balance = 8 WHERE id = 3").await;
+    assert_balances(&restored, "100 7 8").await;
+}
