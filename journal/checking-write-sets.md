@@ -41,6 +41,8 @@ Write sets now hold no statements at all, so anything but table maps and rows is
 binlog is no longer enlisted in each one.
 
 - InnoDB takes a savepoint in a trigger for the start of the statement, so a failed statement kept its earlier rows. We put the start back.
+- With a lock wait of 0, InnoDB keeps an error for each row that `SKIP LOCKED` skips, and then undoes the transaction. For such a statement the wait is now 1 s.
+  No skipped row is waited for, but one in another table of the same statement may be.
 - With both checks off, InnoDB fills an empty table in bulk, with one undo record for all rows. It now never sees `unique_checks` off.
 - An applier takes `foreign_key_checks` from a statement's first event, and InnoDB's copy could be left over from a trigger. Before each row InnoDB copies it again,
   and a change ends the statement in the write set. So nothing is refused for that. Such a write set names no parents, and is applied alone.

@@ -19,7 +19,7 @@ use crate::fields::{self, Fields};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
-use crate::{Event, Refusal, Thread, audit, guarded};
+use crate::{Event, Refusal, Thread, audit, guarded, skip_locked};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
@@ -290,6 +290,7 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
     guarded(|| unsafe {
         let own = || innodb().commit.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        skip_locked::end_statement(&session.thread);
         session.observe();
         if !is_whole && !session.thread.is_autocommitting() {
             let error = own();
@@ -311,6 +312,7 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
     guarded(|| unsafe {
         let own = || innodb().roll_back.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        skip_locked::end_statement(&session.thread);
         if !is_whole && !session.thread.is_autocommitting() {
             return session.roll_back(own);
         }

@@ -45,6 +45,7 @@ mod images;
 mod loan;
 mod provider;
 mod server;
+mod skip_locked;
 mod snapshot;
 mod sql;
 mod symbols;

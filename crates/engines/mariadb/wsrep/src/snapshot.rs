@@ -24,7 +24,7 @@ use crate::abi::{Opaque, StorageEngine};
 use crate::changes::{self, Change};
 use crate::symbols::{address, symbols};
 use crate::thread::Isolation;
-use crate::{Sql, Thread, guarded};
+use crate::{Sql, Thread, guarded, skip_locked};
 
 const INNODB: c_int = 12;
 
@@ -284,11 +284,10 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
         };
         Table(table.cast()).set_mode(if is_plain { Mode::Plain } else { Mode::Locking });
         // With `innodb_snapshot_isolation`, InnoDB takes the snapshot already here. `FLUSH` may wait here.
-        if thread.isolation() == Isolation::Serializable && !thread.is_flushing() {
-            under_guard(own)
-        } else {
-            own()
-        }
+        let is_guarded = thread.isolation() == Isolation::Serializable && !thread.is_flushing();
+        let rest = if is_guarded { under_guard(own) } else { own() };
+        skip_locked::note_lock(&thread, wanted);
+        rest
     })
 }
 

@@ -8,7 +8,7 @@ use crate::Thread;
 use crate::abi::{Buffer, Opaque};
 use crate::symbols::symbols;
 
-const SESSION: i32 = 1;
+pub(crate) const SESSION: i32 = 1;
 const GLOBAL: i32 = 2;
 
 /// The variables that can be read. The server does not say how a value is stored, so the list is fixed.

@@ -108,24 +108,26 @@ async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
     let cluster = mariadb(3).start().await;
     let schema = "CREATE TABLE job (id INT PRIMARY KEY, v INT); INSERT job VALUES (1, 1), (2, 2);
         CREATE TABLE named (id INT PRIMARY KEY, name TEXT UNIQUE); INSERT named VALUES (1, 'a'), (2, 'b');
+        CREATE FUNCTION take_job() RETURNS INT BEGIN
+            SET innodb_lock_wait_timeout = 0; RETURN (SELECT MAX(v) FROM job FOR UPDATE SKIP LOCKED);
+        END;
         CREATE FUNCTION rename_to(new TEXT) RETURNS INT BEGIN
             DECLARE CONTINUE HANDLER FOR 1062 DO 0; UPDATE named SET name = new WHERE id = 2; RETURN 1;
         END";
     cluster.write(&format!("{TABLE}; {schema}")).await;
     let mut other = cluster.connect_primary().await;
     other.query("BEGIN; SELECT * FROM job WHERE id = 1 FOR UPDATE").await.unwrap();
-    let take = "SELECT * FROM job LIMIT 1 FOR UPDATE SKIP LOCKED";
-    assert_leaves(
-        &cluster,
-        &format!("BEGIN | INSERT t VALUES (1) | {take} | INSERT t VALUES (2) | COMMIT"),
-        "1,2",
-    )
-    .await;
+    let take = "SELECT * FROM job WHERE id < 2 FOR UPDATE SKIP LOCKED";
+    for timeout in [0, 50] {
+        let start = format!("SET innodb_lock_wait_timeout = {timeout} | BEGIN | INSERT t VALUES (1)");
+        let end = "INSERT t VALUES (10 + @@innodb_lock_wait_timeout) | COMMIT";
+        assert_leaves(&cluster, &format!("{start} | {take} | {end}"), &format!("1,{}", 10 + timeout)).await;
+    }
 
-    // Without a lock wait, InnoDB rolls back all that came before the skipped row, and does not tell the server.
+    // This timeout is set too late to be raised. InnoDB then undoes all that came before, and does not tell the server.
     let mut session = cluster.connect_primary().await;
-    play(&mut session, "SET innodb_lock_wait_timeout = 0 | BEGIN | INSERT t VALUES (1)").await;
-    let _ = session.query(take).await;
+    play(&mut session, "BEGIN | INSERT t VALUES (1)").await;
+    let _ = session.query("DO take_job()").await;
     play(&mut session, "INSERT t VALUES (2) | 1213 COMMIT").await;
     other.query("ROLLBACK").await.unwrap();
 
