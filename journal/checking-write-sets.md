@@ -14,7 +14,7 @@ We had been fixing such cases [one at a time](attacking-mariadb.md).
 
 InnoDB's `write_row`, `update_row` and `delete_row` lead through us. Each version of a row that vanishes or appears is packed by the server's
 `pack_row`, hashed with its table's name and the setting of `foreign_key_checks`, and added to a sum. `certify` parses the write set, and must
-arrive at the same sums. InnoDB's `commit` leads through us too, and rolls back changes that `certify` has not passed.
+arrive at the same sums. InnoDB's `prepare` and `commit` lead through us too, and stop changes that `certify` has not passed.
 
 | option | against |
 |---|---|
@@ -25,7 +25,7 @@ arrive at the same sums. InnoDB's `commit` leads through us too, and rolls back 
 
 Cascades are in neither account. They are the same on every member as long as the flag is, which is why it is hashed.
 
-Every rollback lowers InnoDB's `undo_no`. The tally keeps its sums for the start of the statement and for each savepoint, 48 bytes each, and
+Every rollback lowers InnoDB's `undo_no`. The tally keeps its sums for the start of the statement and for each savepoint, 56 bytes each, and
 nothing for a row. If `undo_no` falls when nobody has asked for a rollback, the transaction is refused whatever follows: cutting the write set
 to match would commit half of it. `undo_no`, `last_stmt_start`, the session's options and a table's names have no exported accessor, so each
 start finds them by experiment, and ends if it cannot.
@@ -46,7 +46,8 @@ binlog is no longer enlisted in each one.
 - With both checks off, InnoDB fills an empty table in bulk, with one undo record for all rows. It now never sees `unique_checks` off.
 - An applier takes `foreign_key_checks` from a statement's first event, and InnoDB's copy could be left over from a trigger. Before each row InnoDB copies it again,
   and a change ends the statement in the write set. So nothing is refused for that. Such a write set names no parents, and is applied alone.
-- At `READ COMMITTED` the server inserts a row, finds a duplicate under a hashed key, and deletes it through a second handler, without logging either. That pair cancels.
+- At `READ COMMITTED` the server inserts a row, finds a duplicate under a hashed key, and deletes it through a second handler, without logging either. That pair cancels,
+  and the deletion runs without foreign key checks: the fuzzer saw it cascade, or fail and leave the row, on the primary alone.
 
 ## Sequences
 
@@ -62,7 +63,15 @@ transactions could commit their steps in the wrong order.
 The record is an ordinary write set, so replicas, restores and binlog readers needed no change. The primary writes the row first and stores the
 position afterwards, so a crash leaves the row ahead of the log at worst, which is a gap.
 
+### DEFAULT NEXTVAL
+
+`add_internal_tables` links a statement's entry for the sequence to the `TABLE` whose default names it. A prepared statement keeps that link, though its next
+run may get another `TABLE`. `open_table` then writes through it, so a session takes a step through another session's open sequence, or one that is closed.
+The step used to land in the other's write set. Now it fails with 1205 if it gets as far as InnoDB. Before that the server can crash, which we cannot prevent from outside.
+
 ## Wrong guesses
 
+- We let a step wait out a schema change. The fuzzer stopped the cluster for good with that: the change waited for a session that waited for the sequence's lock.
+- We guarded only InnoDB's `commit`. After a savepoint there are two phases, and `commit_ordered` has committed by then.
 - We expected to need a note for each changed row. InnoDB only ever rolls back to a savepoint, to a statement's start, or to nothing.
 - We expected to refuse a change of `foreign_key_checks` within a statement. Ending the statement there is less code.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Loan, Thread};
 
 use crate::conflicts::{Conflicts, Keys};
-use crate::failure::Failure;
+use crate::failure::{self, Failure};
 use crate::ids::Ids;
 use crate::member::{Member, WAIT};
 use crate::park::{PATIENCE, Ticket};
@@ -29,6 +29,10 @@ use crate::victims::Fate;
 /// Commits wait while this much has not been taken for the log. With one transaction of the largest size on top, a
 /// batch is still small enough.
 const MAX_QUEUED_BYTES: usize = 3 << 20;
+
+/// A step of a sequence waits for a schema change only until that is this old. The step holds the sequence's lock, and
+/// the schema change may need a table from a session that waits for that lock, where no abort reaches it.
+const STEP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a session wants to commit.
 pub enum Offer<'a> {
@@ -79,6 +83,7 @@ struct State {
     clock: CommitClock,
     /// The schema change that nothing may follow until it has finished.
     schema_change: Option<Position>,
+    schema_change_began: Instant,
     is_deposed: bool,
 }
 
@@ -107,6 +112,7 @@ impl Sequencer {
             throttle: Throttle::default(),
             clock: CommitClock::default(),
             schema_change: None,
+            schema_change_began: Instant::now(),
             is_deposed: false,
         });
         member.server.set_read_only(false);
@@ -144,7 +150,7 @@ impl Sequencer {
             Offer::Rows { transaction, .. } => Some(transaction),
             Offer::SchemaChange => None,
         };
-        let mut state = self.wait_for_room(thread, transaction)?;
+        let mut state = self.wait_for_room(thread, transaction, Duration::MAX)?;
         if session.is_fenced() {
             return Err(Failure::fenced());
         }
@@ -159,6 +165,7 @@ impl Sequencer {
             }
             Offer::SchemaChange => {
                 state.schema_change = Some(position);
+                state.schema_change_began = Instant::now();
                 self.member.schema.set_unacknowledged(position);
                 draft.schema_change(Flags::SCHEMA_CHANGE.0)
             }
@@ -182,7 +189,7 @@ impl Sequencer {
         let mut keys = Keys::default();
         keys.set_serial();
         let ticket = Ticket::new();
-        let mut state = self.wait_for_room(thread, thread.transaction())?;
+        let mut state = self.wait_for_room(thread, thread.transaction(), STEP_PATIENCE)?;
         state.throttle.admit(draft.bytes()).map_err(Failure::not_admitted)?;
         let position = state.batches.tip().position.next();
         let payload = draft.write_set(state.conflicts.add(position, &keys), Flags::PLAIN.0);
@@ -195,11 +202,12 @@ impl Sequencer {
     }
 
     /// Takes the commit lock, at a moment when something can be sequenced. Until then the session can still be
-    /// aborted, and it must be: the schema change that it waits for may need its locks.
+    /// aborted, and it must be: the schema change that it waits for may need its locks. It gives up once that has run for `patience`.
     fn wait_for_room(
         &self,
         thread: &Thread,
         transaction: Option<u64>,
+        patience: Duration,
     ) -> Result<MutexGuard<'_, State>, Failure> {
         loop {
             let mut state = self.state.lock();
@@ -210,6 +218,12 @@ impl Sequencer {
             let is_full = state.batches.bytes() > MAX_QUEUED_BYTES || state.throttle.is_holding_back();
             if !is_full && state.schema_change.is_none() {
                 return Ok(state);
+            }
+            if state.schema_change.is_some() && state.schema_change_began.elapsed() > patience {
+                return Err(Failure::new(
+                    failure::TIMED_OUT,
+                    "a schema change is holding up writes; try again",
+                ));
             }
             self.gate.wait_for(&mut state, PATIENCE);
             drop(state);

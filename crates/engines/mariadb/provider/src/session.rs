@@ -214,14 +214,14 @@ impl Local {
         self.slot.take()
     }
 
-    fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
+    fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool, ends_transaction: bool) {
         self.has_pinned_table |= !failed && thread.is_pinning_table();
         self.session.holds_locks.store(self.has_pinned_table || thread.has_locked_tables(), Release);
         self.id.end_statement(&Ending {
             has_failed: failed,
             ends_request,
             is_select: thread.is_selecting(),
-            ends_transaction: thread.is_ending_transaction(),
+            ends_transaction,
             has_begun: thread.has_begun(),
             is_autocommitting: thread.is_autocommitting(),
         });
@@ -240,7 +240,8 @@ impl Local {
     /// The server does not report the end of a request whose last statement is an `EXECUTE` that fails.
     fn end_unreported_request(&mut self, thread: &Thread, is_new: bool) {
         if self.request.is_open_text && (is_new || !thread.is_in_text_request()) {
-            self.end_statement(thread, false, true);
+            // The thread has gone on to the next statement, so the kind of that says nothing.
+            self.end_statement(thread, false, true, false);
         }
     }
 
@@ -385,7 +386,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
         }
         Event::StatementEnded { failed, ends_request } => {
-            with(thread, |local| local.end_statement(thread, failed, ends_request));
+            with(thread, |local| {
+                local.end_statement(thread, failed, ends_request, thread.is_ending_transaction())
+            });
         }
         Event::RolledBack => with(thread, |local| local.id.abandon()),
         Event::StoppedCommit => {

@@ -195,7 +195,8 @@ pub struct StorageEngine {
     pub commit: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
     commit_in_order: usize,
     pub roll_back: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
-    two_phases: [usize; 5],
+    pub prepare: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
+    recovery: [usize; 4],
     flush_log: usize,
     checkpoints_and_cursors: [usize; 4],
     pub open_table: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> Opaque>,
@@ -209,7 +210,7 @@ impl StorageEngine {
     pub fn is_laid_out_as_innodb(&self) -> bool {
         let functions = self.open_table.is_some() && self.take_snapshot.is_some();
         let savepoints = self.set_savepoint.is_some() && self.return_to_savepoint.is_some();
-        let endings = self.commit.is_some() && self.roll_back.is_some();
+        let endings = self.prepare.is_some() && self.commit.is_some() && self.roll_back.is_some();
         functions
             && savepoints
             && self.may_release_locks.is_some()

@@ -15,7 +15,7 @@ use synod_mariadb_record::{Digest, Version};
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::cache::Cache;
-use crate::fields::{self, Fields};
+use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
@@ -26,6 +26,9 @@ const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
 
 /// The error of a storage engine that has no more to say. The provider has told the client why.
 const FAILED: c_int = 168;
+
+/// The server's error for a statement that did nothing, and may be sent again.
+const TIMED_OUT: u32 = 1205;
 
 /// The buffer for a row keeps no more than this between transactions.
 const KEPT_BYTES: usize = 64 << 10;
@@ -140,12 +143,27 @@ impl Session {
         }
         // Without `unique_checks`, InnoDB fills an empty table in bulk. It then names no keys, and has one undo record
         // for all rows, so that any error undoes them all.
-        self.fields.checking_uniqueness(&self.thread, || {
-            // InnoDB's copy of both settings can be a trigger's. This function copies them again, and changes nothing else.
+        self.with_options(self.thread.options() & !NO_UNIQUE_CHECKS, own)
+    }
+
+    fn with_options(&self, options: i64, own: impl FnOnce() -> c_int) -> c_int {
+        self.fields.with_options(&self.thread, options, || {
+            // InnoDB's copy of the checks can be a trigger's. This function copies them again, and changes nothing else.
             // SAFETY: InnoDB gets its own description, and the current thread.
             unsafe { innodb().may_release_locks.expect("it was checked")(engine(), self.thread.0) };
             own()
         })
+    }
+
+    /// The transaction is about to commit. Returns false, having told the client, if the provider has not seen its changes.
+    fn may_commit(&self) -> bool {
+        self.observe();
+        if TRANSACTION.with_borrow(|it| !it.is_certified && !it.tally.is_empty()) {
+            audit::tell(&self.thread, Event::StoppedCommit);
+            return false;
+        }
+        self.forget();
+        true
     }
 }
 
@@ -180,9 +198,25 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     // SAFETY: as above.
     let name = unsafe { session.fields.name(table) }.filter(|_| !session.thread.ignores_table());
     let Some(name) = name else { return own(change) };
+    // SAFETY: as above.
+    if !unsafe { session.fields.is_using(&session.thread, table) } {
+        // A statement that is run again keeps the link that `add_internal_tables` made from a `DEFAULT` to its sequence,
+        // and so points the `TABLE` that it used last time, and whoever has that now, at its own open sequence.
+        session.thread.raise(TIMED_OUT, "the server has mixed up two sessions' DEFAULT NEXTVAL(); try again");
+        return FAILED;
+    }
+    let row = Row { session: &session, table, name };
+    // SAFETY: the caller vouches for the records.
+    if let Some(digest) = unsafe { row.digest_if_taken_back(handler, change) } {
+        // Replicas never hear of this row, so its deletion must neither cascade nor fail for the children of another.
+        let error = session.with_options(session.thread.options() | NO_FOREIGN_KEY_CHECKS, || own(change));
+        if error == 0 {
+            TRANSACTION.with_borrow_mut(|it| it.tally.change(session.undo(), |now| *now = digest));
+        }
+        return error;
+    }
     let error = session.with_logged_checks(|| own(change));
     let after = session.undo();
-    let row = Row { session: &session, table, name };
     // SAFETY: the caller vouches for the records. The server packs the same ones next.
     unsafe {
         match change {
@@ -202,7 +236,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     error
 }
 
-/// A row that InnoDB has just changed. Each method needs records of that table, with all of their columns.
+/// A row that InnoDB changes. Each method needs records of that table, with all of their columns.
 struct Row<'a> {
     session: &'a Session,
     table: Opaque,
@@ -225,12 +259,23 @@ impl Row<'_> {
         unsafe { self.with_image(record, |image| Version::new(self.name, image, checks_foreign_keys)) }
     }
 
+    /// At `READ COMMITTED`, `ha_write_row` looks for a duplicate under a `UNIQUE ... USING HASH` after it has inserted the
+    /// row. If it finds one, it deletes the row through a second handler, and logs neither. If `change` is that deletion,
+    /// this returns the digest from before the insert.
+    unsafe fn digest_if_taken_back(&self, handler: Opaque, change: Change) -> Option<Digest> {
+        let Change::Delete(old) = change else { return None };
+        let insert = TRANSACTION.with_borrow_mut(|it| it.last_insert.take())?;
+        let is_second_handler = insert.table == self.table && insert.handler != handler;
+        // SAFETY: the caller vouches for the record.
+        (is_second_handler && insert.version == unsafe { self.version(old) }).then_some(insert.digest_before)
+    }
+
     unsafe fn note(&self, handler: Opaque, change: Change, undo: u64) {
         // SAFETY: the caller vouches for the records.
         let version = |record| unsafe { self.version(record) };
         TRANSACTION.with_borrow_mut(|it| {
             it.number = self.session.thread.transaction();
-            let last_insert = it.last_insert.take();
+            it.last_insert = None;
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {
                     let version = version(new);
@@ -242,18 +287,7 @@ impl Row<'_> {
                     digest.vanish(version(old));
                     digest.appear(version(new));
                 }
-                Change::Delete(old) => {
-                    let version = version(old);
-                    // At `READ COMMITTED`, `ha_write_row` looks for a duplicate under a `UNIQUE ... USING HASH` after it
-                    // has inserted the row. If it finds one, it deletes the row through a second handler, and logs neither.
-                    let is_taken_back = |it: &Insert| {
-                        it.table == self.table && it.handler != handler && it.version == version
-                    };
-                    match last_insert.filter(is_taken_back) {
-                        Some(insert) => *digest = insert.digest_before,
-                        None => digest.vanish(version),
-                    }
-                }
+                Change::Delete(old) => digest.vanish(version(old)),
             });
         });
     }
@@ -273,6 +307,7 @@ impl Row<'_> {
 
 /// Puts this module between the server and those two engines.
 pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
+    innodb.prepare = Some(prepare);
     innodb.commit = Some(commit);
     innodb.roll_back = Some(roll_back);
     innodb.set_savepoint = Some(set_savepoint);
@@ -291,19 +326,31 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
         let own = || innodb().commit.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
         skip_locked::end_statement(&session.thread);
-        session.observe();
         if !is_whole && !session.thread.is_autocommitting() {
+            session.observe();
             let error = own();
             session.mark(Tally::end_statement);
             return error;
         }
-        if TRANSACTION.with_borrow(|it| !it.is_certified && !it.tally.is_empty()) {
+        if !session.may_commit() {
             roll_back(engine, thread, true);
-            audit::tell(&session.thread, Event::StoppedCommit);
             return FAILED;
         }
-        session.forget();
         own()
+    })
+}
+
+/// After a savepoint the commit has two phases, and the rows are committed before [`commit`] is called.
+unsafe extern "C" fn prepare(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        if let Some(session) = Session::of(Thread::new(thread))
+            && (is_whole || session.thread.is_autocommitting())
+            && !session.may_commit()
+        {
+            return FAILED;
+        }
+        innodb().prepare.expect("it was checked")(engine, thread, is_whole)
     })
 }
 

@@ -20,6 +20,7 @@ const PLAIN_ROWS: u64 = 10;
 /// How many words are searched. Transactions lie in a pool of several MiB, and the others are larger than this.
 const TRANSACTION_WORDS: usize = 1024;
 const SESSION_WORDS: usize = 2048;
+const TABLE_WORDS: usize = 16;
 const SHARE_WORDS: usize = 160;
 
 /// The size of a `MY_BITMAP`, whose last word begins with its number of bits.
@@ -38,6 +39,8 @@ pub(crate) struct Fields {
     options: usize,
     /// `THD::stmt_arena`.
     arena: usize,
+    /// `TABLE::in_use`.
+    user: usize,
     /// `TABLE_SHARE::table_cache_key`, which has `all_set` before it, and `db` and `table_name` after it.
     names: usize,
 }
@@ -51,6 +54,7 @@ struct Search {
     statement_start: Vec<usize>,
     options: Vec<usize>,
     arena: Vec<usize>,
+    user: Vec<usize>,
     names: Vec<usize>,
 }
 
@@ -71,6 +75,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         statement_start: (0..TRANSACTION_WORDS).collect(),
         options: (0..SESSION_WORDS).collect(),
         arena: (0..SESSION_WORDS).collect(),
+        user: (0..TABLE_WORDS).collect(),
         names: (BITMAP_WORDS..SHARE_WORDS).collect(),
     }));
     run("BEGIN")?;
@@ -89,6 +94,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         statement_start: only("last_stmt_start", &search.statement_start)?,
         options: only("option_bits", &search.options)?,
         arena: only("stmt_arena", &search.arena)?,
+        user: only("in_use", &search.user)?,
         names: only("table_cache_key", &search.names)?,
     };
     FIELDS.set(fields).map_err(|_| "its fields were found already".into())
@@ -110,6 +116,7 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
             let transaction = transaction(thread);
             search.undo.retain(|&place| transaction.add(place).read_volatile() == rows);
             search.statement_start.retain(|&place| transaction.add(place).read_volatile() == start);
+            search.user.retain(|&place| *table.cast::<Opaque>().add(place) == thread.0);
             let share = *table.cast::<*const usize>();
             search.names.retain(|&place| {
                 let [key, _, database, database_bytes, name, name_bytes] = *share.add(place).cast();
@@ -185,17 +192,26 @@ impl Fields {
         }
     }
 
-    /// Runs `change` with `unique_checks` on.
-    pub fn checking_uniqueness<T>(&self, thread: &Thread, change: impl FnOnce() -> T) -> T {
+    /// Runs `change` with these options in place of the session's.
+    pub fn with_options<T>(&self, thread: &Thread, options: i64, change: impl FnOnce() -> T) -> T {
         // SAFETY: the search has shown that these are the options, which only this thread changes.
         unsafe {
-            let options = thread.0.cast::<i64>().add(self.options);
-            let chosen = *options & NO_UNIQUE_CHECKS;
-            *options &= !NO_UNIQUE_CHECKS;
+            let word = thread.0.cast::<i64>().add(self.options);
+            let flipped = *word ^ options;
+            *word ^= flipped;
             let result = change();
-            *options |= chosen;
+            *word ^= flipped;
             result
         }
+    }
+
+    /// Whether the server has given `table` to this thread.
+    ///
+    /// # Safety
+    /// `table` must be an open `TABLE`.
+    pub unsafe fn is_using(&self, thread: &Thread, table: Opaque) -> bool {
+        // SAFETY: the search has shown where a table names its thread.
+        unsafe { table.cast::<Opaque>().add(self.user).read_volatile() == thread.0 }
     }
 
     /// The `TABLE` of an open handler, which begins with its method table, its share and that.

@@ -12,6 +12,7 @@ struct Mark {
     /// The length of the write set.
     bytes: u64,
     digest: Digest,
+    reached: u64,
 }
 
 /// It grows with the number of savepoints, and not with that of rows or statements.
@@ -48,12 +49,12 @@ impl Tally {
     }
 
     pub fn end_statement(&mut self, undo: u64, bytes: u64) {
-        self.statement = Mark { undo, bytes, digest: self.digest };
+        self.statement = Mark { undo, bytes, digest: self.digest, reached: self.reached };
     }
 
     pub fn set_savepoint(&mut self, undo: u64, bytes: u64) {
         if self.savepoints.last().is_none_or(|last| last.undo < undo) {
-            self.savepoints.push(Mark { undo, bytes, digest: self.digest });
+            self.savepoints.push(Mark { undo, bytes, digest: self.digest, reached: self.reached });
         }
     }
 
@@ -66,7 +67,7 @@ impl Tally {
             return None;
         };
         self.digest = mark.digest;
-        self.reached = self.reached.min(undo);
+        self.reached = mark.reached;
         if self.statement.undo > undo {
             self.statement = mark;
         }

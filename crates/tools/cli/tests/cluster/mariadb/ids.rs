@@ -59,5 +59,16 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
         assert_eq!(ask(&mut session, outcome).await, format!("{status} {made}"), "{script}");
         session.query("DELETE FROM payment; COMMIT").await.unwrap();
     }
+
+    // The server does not report the end of the `EXECUTE` until the prepared `COMMIT` has begun.
+    let mut session = cluster.connect_primary().await;
+    let commit = session.prepare("COMMIT").await.unwrap();
+    play(
+        &mut session,
+        "BEGIN | SET @id = synod_txn_id() | INSERT payment (id) VALUES (1) | 1243 EXECUTE nothing",
+    )
+    .await;
+    session.execute(commit, &[]).await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT synod_txn_status(@id)").await, "committed");
     assert_agreement(&cluster, 0).await;
 }

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
+use tokio::time::timeout;
 
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
+use crate::support::{PATIENCE, store};
 
 #[tokio::test]
 async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary() {
@@ -50,5 +52,60 @@ async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary()
         let row = "SELECT CONCAT(next_not_cached_value, ' ', (SELECT MAX(id) FROM t)) FROM plain";
         assert_eq!(ask(&mut cluster.connect(member).await, row).await, "410 409", "member {member}");
     }
+    assert_agreement(&cluster, 0).await;
+}
+
+/// One session holds the sequence's lock and waits for the schema change, which waits for one that wants that lock.
+#[tokio::test]
+async fn sequences_and_schema_changes_do_not_wait_for_each_other_for_ever() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE; CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let is_done = std::cell::Cell::new(false);
+    let requests = ["DO NEXTVAL(s)", "INSERT t VALUES (NEXTVAL(s))"].repeat(3);
+    let take_values = requests.into_iter().map(async |request| {
+        let mut session = cluster.connect_primary().await;
+        while !is_done.get() {
+            if let Err(error) = session.query(request).await {
+                assert!(matches!(error.code(), Some(1205 | 1213 | 1317)), "{error}");
+            }
+        }
+    });
+    let alter = async {
+        for _ in 0..6 {
+            cluster.write("DO SLEEP(0.1); ALTER TABLE t FORCE").await;
+        }
+        is_done.set(true);
+    };
+    timeout(PATIENCE, async { tokio::join!(join_all(take_values), alter) })
+        .await
+        .expect("writes have stopped");
+    assert_agreement(&cluster, 0).await;
+}
+
+/// The server mixes up these sessions' sequences, and may crash. That may cost a failover, and nothing else.
+#[tokio::test]
+async fn a_default_from_a_sequence_in_prepared_statements_harms_no_member() {
+    let cluster = mariadb(3).start().await;
+    cluster
+        .write("CREATE SEQUENCE s NOCACHE; CREATE TABLE t (id INT PRIMARY KEY DEFAULT NEXTVAL(s), v INT)")
+        .await;
+    let primary = cluster.primary().await;
+    let sessions = join_all((0..8).map(|_| cluster.connect(primary))).await;
+    let insert = sessions.into_iter().map(async |mut session| {
+        let mut committed = 0;
+        let _ = session.query("PREPARE p FROM 'INSERT t (v) VALUES (?)'").await;
+        for _ in 0..200 {
+            committed += u64::from(session.query("EXECUTE p USING 1").await.is_ok());
+        }
+        committed
+    });
+    let committed: u64 = join_all(insert).await.into_iter().sum();
+    cluster.kill(store(primary));
+    cluster.spawn(store(primary));
+    cluster.wait_until_settled().await;
+    cluster.write("INSERT t (v) VALUES (1)").await;
+    let rows: u64 =
+        ask(&mut cluster.connect_primary().await, "SELECT COUNT(*) FROM t").await.parse().unwrap();
+    assert!(committed > 0 && rows > committed, "{rows} rows after {committed} commits");
     assert_agreement(&cluster, 0).await;
 }

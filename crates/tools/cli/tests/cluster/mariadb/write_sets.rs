@@ -58,7 +58,7 @@ async fn savepoints_undo_the_same_rows_on_every_member() {
         "BEGIN",
         "BEGIN | SELECT * FROM t",
         "DELETE FROM u | SET autocommit = 0",
-        "BEGIN | CREATE TEMPORARY TABLE scratch (i INT) | INSERT scratch VALUES (1)",
+        "INSERT u VALUES (90) | DELETE FROM u | DELETE FROM t | BEGIN | CREATE TEMPORARY TABLE scratch (i INT) | INSERT scratch VALUES (1)",
         "BEGIN | CREATE TEMPORARY TABLE scratch (i INT) ENGINE = MEMORY | INSERT scratch VALUES (1)",
     ];
     for (script, rows) in [
@@ -136,8 +136,9 @@ async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
     assert_leaves(&cluster, &format!("{swallowed} | INSERT t VALUES (1) | 1213 COMMIT"), "").await;
     // With no other row, the server sees nothing to replicate, and does not ask the provider at all.
     assert_leaves(&cluster, &format!("{swallowed} | 1213 COMMIT | INSERT t VALUES (3)"), "3").await;
+    assert_leaves(&cluster, &format!("{swallowed} | SAVEPOINT s | 1213 COMMIT"), "").await;
     assert_eq!(ask(&mut session, "SELECT name FROM named WHERE id = 2").await, "b");
-    assert_agreement(&cluster, 3).await;
+    assert_agreement(&cluster, 4).await;
 }
 
 #[tokio::test]
@@ -185,6 +186,18 @@ async fn every_way_to_change_rows_is_accounted_for() {
     let family = "CREATE TABLE child (id INT PRIMARY KEY, p INT REFERENCES other (id) ON DELETE CASCADE ON UPDATE SET NULL)
         | INSERT child VALUES (1, 1), (2, 2) | UPDATE other SET id = -1 WHERE id = 1 | DELETE FROM other WHERE id = 2";
     play(&mut session, family).await;
+
+    // The server inserts each duplicate and deletes it again, and its `k` is that of a row with children.
+    for action in ["RESTRICT", "CASCADE"] {
+        let script = format!(
+            "DROP TABLE child | CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k INT, s TEXT UNIQUE, KEY (k))
+            | CREATE TABLE child (id INT PRIMARY KEY, k INT REFERENCES t (k) ON DELETE {action})
+            | INSERT t VALUES (1, 5, 'x') | INSERT child VALUES (1, 5)
+            | SET TRANSACTION ISOLATION LEVEL READ COMMITTED | INSERT IGNORE t VALUES (2, 5, 'x')"
+        );
+        play(&mut session, &script).await;
+        assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t JOIN child USING (k)").await, "1", "{action}");
+    }
     assert_agreement(&cluster, 0).await;
 }
 
