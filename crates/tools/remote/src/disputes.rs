@@ -13,6 +13,14 @@ impl ClusterPoll {
         let mut disputes = Vec::from_iter(stores.iter().flat_map(|store| store.disputes.iter().cloned()));
         disputes.sort_by_key(|it| (it.mismatch.position, it.mismatch.through));
         disputes.dedup_by_key(|it| (it.mismatch.position, it.mismatch.through));
+        // Writes go on until the primary has heard.
+        let is_deadlocked = |dispute: &Dispute| dispute.verdict == Verdict::Deadlocked;
+        if stores.iter().any(|store| store.role == Role::Primary && !store.disputes.iter().any(is_deadlocked))
+        {
+            for dispute in disputes.iter_mut().filter(|it| is_deadlocked(it)) {
+                dispute.verdict = Verdict::Open;
+            }
+        }
         disputes
     }
 }

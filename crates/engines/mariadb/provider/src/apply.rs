@@ -139,7 +139,7 @@ pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result
 fn cannot_apply(previous: Position, last: Position) -> Fault {
     let position = previous.next();
     let why = before_images::difference().unwrap_or_else(|| {
-        format!("the server could not apply positions {position} to {last}, as it says above")
+        format!("the server could not apply positions {position} to {last}; its messages say why")
     });
     Fault::Mismatch { position, why }
 }
