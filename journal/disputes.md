@@ -69,3 +69,19 @@ knew. That wrongly stops a reader which got the empty transaction and reconnects
 
 The archive keeps the record, and its catalog lists the voids. Each backup lists those that its rows passed over, and is never used if they
 passed another.
+
+## The row store checks no before images
+
+It applies a record without reading a row, so only a malformed record or a schema change that fails is a mismatch there. I tried the check
+in `Store::apply`, and timed `synod restore` on one archive of 372,660 Zipf payments, with all rows in memory: three alternating runs on a
+busy machine.
+
+| what is read and compared | payments applied a second | CPU µs for each |
+|---|--:|--:|
+| nothing | 176,000-192,000 | 7.3-7.9 |
+| the rows that are updated or deleted | 69,000-77,000 | 20.0-21.7 |
+| inserted keys too | 37,000-49,000 | 27.3-29.3 |
+
+That was a plain version, on the applying thread, but it puts a replica below the primary's rate even before a row has to come from disk.
+Comparing only rows that happen to be in memory would be cheap, and wrong: of two right replicas one would stop, the other would overwrite its
+row, and that one and a wrong primary would then outvote the first. So the row store leaves rows to the continuous comparison.
