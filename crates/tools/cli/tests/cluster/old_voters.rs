@@ -84,6 +84,9 @@ async fn a_member_whose_log_differs_stops_and_keeps_its_files() {
         for id in &later {
             cluster.write(&format!("INSERT INTO payments VALUES ({id})")).await;
         }
+        // An election saves the chosen point, so after their restart the others have no earlier entry in memory.
+        cluster.wait_until_settled().await;
+        cluster.synod("switchover --to 3").await.ok();
         cluster.kill_member(2);
         cluster.kill_member(3);
         boot_from_snapshot(&cluster, 1).await;
