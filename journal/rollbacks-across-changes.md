@@ -60,8 +60,9 @@ With the backup taken as the split begins, each is caught within the first 700.
 ## Logs that differ
 
 When an assumption fails, one epoch can write a slot twice. A slice now names the running checksum at its start, until the follower has
-matched. We first took that for enough. But an idle or restarted leader has no entries in memory and sends its base, so the follower skips,
-and in a real cluster that is the usual case. History therefore compares too, when it fills the hole.
+matched. We first took that for enough. But an idle or restarted leader has no entries in memory and sends its base, so the follower skips.
+History therefore compares too, when it fills the hole. The test of that first passed with the comparison taken out, since the others still
+had the entries in memory.
 
 The member that notices cannot know that it is the wrong one, so it keeps everything and stops. It used to exit, which status showed as
 a member to be started again, and each start let it vote for a moment. It now leaves a mark, and stays up only to say why.
