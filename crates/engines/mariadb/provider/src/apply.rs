@@ -79,12 +79,8 @@ pub fn leave(member: &Member, position: Position, error: &[u8]) {
 
 /// Applies jobs until the queue is closed.
 pub fn run(member: &Member, applier: &Applier) {
-    // In a replay, something is sure to follow a schema change.
-    let is_in_force = |epoch| {
-        member.is_replaying
-            || member.runtime().and_then(|it| it.lease_holder()).is_some_and(|(_, it)| it == epoch)
-    };
-    while let Some(Job { entries, ending, is_apart }) = member.queue.take(&member.order, is_in_force) {
+    let may_get_result = |change| member.schema.awaited.may_get_result(member, change);
+    while let Some(Job { entries, ending, is_apart }) = member.queue.take(&member.order, may_get_result) {
         if is_apart {
             block_on(member.order.reached(entries[0].after));
         }

@@ -17,6 +17,7 @@
 
 mod apply;
 mod audit;
+mod awaited;
 mod before_images;
 mod committer;
 mod conflicts;

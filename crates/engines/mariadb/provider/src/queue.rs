@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use synod_mariadb_record::{self as record, Draft, Record};
 use synod_runtime::Fault;
-use synod_types::{Batch, Epoch, Position, Tip};
+use synod_types::{Batch, Position, Tip};
 use tokio::sync::Notify;
 use wsrep::Flags;
 
@@ -170,9 +170,9 @@ impl Queue {
 
     /// Waits for a job and claims its positions. Returns `None` once the queue is closed and empty.
     ///
-    /// A schema change is given out only when something follows it, or when `is_in_force` says that its epoch is
-    /// over. So it runs on the primary first, and a power cut cannot catch all members in the middle of it.
-    pub fn take(&self, order: &Order, is_in_force: impl Fn(Epoch) -> bool) -> Option<Job> {
+    /// A schema change is given out only when something follows it, or when `may_get_result` denies that anything
+    /// will. So it runs on the primary first, and a power cut cannot catch all members in the middle of it.
+    pub fn take(&self, order: &Order, may_get_result: impl Fn(Tip) -> bool) -> Option<Job> {
         let mut state = self.state.lock();
         loop {
             let Some(first) = state.entries.front() else {
@@ -182,8 +182,8 @@ impl Queue {
                 self.has_work.wait(&mut state);
                 continue;
             };
-            let (position, id) = (first.after.next(), first.tip.id);
-            let is_early = first.is_schema_change() && state.entries.len() == 1 && is_in_force(id.epoch);
+            let position = first.after.next();
+            let is_early = first.is_schema_change() && state.entries.len() == 1 && may_get_result(first.tip);
             let last = state.entries[state.mergeable() - 1].tip.position;
             match (!is_early).then(|| order.try_claim(position, last)).flatten() {
                 None => drop(self.has_work.wait_for(&mut state, PATIENCE)),
@@ -244,7 +244,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use synod_types::BatchBuilder;
+    use synod_types::{BatchBuilder, Epoch};
 
     use super::*;
 

@@ -19,6 +19,7 @@ use synod_runtime::Fault;
 use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags, Thread};
 
+use crate::awaited::Awaited;
 use crate::failure::Failure;
 use crate::member::Member;
 use crate::park::block_on;
@@ -63,6 +64,7 @@ pub struct Schema {
     /// The position of the last change that a crash could have split, or of a later one, or 0.
     last_non_atomic: AtomicU64,
     spacing: Spacing,
+    pub awaited: Awaited,
 }
 
 impl Schema {
@@ -74,6 +76,7 @@ impl Schema {
         Self {
             last_non_atomic: last.as_ref().map_or(0, |(position, _)| position.0).into(),
             spacing: Spacing::default(),
+            awaited: Awaited::default(),
             last: Mutex::new(last),
             running: Mutex::default(),
             footprint: Mutex::default(),
