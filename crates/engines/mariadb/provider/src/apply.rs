@@ -10,6 +10,7 @@ use synod_types::{Position, Tip};
 use wsrep::{Applier, Flags, Gtid, Thread};
 
 use crate::member::Member;
+use crate::outcome::Ending;
 use crate::park::block_on;
 use crate::queue::{Entry, Job};
 use crate::{before_images, schema};
@@ -92,8 +93,8 @@ pub fn run(member: &Member, applier: &Applier) {
             }
             Record::WriteSet { flags, .. } => apply_write_sets(member, applier, &entries, Flags(flags)),
             Record::SchemaChange { events, .. } => schema::apply_change(member, applier, tip, events, ending),
-            Record::SchemaResult { change, error, .. } => {
-                schema::apply_result(member, applier, tip, change, error)
+            Record::SchemaResult { change, error, is_void, digest, .. } => {
+                schema::apply_result(member, applier, tip, change, Ending { error, is_void, digest })
             }
         }
     }

@@ -24,7 +24,10 @@ impl Awaited {
     /// Whether a result may still follow `change`, which is the last record that has arrived. This does not block, so
     /// the caller must ask again.
     pub fn may_get_result(&self, member: &Member, change: Tip) -> bool {
-        // There is none in a replay, where something is sure to follow a schema change.
+        // In a replay, something is sure to follow a schema change.
+        if member.is_replaying {
+            return true;
+        }
         let Some(runtime) = member.runtime() else { return true };
         if runtime.lease_holder().is_some_and(|(_, epoch)| epoch == change.id.epoch) {
             return true;

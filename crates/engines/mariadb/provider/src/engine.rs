@@ -13,7 +13,6 @@ use synod_types::{Batch, Epoch, Position, Tip};
 
 use crate::audit;
 use crate::member::Member;
-use crate::schema::Ending;
 use crate::sequencer::{MariaDbTerm, Sequencer};
 
 /// The server around this library, as an engine.
@@ -98,10 +97,9 @@ impl Engine for MariaDb {
 
     fn promote(&self, epoch: Epoch, tip: Tip) -> (MariaDbTerm, Arc<Sequencer>) {
         let sequencer = Sequencer::new(self.0, epoch, tip);
-        if let Some(errors) = self.0.schema.errors_at(tip.position) {
+        if let Some(outcome) = self.0.schema.outcome_at(tip.position) {
             // The log ends with a schema change, whose own primary did not get to say how it ended.
-            let ending = Ending { error: errors.last().copied().unwrap_or(0), is_void: false };
-            sequencer.finish_schema_change(tip.position, ending, false);
+            sequencer.finish_schema_change(tip.position, outcome.ending(), false);
         }
         (MariaDbTerm(sequencer.clone()), sequencer)
     }

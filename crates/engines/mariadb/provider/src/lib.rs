@@ -35,6 +35,7 @@ mod keeper;
 mod member;
 mod one_shot;
 mod order;
+mod outcome;
 mod park;
 mod queue;
 mod reads;

@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 use wsrep::Flags;
 
 use crate::order::Order;
+use crate::outcome::Ending;
 use crate::park::PATIENCE;
-use crate::schema::Ending;
 
 /// The subscription waits while this much is queued. It is a few tenths of a second of payments, which is also what
 /// a server that shuts down still applies.
@@ -230,10 +230,10 @@ impl State {
         let entries: Vec<Entry> = self.entries.drain(..count).collect();
         self.bytes -= entries.iter().map(|entry| entry.payload.len()).sum::<usize>();
         let ending = match self.entries.front().map(Entry::record) {
-            Some(Record::SchemaResult { change, error, is_void, .. })
+            Some(Record::SchemaResult { change, error, is_void, digest, .. })
                 if change == entries[0].tip.position =>
             {
-                Some(Ending { error, is_void })
+                Some(Ending { error, is_void, digest })
             }
             _ => None,
         };

@@ -3,7 +3,7 @@
 //! 1. The primary logs the statement, and sequences nothing more.
 //! 2. Once it is chosen, the primary runs it, between the two writes of a [`Marker`].
 //! 3. The primary logs how it ended, and answers the client when that is chosen.
-//! 4. Replicas then run it in the same way. One on which it ends otherwise stops.
+//! 4. Replicas then run it in the same way. One whose [`Outcome`] is not the primary's stops.
 //!
 //! If the primary is lost before step 3, the replicas run the statement without waiting, and the next primary logs
 //! its own result.
@@ -17,38 +17,21 @@ use synod_mariadb_record::{Draft, statements};
 use synod_mariadb_server::{Footprint, Marker, Stamp};
 use synod_runtime::Fault;
 use synod_types::{Position, Tip};
-use wsrep::{Applier, Flags, Thread};
+use wsrep::{Applier, Flags, Subject, Thread};
 
 use crate::awaited::Awaited;
 use crate::failure::Failure;
 use crate::member::Member;
+use crate::outcome::{Ending, Observer, Outcome};
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
 use crate::spacing::Spacing;
 use crate::{apply, determinism, replay_accounts, session};
 
-/// The errors that come from the session and not from the statement, so that an applier would not get them. The server
-/// logs a statement before it has looked for most of these, and then fails it before it has changed anything.
-const OF_THE_SESSION: [&[u32]; 4] = [
-    &[1044, 1045, 1142, 1143, 1227, 1370], // It lacks a privilege.
-    &[1099, 1100, 1192, 1223],             // It has locked tables.
-    &[1361],                               // A temporary table hides the one that a trigger is for.
-    &[1205, 1290, 1317, 1927, 1969],       // It has run out of time or memory, or was killed.
-];
-
-/// How a schema change ended on the primary.
-#[derive(Clone, Copy)]
-pub struct Ending {
-    /// The server's error number, or 0.
-    pub error: u32,
-    /// It is sure to have changed nothing, so replicas skip it. They might not fail as the primary did: they have
-    /// no `max_statement_time`, for one.
-    pub is_void: bool,
-}
-
 pub struct Schema {
-    /// The last change that has finished here, and its errors.
-    last: Mutex<Option<(Position, Vec<u32>)>>,
+    /// The last change that has finished here, and how it ended.
+    last: Mutex<Option<(Position, Outcome)>>,
+    observer: Observer,
     /// The change that a session runs now, and its term.
     running: Mutex<Option<(Tip, Arc<Sequencer>)>>,
     /// That of the change that has begun, if it has one.
@@ -70,7 +53,9 @@ pub struct Schema {
 impl Schema {
     pub fn new(marker: Option<Marker>) -> Self {
         let last = match marker {
-            Some(Marker::Finished(position, errors)) => Some((position, errors)),
+            Some(Marker::Finished(position, errors, digest)) => {
+                Some((position, Outcome { errors, is_without_effect: false, digest }))
+            }
             Some(Marker::Started(_)) | None => None,
         };
         Self {
@@ -82,6 +67,7 @@ impl Schema {
             footprint: Mutex::default(),
             connection: 0.into(),
             dropped: Mutex::default(),
+            observer: Observer::default(),
             unacknowledged: 0.into(),
             last_begun: 0.into(),
         }
@@ -129,9 +115,9 @@ impl Schema {
         self.running.lock().as_ref().map(|(tip, _)| tip.position)
     }
 
-    /// The errors with which the change at `position` ended here, if it is the last.
-    pub fn errors_at(&self, position: Position) -> Option<Vec<u32>> {
-        self.last.lock().clone().filter(|(last, _)| *last == position).map(|(_, errors)| errors)
+    /// How the change at `position` ended here, if it is the last.
+    pub fn outcome_at(&self, position: Position) -> Option<Outcome> {
+        self.last.lock().clone().filter(|(last, _)| *last == position).map(|(_, outcome)| outcome)
     }
 }
 
@@ -151,7 +137,7 @@ pub fn begin(
     let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
     block_on(member.order.reached(tip.position.previous()));
     member.order.claim(tip.position);
-    start(member, tip, events);
+    start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     member.schema.connection.store(thread.connection(), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
     Ok(tip)
@@ -161,16 +147,16 @@ pub fn begin(
 pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     let error = thread.error();
-    let is_of_the_session = OF_THE_SESSION.concat().contains(&error);
-    if is_of_the_session && !member.schema.dropped.lock().is_empty() {
+    let outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
+    let ending = outcome.ending();
+    if error != 0 && !ending.is_void && thread.is_interrupted() {
         // No replica would stop at the same point, and it is better to lose one copy than all the others.
         member
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
     }
-    finish(member, tip.position, Vec::from_iter((error != 0).then_some(error)));
+    finish(member, tip.position, outcome);
     *member.schema.running.lock() = None;
-    let is_void = is_of_the_session || (error != 0 && thread.is_altering_table());
-    let result = sequencer.finish_schema_change(tip.position, Ending { error, is_void }, true);
+    let result = sequencer.finish_schema_change(tip.position, ending, true);
     member.order.advance(tip.position.previous(), tip);
     // Without a chosen result, the next primary's counts, and it may differ.
     result.and_then(|result| sequencer.wait(result).ok()).ok_or(Failure::unknown_outcome(tip.id))?;
@@ -187,7 +173,8 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
     if ending.is_some_and(|ending| ending.is_void) {
         return skip(member, applier, tip);
     }
-    start(member, tip, events);
+    // Only a member that may have to log the result needs to know whether it is void.
+    start(member, tip, events, ending.is_none());
     let run = || {
         let failure = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
         failure.map_or(Vec::new(), |description| error_numbers(&description))
@@ -198,15 +185,25 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
         }
         _ => run(),
     };
-    finish(member, tip.position, errors);
+    finish(member, tip.position, member.schema.observer.end(member, errors));
     member.order.advance(tip.position.previous(), tip);
 }
 
-/// Checks a result. A change that has run cannot be taken back, so it is the result that a member fails to apply.
-pub fn apply_result(member: &Member, applier: &Applier, tip: Tip, change: Position, expected_error: u32) {
+/// Checks a result. A change that has run cannot be taken back, so it is the result that a member fails to apply. The
+/// outcome is in the marker too, so a restart finds the same difference again.
+pub fn apply_result(member: &Member, applier: &Applier, tip: Tip, change: Position, ending: Ending) {
     block_on(member.order.reached(tip.position.previous()));
-    if let Some(errors) = member.schema.errors_at(change) {
-        compare(member, change, tip.position, &errors, expected_error);
+    if let Some(outcome) = member.schema.outcome_at(change)
+        && let Some(difference) = outcome.difference_from(ending)
+    {
+        if !member.is_replaying || !replay_accounts::differ_in_accounts(&outcome.errors, ending.error) {
+            let why = format!("the schema change at position {change} {difference}");
+            member.fail(Fault::Mismatch { position: tip.position, why });
+        }
+        tracing::warn!(
+            "the statement at position {change} has ended otherwise than on the primary, as it does if it names a \
+             configured user who was added or removed after the backup; check the accounts that it names"
+        );
     }
     skip(member, applier, tip);
 }
@@ -219,26 +216,11 @@ pub fn skip(member: &Member, applier: &Applier, tip: Tip) {
     member.order.advance(tip.position.previous(), tip);
 }
 
-fn compare(member: &Member, change: Position, result: Position, errors: &[u32], expected: u32) {
-    if !(errors.contains(&expected) || (errors.is_empty() && expected == 0)) {
-        if member.is_replaying && replay_accounts::differ_in_accounts(errors, expected) {
-            return tracing::warn!(
-                "the statement at position {change} has ended otherwise than on the primary, as it does if it names a \
-                 configured user who was added or removed after the backup; check the accounts that it names"
-            );
-        }
-        let why = format!(
-            "the schema change at position {change} ended with errors {errors:?} here, and with {expected} on the \
-             primary, where 0 is success"
-        );
-        member.fail(Fault::Mismatch { position: result, why });
-    }
-}
-
 /// Records what a recovery will need, should the server crash during the change.
-fn start(member: &Member, tip: Tip, events: &[u8]) {
+fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool) {
     member.schema.dropped.lock().clear();
     member.schema.last_begun.store(tip.position.0, SeqCst);
+    member.schema.observer.begin(member, may_write_system_tables);
     let statement = statement_of(events);
     if !Footprint::covers(&statement) {
         member.schema.last_non_atomic.store(tip.position.0, SeqCst);
@@ -257,12 +239,12 @@ fn statement_of(events: &[u8]) -> Vec<u8> {
 
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
-fn finish(member: &Member, position: Position, errors: Vec<u32>) {
-    mark(member, &Marker::Finished(position, errors.clone()));
+fn finish(member: &Member, position: Position, outcome: Outcome) {
+    mark(member, &Marker::Finished(position, outcome.errors.clone(), outcome.digest));
     if let Err(why) = member.keeper.flush_now(member, position) {
         member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
     }
-    *member.schema.last.lock() = Some((position, errors));
+    *member.schema.last.lock() = Some((position, outcome));
     member.counters.schema_changes.inc();
 }
 

@@ -21,8 +21,8 @@ use crate::conflicts::{Conflicts, Keys};
 use crate::failure::{self, Failure};
 use crate::ids::Ids;
 use crate::member::{Member, WAIT};
+use crate::outcome::Ending;
 use crate::park::{PATIENCE, Ticket};
-use crate::schema::Ending;
 use crate::session::{self, Session};
 use crate::victims::Fate;
 
@@ -285,7 +285,7 @@ impl Sequencer {
             return None;
         }
         state.conflicts.change_schema(change.next());
-        let mut draft = Draft::default();
+        let mut draft = ending.digest.map_or_else(Draft::default, Draft::with_digest);
         if ending.error != 0 {
             draft.append_dropped(&self.member.schema.dropped_by(change));
         }

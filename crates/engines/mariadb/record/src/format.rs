@@ -10,6 +10,8 @@
 //! void result      the same, for a change that failed without any effect
 //! ```
 //!
+//! A result's header goes on with `digest: u64`, if its writer knew that.
+//!
 //! Numbers are little-endian. The header has a fixed size, so a primary fills it in under its commit lock
 //! without moving the body. It states its length, so a later build can add fields that this one skips; only
 //! a field that a replica must not ignore needs a new version.
@@ -56,6 +58,8 @@ pub enum Record<'a> {
         error: u32,
         /// It failed and changed nothing, so a member that has not run it yet does not.
         is_void: bool,
+        /// Sums up the definitions that it changed. Only a provider can tell what that means.
+        digest: Option<u64>,
         /// The error's text, for people.
         message: &'a [u8],
         /// The tables that it dropped before it failed, as `DROP TABLE` lists them, in UTF-8.
@@ -106,6 +110,7 @@ impl<'a> Record<'a> {
                 change: position,
                 error: word,
                 is_void: kind == VOID_RESULT,
+                digest: header[HEADER_BYTES..].first_chunk().map(|bytes| u64::from_le_bytes(*bytes)),
                 message: parts.next().unwrap_or_default(),
                 dropped: parts.next().unwrap_or_default(),
             }),
@@ -124,11 +129,20 @@ impl Default for Draft {
         // Room for a typical payment, so that most drafts are allocated once.
         let mut bytes = Vec::with_capacity(1024);
         bytes.resize(HEADER_BYTES, 0);
+        bytes[3] = HEADER_BYTES as u8;
         Self(bytes)
     }
 }
 
 impl Draft {
+    /// Begins a [`Record::SchemaResult`] that has this digest.
+    pub fn with_digest(digest: u64) -> Self {
+        let mut draft = Self::default();
+        draft.append(&digest.to_le_bytes());
+        draft.0[3] = draft.bytes() as u8;
+        draft
+    }
+
     /// Adds to the body.
     pub fn append(&mut self, bytes: &[u8]) {
         self.0.extend_from_slice(bytes);
@@ -171,7 +185,7 @@ impl Draft {
     }
 
     fn finish(&mut self, kind: u8, word: u32, position: Position) -> &[u8] {
-        self.0[..4].copy_from_slice(&[TAG, VERSION, kind, HEADER_BYTES as u8]);
+        self.0[..3].copy_from_slice(&[TAG, VERSION, kind]);
         self.0[4..8].copy_from_slice(&word.to_le_bytes());
         self.0[8..HEADER_BYTES].copy_from_slice(&position.0.to_le_bytes());
         &self.0
@@ -199,11 +213,15 @@ mod tests {
                 change: Position(9),
                 error: 1050,
                 is_void,
+                digest: None,
                 message: b"rows",
                 dropped: b"",
             };
             assert_eq!(Record::decode(draft.schema_result(Position(9), 1050, is_void)), Ok(result));
         }
+        let mut summed = Draft::with_digest(7);
+        let result = Record::decode(summed.schema_result(Position(9), 0, false));
+        assert!(matches!(result, Ok(Record::SchemaResult { digest: Some(7), message: [], .. })));
     }
 
     #[test]

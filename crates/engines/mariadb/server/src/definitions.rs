@@ -10,11 +10,11 @@ use std::{fs, io};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(crate) const CHECKSUMS: &str = "synod-definitions";
-const UUID: std::ops::Range<usize> = 66..82;
-const TABLE: [u8; 2] = [0xfe, 1];
-const HEADER_BYTES: usize = 64;
+pub(crate) const UUID: std::ops::Range<usize> = 66..82;
+pub(crate) const TABLE: [u8; 2] = [0xfe, 1];
+pub(crate) const HEADER_BYTES: usize = 64;
 const LENGTH_AT: usize = 10;
-const SERVER_VERSION_AT: usize = 51;
+pub(crate) const SERVER_VERSION_AT: usize = 51;
 /// Servers before MariaDB 10.0 wrote no UUID and rounded the length up, and an adopted database may still have their files.
 const FIRST_EXACT_VERSION: u32 = 100_000;
 

@@ -58,6 +58,21 @@ impl Footprint {
         Ok(sum(dir, &self.words)? != self.sum)
     }
 
+    /// Syncs the tables' lists of partitions, which the server does not. Gives false if a power cut has shortened one.
+    pub(crate) fn secure_partitions(&self, dir: &Path) -> io::Result<bool> {
+        let lists = named(dir, &self.words)?.into_iter().map(|path| path.with_extension("par"));
+        for list in lists.filter(|list| list.exists()) {
+            // It begins with its length in words.
+            let bytes = fs::read(&list)?;
+            let words = bytes.first_chunk().map_or(0, |start| u32::from_le_bytes(*start) as usize);
+            if words == 0 || bytes.len() < 4 * words {
+                return Ok(false);
+            }
+            fs::File::open(list)?.sync_all()?;
+        }
+        Ok(true)
+    }
+
     /// Undoes `to_string`, unless the line is damaged.
     pub(crate) fn parse(line: &str) -> Option<Self> {
         let (checksum, body) = line.split_once(' ')?;
@@ -83,14 +98,18 @@ fn words(statement: &[u8]) -> BTreeSet<String> {
 }
 
 /// Leaves out the other tables, so that damage to one of those cannot pass for the statement's work.
-fn sum(dir: &Path, words: &BTreeSet<String>) -> io::Result<u64> {
+fn named(dir: &Path, words: &BTreeSet<String>) -> io::Result<Vec<PathBuf>> {
     // The server writes a name's other characters as `@` and a code.
     let is_named = |path: &PathBuf| {
         let table = path.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
         words.contains(&table) || table.contains('@')
     };
+    Ok(definitions::all(dir)?.into_iter().filter(is_named).collect())
+}
+
+fn sum(dir: &Path, words: &BTreeSet<String>) -> io::Result<u64> {
     let mut sum = Xxh3::new();
-    for path in definitions::all(dir)?.into_iter().filter(is_named) {
+    for path in named(dir, words)? {
         sum.update(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
         sum.update(&xxh3_64(&fs::read(&path)?).to_le_bytes());
     }

@@ -20,8 +20,8 @@ const FILE: &str = "synod-schema-change";
 pub enum Marker {
     /// It may have begun, and may have finished.
     Started(Position),
-    /// It has finished, with these errors, or with none.
-    Finished(Position, Vec<u32>),
+    /// It has finished, with these errors or with none, and with this digest of what it changed if that is known.
+    Finished(Position, Vec<u32>, Option<u64>),
 }
 
 impl Marker {
@@ -36,7 +36,8 @@ impl Marker {
             text => text?,
         };
         let (line, rest) = text.split_once('\n').unwrap_or_default();
-        let footprint = Footprint::parse(rest.trim_end());
+        let footprint = rest.lines().find_map(Footprint::parse);
+        let digest = rest.lines().find_map(|line| line.strip_prefix("digest ")?.parse().ok());
         let parse = || {
             let mut words = line.split(' ');
             match (words.next()?, Position(words.next()?.parse().ok()?)) {
@@ -44,6 +45,7 @@ impl Marker {
                 ("finished", position) => Some(Self::Finished(
                     position,
                     words.map(|word| word.parse().ok()).collect::<Option<_>>()?,
+                    digest,
                 )),
                 _ => None,
             }
@@ -57,12 +59,17 @@ impl Marker {
     pub fn write(&self, dir: &Path, footprint: Option<&Footprint>) -> io::Result<()> {
         let text = match self {
             Self::Started(position) => format!("started {}", position.0),
-            Self::Finished(position, errors) => errors
+            Self::Finished(position, errors, _) => errors
                 .iter()
                 .fold(format!("finished {}", position.0), |text, error| format!("{text} {error}")),
         };
         let footprint = footprint.map(|it| format!("{it}\n")).unwrap_or_default();
-        replace_file(dir, FILE, &format!("{text}\n{footprint}"))
+        let digest = match self {
+            Self::Finished(_, _, Some(digest)) => format!("digest {digest}\n"),
+            _ => String::new(),
+        };
+        // The footprint comes last, since its checksum shows that a draft is whole.
+        replace_file(dir, FILE, &format!("{text}\n{digest}{footprint}"))
     }
 
     /// Removes the marker, if there is one, because the rows are to follow another log.
@@ -95,10 +102,12 @@ impl Marker {
                 File::open(dir)?.sync_all().map(|()| Some(recovered))
             }
             // It is whole, so it has succeeded, and only its position may be missing.
-            true if [change.previous(), change].contains(&recovered.position) => {
+            true if [change.previous(), change].contains(&recovered.position)
+                && footprint.secure_partitions(dir)? =>
+            {
                 Founding(footprint.stamp).write(dir)?;
                 if matches!(marker, Self::Started(_)) {
-                    Self::Finished(change, Vec::new()).write(dir, None)?;
+                    Self::Finished(change, Vec::new(), None).write(dir, None)?;
                 }
                 Ok(Some(footprint.stamp))
             }
@@ -108,7 +117,7 @@ impl Marker {
 
     /// Whether rows that were recovered at `position` are sure to be the log's up to there.
     pub fn vouches_for(&self, position: Position) -> bool {
-        matches!(self, Self::Finished(change, _) if *change <= position)
+        matches!(self, Self::Finished(change, ..) if *change <= position)
     }
 }
 
@@ -121,7 +130,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (dir, stamp) = (dir.path(), Stamp { position: Position(7), ..Stamp::default() });
         let footprint = Footprint::take(dir, stamp, b"DROP TABLE missing").unwrap();
-        let finished = Marker::Finished(Position(7), vec![1051]);
+        let finished = Marker::Finished(Position(7), vec![1051], Some(9));
         finished.write(dir, footprint.as_ref()).unwrap();
         let draft = fs::read(dir.join(FILE)).unwrap();
         Marker::Started(Position(7)).write(dir, footprint.as_ref()).unwrap();
@@ -139,9 +148,9 @@ mod tests {
         assert_eq!(Marker::read(dir.path()).unwrap(), None);
         for (marker, is_usable) in [
             (Marker::Started(Position(7)), false),
-            (Marker::Finished(Position(7), vec![]), true),
-            (Marker::Finished(Position(6), vec![1051, 1050]), true),
-            (Marker::Finished(Position(8), vec![]), false),
+            (Marker::Finished(Position(7), vec![], Some(9)), true),
+            (Marker::Finished(Position(6), vec![1051, 1050], None), true),
+            (Marker::Finished(Position(8), vec![], None), false),
         ] {
             marker.write(dir.path(), None).unwrap();
             assert_eq!(marker.vouches_for(Position(7)), is_usable);

@@ -37,6 +37,7 @@ mod aggregate;
 mod audit;
 mod cache;
 mod changes;
+mod command;
 mod cork;
 mod entry;
 mod fields;
@@ -59,6 +60,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 pub use aggregate::Aggregate;
 #[doc(hidden)]
 pub use aggregate::{add_to_aggregate, aggregate_text, begin_aggregate, clear_aggregate, end_aggregate};
+pub use command::Subject;
 pub use cork::Cork;
 #[doc(hidden)]
 pub use entry::load;

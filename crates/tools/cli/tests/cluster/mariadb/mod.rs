@@ -7,6 +7,7 @@ mod commits;
 mod copies;
 mod hostile;
 mod ids;
+mod outcomes;
 mod schema;
 mod sequences;
 mod sessions;

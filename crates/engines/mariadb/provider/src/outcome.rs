@@ -1,0 +1,144 @@
+//! What a schema change has done on this member, found by looking and not from its error number.
+
+use std::path::Path;
+
+use parking_lot::Mutex;
+use synod_mariadb_server::{Changes, SchemaFiles};
+use synod_runtime::Fault;
+use wsrep::Sql;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::member::Member;
+
+/// The server's own tables that hold accounts and stored programs.
+const SYSTEM_TABLES: &str = "CHECKSUM TABLE mysql.columns_priv, mysql.db, mysql.event, mysql.func, mysql.global_priv, \
+    mysql.plugin, mysql.proc, mysql.procs_priv, mysql.proxies_priv, mysql.roles_mapping, mysql.servers, mysql.tables_priv";
+
+/// The bits of a digest that stand for the server's release.
+const RELEASE: u64 = 0xffff;
+
+/// How a schema change ended on the primary, as its result in the log says.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    /// The server's error number, or 0.
+    pub error: u32,
+    /// It failed and changed nothing, so replicas skip it. They might not fail as the primary did: they have
+    /// no `max_statement_time`, for one.
+    pub is_void: bool,
+    pub digest: Option<u64>,
+}
+
+/// How a schema change ended here.
+#[derive(Clone)]
+pub struct Outcome {
+    /// An applier's errors come mixed with its warnings. There are none after a success.
+    pub errors: Vec<u32>,
+    /// Whether it is known to have changed nothing.
+    pub is_without_effect: bool,
+    /// Sums up the definitions that it has changed. A recovery from a crash may not know.
+    pub digest: Option<u64>,
+}
+
+impl Outcome {
+    pub fn ending(&self) -> Ending {
+        let error = self.errors.last().copied().unwrap_or(0);
+        Ending { error, is_void: error != 0 && self.is_without_effect, digest: self.digest }
+    }
+
+    /// How it differs from the primary's, if it does.
+    pub fn difference_from(&self, primary: Ending) -> Option<String> {
+        let has_same_error = if primary.error == 0 {
+            self.errors.is_empty()
+        } else if primary.is_void {
+            !self.errors.is_empty()
+        } else {
+            self.errors.contains(&primary.error)
+        };
+        if !has_same_error {
+            let Self { errors, .. } = self;
+            let expected = primary.error;
+            return Some(format!(
+                "ended with errors {errors:?} here, and with {expected} on the primary, where 0 is success"
+            ));
+        }
+        // Two releases may write the same definition in different ways.
+        match self.digest.zip(primary.digest) {
+            Some((ours, theirs)) if ours != theirs && ours & RELEASE == theirs & RELEASE => {
+                Some("left other definitions here than on the primary".into())
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The state before the change that runs now. Only one runs at a time.
+#[derive(Default)]
+pub struct Observer(Mutex<Before>);
+
+#[derive(Default)]
+struct Before {
+    files: SchemaFiles,
+    system_tables: SystemTables,
+}
+
+#[derive(Default)]
+enum SystemTables {
+    /// The change does not write them.
+    Untouched,
+    Summed(Vec<String>),
+    #[default]
+    Unknown,
+}
+
+impl Observer {
+    pub fn begin(&self, member: &Member, may_write_system_tables: bool) {
+        let mut before = self.0.lock();
+        before.files = look_again(member, &before.files);
+        before.system_tables = SystemTables::Untouched;
+        if may_write_system_tables {
+            before.system_tables =
+                sum_system_tables(member).map_or(SystemTables::Unknown, SystemTables::Summed);
+        }
+    }
+
+    /// Finds out what the change has done, and makes that durable.
+    pub fn end(&self, member: &Member, errors: Vec<u32>) -> Outcome {
+        let before = self.0.lock();
+        let changes = look_again(member, &before.files).changes_since(&before.files);
+        if let Err(error) = changes.sync(data_directory()) {
+            member.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
+        }
+        let has_kept_system_tables = || match &before.system_tables {
+            SystemTables::Untouched => true,
+            SystemTables::Summed(sums) => sum_system_tables(member).as_ref() == Some(sums),
+            SystemTables::Unknown => false,
+        };
+        // A success may have changed rows alone, as `TRUNCATE` does.
+        let is_without_effect = !errors.is_empty() && changes.is_empty() && has_kept_system_tables();
+        Outcome { errors, is_without_effect, digest: Some(digest(member, &changes)) }
+    }
+}
+
+/// The server's working directory is its data directory, even after the runtime has set that aside.
+fn data_directory() -> &'static Path {
+    Path::new(".")
+}
+
+fn look_again(member: &Member, known: &SchemaFiles) -> SchemaFiles {
+    known
+        .look_again(data_directory())
+        .unwrap_or_else(|error| member.fail(Fault::Disk(format!("cannot read the definitions: {error}"))))
+}
+
+fn digest(member: &Member, changes: &Changes) -> u64 {
+    (changes.sum() & !RELEASE) | (xxh3_64(member.server.release().as_bytes()) & RELEASE)
+}
+
+fn sum_system_tables(member: &Member) -> Option<Vec<String>> {
+    let sum = |sql: &mut Sql| {
+        // The session that makes the change may have locked them itself.
+        sql.query("SET lock_wait_timeout = 1").ok()?;
+        sql.cells(SYSTEM_TABLES).ok().filter(|cells| !cells.iter().any(String::is_empty))
+    };
+    Sql::spawn(&member.server, "synod-outcome", sum).ok()?.join().expect("a panic ends the process")
+}

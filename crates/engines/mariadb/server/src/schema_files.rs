@@ -1,0 +1,184 @@
+//! Finds what a schema change has done, by looking at the databases' files before and after it.
+//!
+//! Every file counts that does not belong to a storage engine, whatever its kind. The server syncs only some of them:
+//! not a partitioned table's `.par`, nor a database's `db.opt`. The engines make their own files durable with their logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::definitions::{SERVER_VERSION_AT, TABLE, UUID};
+
+/// How the names of the tables begin on which a primary tries out a `CREATE TABLE`.
+pub const REHEARSAL: &str = "synod_rehearsal_";
+
+/// The files of InnoDB, Aria, MyISAM and CSV.
+const ROWS: [&str; 7] = ["ibd", "MAD", "MAI", "MYD", "MYI", "CSV", "CSM"];
+
+/// The lines of a view's or a trigger's file that are the same on all members. The others hold times, and the text
+/// as it was typed, which the server words anew for its replicas.
+const SHARED_LINES: [&str; 9] = [
+    "algorithm=",
+    "definer_host=",
+    "definer_user=",
+    "definers=",
+    "query=",
+    "sql_modes=",
+    // This is `SQL SECURITY INVOKER`. `DEFINER` has one number if it is spelled out, and another if it is not.
+    "suid=0",
+    "trigger_table=",
+    "with_check_option=",
+];
+
+/// File times are coarse, so a file that is younger than this could be written again and keep its time.
+const SETTLED: Duration = Duration::from_secs(2);
+
+/// The databases' folders and files at one moment, by their paths within the data directory.
+#[derive(Default)]
+pub struct SchemaFiles(BTreeMap<PathBuf, Entry>);
+
+#[derive(Clone, Default)]
+struct Entry {
+    /// Its inode and the time of its last change, if those prove that it need not be read again.
+    identity: Option<(u64, i64, i64)>,
+    /// A sum of all its bytes. Each version of a table's or a view's file has other bytes.
+    version: u64,
+    /// A sum of those that are the same on all members.
+    meaning: u64,
+}
+
+impl SchemaFiles {
+    /// Looks at the data directory `dir` again, and reads the files that may have changed.
+    pub fn look_again(&self, dir: &Path) -> io::Result<Self> {
+        let mut found = BTreeMap::new();
+        for database in fs::read_dir(dir)? {
+            let database = database?;
+            if !database.path().is_dir() || database.file_name() == "lost+found" {
+                continue;
+            }
+            let folder = PathBuf::from(database.file_name());
+            for file in fs::read_dir(database.path())? {
+                let file = file?;
+                let path = folder.join(file.file_name());
+                if is_part_of_schema(&path) && file.file_type()?.is_file() {
+                    let entry = self.entry(dir, &path, &file.metadata()?)?;
+                    found.insert(path, entry);
+                }
+            }
+            found.insert(folder, Entry::default());
+        }
+        Ok(Self(found))
+    }
+
+    fn entry(&self, dir: &Path, path: &Path, metadata: &Metadata) -> io::Result<Entry> {
+        let identity = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        if let Some(known) = self.0.get(path).filter(|known| known.identity == Some(identity)) {
+            return Ok(known.clone());
+        }
+        let changed_at = SystemTime::UNIX_EPOCH + Duration::from_secs(metadata.ctime().unsigned_abs());
+        let is_settled = changed_at.elapsed().is_ok_and(|age| age > SETTLED);
+        let bytes = fs::read(dir.join(path))?;
+        Ok(Entry {
+            identity: is_settled.then_some(identity),
+            version: xxh3_64(&bytes),
+            meaning: meaning(bytes),
+        })
+    }
+
+    /// What has come, gone or changed since `before`.
+    pub fn changes_since(&self, before: &Self) -> Changes {
+        let mut changes = BTreeMap::new();
+        for (path, entry) in &self.0 {
+            if before.0.get(path).is_none_or(|old| old.version != entry.version) {
+                changes.insert(path.clone(), Some(entry.meaning));
+            }
+        }
+        for path in before.0.keys().filter(|path| !self.0.contains_key(*path)) {
+            changes.insert(path.clone(), None);
+        }
+        Changes(changes)
+    }
+}
+
+/// Files and folders, each with its new meaning, or with `None` if it is gone.
+pub struct Changes(BTreeMap<PathBuf, Option<u64>>);
+
+impl Changes {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A sum that is the same on all members that have made the same changes, with the same release of the server.
+    pub fn sum(&self) -> u64 {
+        let mut sum = Xxh3::new();
+        for (path, meaning) in &self.0 {
+            sum.update(&xxh3_64(path.as_os_str().as_encoded_bytes()).to_le_bytes());
+            sum.update(&meaning.unwrap_or(u64::MAX).to_le_bytes());
+        }
+        sum.digest()
+    }
+
+    /// Makes them survive a power cut.
+    pub fn sync(&self, dir: &Path) -> io::Result<()> {
+        let mut folders = BTreeSet::new();
+        for (path, meaning) in &self.0 {
+            if meaning.is_some() {
+                File::open(dir.join(path))?.sync_all()?;
+            }
+            folders.insert(dir.join(path.parent().expect("it lies within the data directory")));
+        }
+        folders.iter().filter(|folder| folder.exists()).try_for_each(|folder| File::open(folder)?.sync_all())
+    }
+}
+
+/// The server's scratch tables begin with `#`.
+fn is_part_of_schema(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_scratch = name.starts_with('#') || (path.starts_with("mysql") && name.starts_with(REHEARSAL));
+    let holds_rows = path.extension().is_some_and(|extension| ROWS.iter().any(|it| extension == *it));
+    !is_scratch && !holds_rows
+}
+
+fn meaning(mut bytes: Vec<u8>) -> u64 {
+    if bytes.starts_with(b"TYPE=") {
+        let is_shared = |line: &&[u8]| SHARED_LINES.iter().any(|start| line.starts_with(start.as_bytes()));
+        let lines: Vec<&[u8]> = bytes.split_inclusive(|&byte| byte == b'\n').filter(is_shared).collect();
+        return xxh3_64(&lines.concat());
+    }
+    if bytes.starts_with(&TABLE) && bytes.len() >= UUID.end {
+        bytes[UUID].fill(0);
+        bytes[SERVER_VERSION_AT..][..4].fill(0);
+    }
+    xxh3_64(&bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What writing `files` into an empty database comes to.
+    fn changes_by(files: &[(&str, &str)]) -> Changes {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("bank")).unwrap();
+        let before = SchemaFiles::default().look_again(dir.path()).unwrap();
+        for (name, text) in files {
+            fs::write(dir.path().join("bank").join(name), text).unwrap();
+        }
+        before.look_again(dir.path()).unwrap().changes_since(&before)
+    }
+
+    #[test]
+    fn rows_and_times_do_not_count_and_a_file_of_an_unknown_kind_does() {
+        assert!(changes_by(&[("t.ibd", "rows"), ("#sql-alter-1.frm", "draft")]).is_empty());
+        assert!(!changes_by(&[("t.new", "")]).is_empty());
+        let view = |lines: &str| changes_by(&[("v.frm", &format!("TYPE=VIEW\n{lines}\n"))]).sum();
+        assert_eq!(view("query=select 1\ntimestamp=1"), view("query=select 1\ntimestamp=2"));
+        assert_ne!(view("query=select 1\ntimestamp=1"), view("query=select 2\ntimestamp=1"));
+    }
+}

@@ -1,0 +1,118 @@
+//! What a schema change leaves behind: members compare it, skip it if it is nothing, and keep it through a power cut.
+
+use synod_cluster::disk::Disk;
+
+use super::schema::assert_no_rows_were_replaced;
+use super::{as_owner, ask, error_of, mariadb};
+use crate::filling_disks::SmallDisk;
+use crate::support::{Cluster, store};
+
+/// The statement succeeds everywhere, so only the digest shows that this member has made something else of it.
+#[tokio::test]
+async fn a_member_that_makes_another_definition_of_a_statement_says_so() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    let stray = "SET wsrep_on = OFF, sql_log_bin = OFF; ALTER DATABASE synod COLLATE latin1_bin";
+    as_owner(&cluster, replica, stray).await.ok();
+    cluster.write("CREATE TABLE u (name CHAR(9) PRIMARY KEY)").await;
+    cluster.wait_for_output(store(replica), "left other definitions here").await;
+}
+
+/// The replica has none of the reasons for which these fail, and reads them only after their epoch is over.
+#[tokio::test]
+async fn a_failure_that_changed_nothing_is_skipped_even_by_a_replica_that_lags() {
+    let cluster = mariadb(3).start().await;
+    cluster
+        .write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u LIKE t; INSERT INTO u VALUES (1)")
+        .await;
+    for _ in 0..3 {
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let [lagging, heir] = cluster.others(primary)[..] else { unreachable!() };
+        cluster.freeze(store(lagging));
+        for (request, error) in [
+            ("LOCK TABLES t READ; CREATE TABLE w (id INT PRIMARY KEY)", 1100),
+            ("LOCK TABLES t READ; CREATE PROCEDURE p() DO 1", 1192),
+            (
+                "CREATE TEMPORARY TABLE u (id INT); CREATE TRIGGER g BEFORE INSERT ON u FOR EACH ROW DO 1",
+                1361,
+            ),
+            ("LOCK TABLES t AS other WRITE; DROP TABLE u", 1100),
+            ("ALTER TABLE t ADD v INT, ALGORITHM = COPY, LOCK = NONE", 1846),
+        ] {
+            assert_eq!(
+                error_of(&mut cluster.connect(primary).await, request).await,
+                Some(error),
+                "{request}"
+            );
+        }
+        cluster.synod(&format!("switchover --to {heir}")).await.ok();
+        cluster.wake(store(lagging));
+    }
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+
+    let fail_halfway = async |statement| {
+        assert!(!as_owner(&cluster, cluster.primary().await, statement).await.stderr.is_empty());
+        cluster.wait_until_settled().await;
+    };
+    // These fail after they have done a part of their work, which the replicas must do too.
+    fail_halfway("CREATE USER first; CREATE USER second, first").await;
+    fail_halfway("DROP TABLE u, missing").await;
+    cluster.synod("verify").await.ok();
+}
+
+/// File systems of their own for the stores, which can lose power.
+struct Disks(Vec<Disk>);
+
+impl Disks {
+    fn cut_power(&self, cluster: &Cluster) {
+        cluster.members().into_iter().for_each(|member| cluster.freeze(store(member)));
+        self.0.iter().for_each(|disk| disk.cut_power().unwrap());
+        cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+        self.0.iter().for_each(|disk| disk.remount(|_| Ok(())).unwrap());
+    }
+}
+
+impl Drop for Disks {
+    fn drop(&mut self) {
+        for disk in &self.0 {
+            let _ = std::process::Command::new("umount").arg("--lazy").arg(&disk.0).status();
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_schema_change_survives_a_power_cut_to_all() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let cluster = mariadb(3).create();
+    let disks =
+        Disks(cluster.members().into_iter().map(|member| Disk(cluster.data(store(member)))).collect());
+    disks.0.iter().for_each(|disk| disk.format().unwrap());
+    cluster.synod("up").await.ok();
+    cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+    let changes = "CREATE TABLE ledger (id INT PRIMARY KEY, amount INT)
+            PARTITION BY RANGE (id) (PARTITION jan VALUES LESS THAN (1000));
+        INSERT INTO ledger VALUES (1, 100);
+        ALTER TABLE ledger ADD PARTITION (PARTITION feb VALUES LESS THAN (2000));
+        CREATE DATABASE shop COLLATE utf8mb4_bin;
+        CREATE VIEW total AS SELECT SUM(amount) AS amount FROM ledger;
+        CREATE TRIGGER twice BEFORE INSERT ON ledger FOR EACH ROW SET NEW.amount = 2 * NEW.amount;
+        CREATE FUNCTION fee() RETURNS INT RETURN 7;
+        CREATE USER clerk; GRANT SELECT ON synod.ledger TO clerk";
+    as_owner(&cluster, cluster.wait_until_settled().await.primary.unwrap().get(), changes).await.ok();
+    cluster.wait_until_settled().await;
+
+    disks.cut_power(&cluster);
+    cluster.synod("up").await.ok();
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.write("INSERT INTO ledger VALUES (1001, fee())").await;
+    for member in cluster.members() {
+        let mut session = cluster.connect(member).await;
+        assert_eq!(ask(&mut session, "SELECT amount FROM total").await, "114");
+        assert_eq!(ask(&mut session, "USE shop; SELECT @@collation_database").await, "utf8mb4_bin");
+        assert!(as_owner(&cluster, member, "SHOW GRANTS FOR clerk").await.ok().contains("`ledger`"));
+    }
+}
