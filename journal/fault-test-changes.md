@@ -951,3 +951,11 @@ that it succeeds without either of its files, and still that the harm is found. 
 an empty piece where it had a missing one. Two cluster tests follow the new words of `list`.
 
 *Check: pending.*
+
+### Two expectations of MariaDB's schema changes
+
+`mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` let `AUTO_INCREMENT` move to a new column if the statement said
+where to start. That is [now refused](judging-schema-changes.md) on a table with rows. `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same`
+expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... SELECT`. It now demands error 1235.
+
+*Check: pending*

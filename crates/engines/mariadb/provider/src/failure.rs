@@ -17,7 +17,7 @@ pub const INTERRUPTED: u32 = 1317;
 /// What the server says to a statement before it is ready, and once it has begun to shut down.
 pub const NOT_READY: u32 = 1047;
 const WRITE_CONFLICT: u32 = 1020;
-const STATEMENT_TIMEOUT: u32 = 1969;
+pub const STATEMENT_TIMEOUT: u32 = 1969;
 
 /// Whether the error tells a client that nothing in its request was committed.
 pub fn means_not_committed(code: u32) -> bool {
@@ -62,6 +62,19 @@ impl Failure {
 
     pub fn not_admitted(why: NotAdmitted) -> Self {
         Self::new(UNAVAILABLE, format!("{why}, so nothing was committed"))
+    }
+
+    /// A schema change would not do the same on every member.
+    pub fn unrepeatable(why: &str) -> Self {
+        Self::new(NOT_SUPPORTED, format!("this cannot be replicated: {why}"))
+    }
+
+    pub fn temporary_tables() -> Self {
+        Self::unrepeatable("replicas lack this session's temporary tables; drop them first")
+    }
+
+    pub fn time_limit() -> Self {
+        Self::unrepeatable("it might time out on some members only; first SET max_statement_time = 0")
     }
 
     pub fn too_large() -> Self {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use synod_mariadb_record::Draft;
 use synod_mariadb_server::Stamp;
 use synod_types::{MAX_TXN_BYTES, Position, Tip};
-use wsrep::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Thread};
+use wsrep::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Step, Thread};
 
 use crate::conflicts::Keys;
 use crate::failure::{self, Failure};
@@ -17,7 +17,7 @@ use crate::park::block_on;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, create_select, fitness, reads, schema, sequences, write_sets};
+use crate::{apply, reads, schema, sequences, unlogged, write_sets};
 
 pub struct Hooks {
     member: &'static Member,
@@ -45,10 +45,6 @@ impl Hooks {
                 failure::NOT_SUPPORTED,
                 "XA and streamed transactions cannot be replicated",
             ));
-        }
-        // Any `CREATE TABLE` first commits the open transaction, and that is allowed.
-        if thread.is_creating_table() && session::with(thread, |local| local.has_made_table()) {
-            return Err(create_select::refusal());
         }
         let summary = write_sets::check(self.member, thread, &mut rows.draft)?;
         // Without its checks, InnoDB does not name a row's parent among the keys.
@@ -157,7 +153,7 @@ impl Provider for Hooks {
 
     fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
         crate::users::check(self.member, thread).map_err(|failure| refuse(thread, failure))?;
-        let sequencer = fitness::check(thread, events).and_then(|()| self.member.sequencer_for(thread));
+        let sequencer = self.member.sequencer_for(thread);
         let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));
         begun.map(apply::gtid).map_err(|failure| refuse(thread, failure))
     }
@@ -166,6 +162,21 @@ impl Provider for Hooks {
         if let Err(failure) = schema::end(self.member, thread) {
             refuse(thread, failure);
         }
+    }
+
+    fn check_step(&self, thread: &Thread, step: Step) -> Result<(), Refusal> {
+        let verdict = match step {
+            Step::Preparing(text) => {
+                session::with(thread, |local| local.prepared.note(thread, text));
+                Ok(())
+            }
+            Step::Defining(table) if thread.is_changing_schema() => {
+                schema::check_table(self.member, thread, table)
+            }
+            Step::Defining(_) => unlogged::before_creation(thread),
+            Step::Dropping => unlogged::before_drop(thread),
+        };
+        verdict.map_err(|failure| refuse(thread, failure))
     }
 
     fn wait_for_latest(&self, thread: &Thread) -> Result<Option<u64>, Refusal> {

@@ -189,6 +189,7 @@ impl Member {
         let proving = Sql::spawn(&self.server, "synod-probe", |sql| {
             wsrep::return_text(sql, "synod_role()")?;
             wsrep::prove_snapshots(sql)?;
+            wsrep::prove_definitions(sql)?;
             wsrep::find_fields(sql)?;
             wsrep::prove_row_checks(sql)
         });

@@ -9,15 +9,15 @@
 //! its own result.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, statements};
 use synod_mariadb_server::{Footprint, Marker, Stamp};
 use synod_runtime::Fault;
 use synod_types::{Position, Tip};
-use wsrep::{Applier, Flags, Subject, Thread};
+use wsrep::{Applier, Flags, NewTable, Subject, Thread};
 
 use crate::awaited::Awaited;
 use crate::failure::Failure;
@@ -26,12 +26,14 @@ use crate::outcome::{Ending, Observer, Outcome};
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
 use crate::spacing::Spacing;
-use crate::{apply, determinism, replay_accounts, session};
+use crate::{apply, context, rehearsal, replay_accounts, session, table_rules, time_limit, wording};
 
 pub struct Schema {
     /// The last change that has finished here, and how it ended.
     last: Mutex<Option<(Position, Outcome)>>,
     observer: Observer,
+    /// Whether the log says that the change which runs now has succeeded, perhaps under an earlier build's rules.
+    is_known_to_succeed: AtomicBool,
     /// The change that a session runs now, and its term.
     running: Mutex<Option<(Tip, Arc<Sequencer>)>>,
     /// That of the change that has begun, if it has one.
@@ -54,6 +56,8 @@ impl Schema {
     pub fn new(marker: Option<Marker>) -> Self {
         let last = match marker {
             Some(Marker::Finished(position, errors, digest)) => {
+                // Binlog readers take a failure's digest to mean that somebody knows whether it had an effect.
+                let digest = digest.filter(|_| errors.is_empty());
                 Some((position, Outcome { errors, is_without_effect: false, digest }))
             }
             Some(Marker::Started(_)) | None => None,
@@ -68,6 +72,7 @@ impl Schema {
             connection: 0.into(),
             dropped: Mutex::default(),
             observer: Observer::default(),
+            is_known_to_succeed: false.into(),
             unacknowledged: 0.into(),
             last_begun: 0.into(),
         }
@@ -128,7 +133,11 @@ pub fn begin(
     sequencer: Arc<Sequencer>,
     events: &[u8],
 ) -> Result<Tip, Failure> {
-    determinism::check(thread, events)?;
+    context::check(thread)?;
+    wording::check(thread, events)?;
+    if thread.is_creating_table() {
+        rehearsal::check(member, thread, events)?;
+    }
     let _turn =
         member.schema.spacing.wait_for_turn(member, thread, Footprint::covers(&statement_of(events)))?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
@@ -141,6 +150,17 @@ pub fn begin(
     member.schema.connection.store(thread.connection(), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
     Ok(tip)
+}
+
+/// The change that a session or an applier runs is about to make `table`.
+pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    // `OPTIMIZE` and its like keep the definition, and report an error as a row.
+    if member.schema.is_known_to_succeed.load(SeqCst) || thread.subject() != Some(Subject::Tables) {
+        return Ok(());
+    }
+    table_rules::check(member, thread, table)?;
+    time_limit::start(member, thread, table);
+    Ok(())
 }
 
 /// The rest of step 2, and step 3.
@@ -175,6 +195,7 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
     }
     // Only a member that may have to log the result needs to know whether it is void.
     start(member, tip, events, ending.is_none());
+    member.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
     let run = || {
         let failure = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
         failure.map_or(Vec::new(), |description| error_numbers(&description))
@@ -185,6 +206,7 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
         }
         _ => run(),
     };
+    member.schema.is_known_to_succeed.store(false, SeqCst);
     finish(member, tip.position, member.schema.observer.end(member, errors));
     member.order.advance(tip.position.previous(), tip);
 }
@@ -196,7 +218,11 @@ pub fn apply_result(member: &Member, applier: &Applier, tip: Tip, change: Positi
     if let Some(outcome) = member.schema.outcome_at(change)
         && let Some(difference) = outcome.difference_from(ending)
     {
-        if !member.is_replaying || !replay_accounts::differ_in_accounts(&outcome.errors, ending.error) {
+        let has_succeeded = outcome.errors.is_empty() && ending.error == 0;
+        if has_succeeded
+            || !member.is_replaying
+            || !replay_accounts::differ_in_accounts(&outcome.errors, ending.error)
+        {
             let why = format!("the schema change at position {change} {difference}");
             member.fail(Fault::Mismatch { position: tip.position, why });
         }

@@ -12,6 +12,7 @@ use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
 use wsrep::{Cork, Event, Refusal, Thread};
 
+use crate::context::Prepared;
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::freshness::{self, Freshness};
@@ -19,7 +20,7 @@ use crate::held_id::{Ending, HeldId};
 use crate::member::Member;
 use crate::one_shot::is_one_shot;
 use crate::slots::Slot;
-use crate::{create_select, determinism, reads, write_sets};
+use crate::{reads, time_limit, unlogged, write_sets};
 
 /// The part of a session that other threads look at.
 pub struct Session {
@@ -120,6 +121,7 @@ pub struct Local {
     pub id: HeldId,
     pub last_commit: Position,
     pub freshness: Freshness,
+    pub prepared: Prepared,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
@@ -185,6 +187,7 @@ impl Local {
             id: HeldId::default(),
             last_commit: Position(0),
             freshness: Freshness::default(),
+            prepared: Prepared::default(),
             has_pinned_table: false,
             unconfirmed: None,
             slot: None,
@@ -346,13 +349,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                     local.cork = thread.cork();
                 }
             });
-            let is_refused = !is_one_shot
-                && thread.with_query(create_select::would_replace_table)
-                && !thread.is_changing_schema();
             // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
-            let refusal = is_refused
-                .then(create_select::refusal)
-                .or_else(|| confirm_late(member, thread).err())
+            let refusal = confirm_late(member, thread)
+                .err()
                 .or_else(|| freshness::before_request(member, thread).err());
             if refusal.is_some() {
                 with(thread, |local| local.request.refusal = refusal);
@@ -361,22 +360,21 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         }
         Event::UsingTable => {
             with(thread, |local| local.id.use_table());
-            determinism::check_routine(thread);
-            create_select::check_source(thread);
+            unlogged::before_table(thread);
             freshness::before_table(member, thread);
         }
-        Event::ChangingStatistics => create_select::check_last_step(member, thread),
-        Event::AlteringTable => determinism::check_unlogged(thread),
-        Event::CreatedTable => create_select::check_creation(thread),
+        Event::AlteringTable => unlogged::before_alter(thread),
+        Event::CreatedTable => unlogged::after_creation(thread),
         Event::DroppedTable { database, table } => {
             member.schema.note_drop(thread, [database, table]);
-            create_select::check_drop(member, thread);
+            unlogged::after_drop(member, thread);
         }
         Event::Failing(code) => {
             member.audits.note_error(code);
-            determinism::check_error(thread, code);
+            unlogged::before_error(thread, code);
             with(thread, |local| local.end_unreported_request(thread, false));
-            let correction = with(thread, |local| local.correct(member, thread, code));
+            let correction = time_limit::explain(thread, code)
+                .or_else(|| with(thread, |local| local.correct(member, thread, code)));
             // An error such as a duplicate key tells of the rows, so it is a read.
             let is_read = correction.is_none() && !failure::means_not_committed(code);
             if let Some(failure) =

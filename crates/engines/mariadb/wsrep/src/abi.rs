@@ -150,6 +150,9 @@ pub struct AuditEvent {
     _user: *const c_char,
     _user_length: u32,
     pub command: *const c_char,
+    _command_length: u32,
+    pub query: *const u8,
+    pub query_length: u32,
 }
 
 /// How table events start.
@@ -158,8 +161,6 @@ pub struct TableEvent {
     _kind_and_session: [usize; 9],
     pub database: Buffer,
     pub table: Buffer,
-    _new_name: [Buffer; 2],
-    pub is_read_only: c_int,
 }
 
 /// One entry in a library's list of plugins. The list ends with an entry of zeros.
@@ -200,9 +201,14 @@ pub struct StorageEngine {
     flush_log: usize,
     checkpoints_and_cursors: [usize; 4],
     pub open_table: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> Opaque>,
-    drop_and_stop: [usize; 3],
+    drop_database: usize,
+    pub drop_table: Option<DropTable>,
+    stop: usize,
     pub take_snapshot: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
 }
+
+/// Drops the table at a path.
+pub type DropTable = unsafe extern "C" fn(*mut StorageEngine, *const c_char) -> c_int;
 
 impl StorageEngine {
     /// Whether it has the functions that InnoDB has, and lacks those that it lacks. No version number covers this
@@ -217,7 +223,9 @@ impl StorageEngine {
             && endings
             && self.flush_log != 0
             && self.checkpoints_and_cursors == [0; 4]
-            && !self.drop_and_stop.contains(&0)
+            && self.drop_database != 0
+            && self.drop_table.is_some()
+            && self.stop != 0
     }
 }
 

@@ -5,7 +5,8 @@ use std::ffi::{CStr, c_int};
 use std::ptr::null;
 use std::sync::OnceLock;
 
-use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
+use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent, slice};
+use crate::definition::{self, Step};
 use crate::snapshot::{self, Guard};
 use crate::{Event, Thread, exit, guarded};
 
@@ -51,13 +52,6 @@ unsafe extern "C" fn start(_: Opaque) -> c_int {
 unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent) {
     let Some(listener) = LISTENER.get().filter(|_| !thread.is_null()) else { return };
     guarded(|| {
-        let changes_statistics = || {
-            // SAFETY: this is called only for a table event, whose names live until this returns.
-            unsafe {
-                let TableEvent { database, table, is_read_only, .. } = &*event.cast();
-                *is_read_only == 0 && database.bytes() == b"mysql" && table.bytes() == b"table_stats"
-            }
-        };
         let dropped_table = || {
             // SAFETY: this too is called only for a table event.
             unsafe {
@@ -68,7 +62,16 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         // SAFETY: the server passes an event, and a thread that lives until this returns.
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         let event = match (class, event.kind) {
-            (GENERAL, LOG) => Event::Began,
+            (GENERAL, LOG) => {
+                // SAFETY: these events name their command with a C string, and have a text of that length.
+                let (command, text) = unsafe {
+                    (CStr::from_ptr(event.command), slice(event.query, event.query_length as usize))
+                };
+                if command == c"Prepare" {
+                    definition::allows(Step::Preparing(text));
+                }
+                Event::Began
+            }
             (GENERAL, ERROR) => Event::Failing(event.error as u32),
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {
@@ -86,7 +89,6 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,
             (CONNECTION, DISCONNECT) => Event::Disconnected,
             (CONNECTION, CHANGE_USER) => Event::Reset,
-            (TABLE, LOCK) if changes_statistics() => Event::ChangingStatistics,
             (TABLE, LOCK) => Event::UsingTable,
             (TABLE, CREATE) => Event::CreatedTable,
             (TABLE, ALTER) => Event::AlteringTable,

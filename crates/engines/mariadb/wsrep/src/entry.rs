@@ -132,6 +132,7 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
         unsafe { crate::text::reserve(P::TEXT_FUNCTIONS) };
         changes::STEP_LOGGER
             .get_or_init(|| |thread, table, image| provider::<P>().log_sequence_step(thread, table, image));
+        crate::definition::listen(|thread, step| provider::<P>().check_step(thread, step));
         audit::listen(
             |thread: &Thread, event: Event| provider::<P>().observe(thread, event),
             |take| provider::<P>().take_snapshot(take),
@@ -286,6 +287,7 @@ unsafe extern "C" fn begin_schema_change<P: Provider>(
 }
 
 extern "C" fn end_schema_change<P: Provider>() -> Status {
+    guarded(crate::alarm::cancel);
     guarded(|| provider::<P>().end_schema_change(&Thread::current()));
     OK
 }

@@ -30,20 +30,25 @@
 //! - The parser's entries for built-in functions, and its description of a cast, are laid out as `text` says, which is
 //!   tried out.
 //! - A table's third word points to the server's `TABLE`, which `images` relies on, and tries out.
+//! - The server's descriptions of a new table and of a variable have fields where `definition` and `overrides` say, which
+//!   is tried out.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
 mod aggregate;
+mod alarm;
 mod audit;
 mod cache;
 mod changes;
 mod command;
 mod cork;
+mod definition;
 mod entry;
 mod fields;
 mod function;
 mod images;
 mod loan;
+mod overrides;
 mod provider;
 mod server;
 mod skip_locked;
@@ -62,6 +67,7 @@ pub use aggregate::Aggregate;
 pub use aggregate::{add_to_aggregate, aggregate_text, begin_aggregate, clear_aggregate, end_aggregate};
 pub use command::Subject;
 pub use cork::Cork;
+pub use definition::{ColumnChange, NewTable, Step, prove_definitions};
 #[doc(hidden)]
 pub use entry::load;
 pub use fields::find_fields;
@@ -76,7 +82,6 @@ pub use snapshot::prove_snapshots;
 pub use sql::{Sql, SqlError};
 pub use text::return_text;
 pub use thread::Thread;
-pub use variable::Variable;
 
 /// The exit status after a panic.
 pub const EXIT_BUG: i32 = 70;

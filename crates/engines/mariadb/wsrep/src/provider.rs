@@ -1,6 +1,6 @@
 //! What the server asks of a provider.
 
-use crate::{Applier, Server, Thread};
+use crate::{Applier, Server, Step, Thread};
 
 /// A transaction's name and place. InnoDB stores both fields in the same atomic write as its rows, and gives
 /// back the pair with the highest `seqno` after a crash.
@@ -63,8 +63,6 @@ pub enum Event<'a> {
     },
     /// The statement is about to read or write a table that is not temporary.
     UsingTable,
-    /// The statement is about to write the server's statistics of tables, as it does just before it drops one.
-    ChangingStatistics,
     /// The statement has created a table that is not temporary.
     CreatedTable,
     /// The statement is about to alter a table.
@@ -148,6 +146,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
 
     /// That statement is over, and the server has stored its position.
     fn end_schema_change(&self, thread: &Thread);
+
+    /// Decides whether a statement may take a step, which may be part of a schema change or not.
+    fn check_step(&self, thread: &Thread, step: Step) -> Result<(), Refusal>;
 
     /// Waits until this server shows every acknowledged commit, and returns their last position. `None` lets the
     /// statement run without that; the server then asks again for the next one in the request.

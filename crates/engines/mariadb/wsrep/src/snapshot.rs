@@ -83,6 +83,8 @@ methods! {
     insert_row = "_ZN8ha_maria9write_rowEPKh": fn(Opaque) -> c_int,
     update_row = "_ZN8ha_maria10update_rowEPKhS1_": fn(Opaque, Opaque) -> c_int,
     delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
+    create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
+    plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
 }
 
 /// The provider's function, which runs its argument.
@@ -170,7 +172,8 @@ pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     innodb.take_snapshot = Some(take_snapshot);
     // SAFETY: the binlog is a built-in engine too.
     changes::install(innodb, unsafe { &mut *symbols().binlog_hton.load(Relaxed).cast() });
-    Ok(())
+    // SAFETY: the caller vouches for the same.
+    unsafe { crate::definition::install(innodb) }
 }
 
 /// The contents of an exported method table.
@@ -328,6 +331,22 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
             table.set_mode(if is_plain { Mode::PlainForNow } else { Mode::Locking });
         }
         error
+    })
+}
+
+/// A statement makes a table, or the copy of one that it alters.
+unsafe extern "C" fn create(table: Opaque, path: *const c_char, new: Opaque, options: Opaque) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        crate::definition::create(new, options, || (subclass().own.create)(table, path, new, options))
+    })
+}
+
+/// An `ALTER TABLE` asks whether it can do without a copy.
+unsafe extern "C" fn plan_alter(table: Opaque, new: Opaque, plan: Opaque) -> c_int {
+    // SAFETY: see above.
+    guarded(|| unsafe {
+        crate::definition::plan_alter(new, plan, (subclass().own.plan_alter)(table, new, plan))
     })
 }
 

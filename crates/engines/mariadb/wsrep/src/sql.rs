@@ -66,6 +66,11 @@ impl Sql {
 
     /// Runs one statement, and returns all of its rows. `None` is NULL.
     pub fn query(&mut self, statement: &str) -> Result<Vec<Vec<Option<Vec<u8>>>>, SqlError> {
+        self.query_bytes(statement.as_bytes())
+    }
+
+    /// The same, for a statement in the session's character set.
+    pub fn query_bytes(&mut self, statement: &[u8]) -> Result<Vec<Vec<Option<Vec<u8>>>>, SqlError> {
         let service = symbols().sql_service_handler;
         // SAFETY: the client is open. A row has a pointer and a length for each column, and is copied before the
         // result is freed.

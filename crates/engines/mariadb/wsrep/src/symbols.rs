@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU8};
 
 use crate::abi::{Buffer, Opaque, StorageEngine};
+use crate::overrides::Listed;
 use crate::sql::Service;
 use crate::text::Cast;
 
@@ -51,6 +52,7 @@ symbols! {
     wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
     wsrep_on: unsafe extern "C" fn(Opaque) -> c_char,
+    wsrep_thd_is_local_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
@@ -86,6 +88,13 @@ symbols! {
     native_functions_of_oracle = "native_functions_hash_oracle": &'static AtomicU8,
     loaded_function_builder = "_ZN15Create_udf_func11s_singletonE": &'static AtomicU8,
     type_handler_long_blob: &'static AtomicU8,
+    // The same, for a `rw_pr_lock_t`.
+    variable_list_lock = "LOCK_system_variables_hash": &'static AtomicU8,
+    rw_pr_rdlock: unsafe extern "C" fn(Opaque) -> c_int,
+    rw_pr_unlock: unsafe extern "C" fn(Opaque) -> c_int,
+    list_variables = "_Z18enumerate_sys_varsP3THDb13enum_var_type": unsafe extern "C" fn(Opaque, bool, c_int) -> *const Listed,
+    show_variable = "_Z16get_one_variableP3THDPK17st_mysql_show_var13enum_var_type20enum_mysql_show_typeP17system_status_varPPK15charset_info_stPcPm":
+        unsafe extern "C" fn(Opaque, *const Listed, c_int, c_int, *const c_void, *mut Opaque, *mut u8, *mut usize) -> *const u8,
     my_printf_error: unsafe extern "C" fn(c_uint, *const c_char, c_ulong, ...),
     my_thread_init: unsafe extern "C" fn() -> c_char,
     my_thread_end: unsafe extern "C" fn(),

@@ -200,7 +200,7 @@ impl Thread {
     }
 
     /// Whether the rows that it changes go into write sets of its own.
-    pub(crate) fn is_replicated(&self) -> bool {
+    pub fn is_replicated(&self) -> bool {
         ask!(self, wsrep_on) != 0 && ask!(self, wsrep_thd_is_local) != 0
     }
 

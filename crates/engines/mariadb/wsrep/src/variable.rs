@@ -9,11 +9,11 @@ use crate::abi::{Buffer, Opaque};
 use crate::symbols::symbols;
 
 pub(crate) const SESSION: i32 = 1;
-const GLOBAL: i32 = 2;
+pub(crate) const GLOBAL: i32 = 2;
 
 /// The variables that can be read. The server does not say how a value is stored, so the list is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Variable {
+struct Variable {
     name: &'static str,
     storage: Storage,
 }
@@ -25,30 +25,11 @@ enum Storage {
 }
 
 impl Variable {
-    /// Those that change what `CREATE TABLE` or `ALTER TABLE` does, and that the server does not log with it.
-    pub const UNLOGGED: [Self; 6] = [
-        Self { name: "default_week_format", storage: Storage::Bytes(8) },
-        Self { name: "div_precision_increment", storage: Storage::Bytes(8) },
-        Self { name: "innodb_compression_default", storage: Storage::Bytes(1) },
-        Self { name: "innodb_strict_mode", storage: Storage::Bytes(1) },
-        Self { name: "old_mode", storage: Storage::Text },
-        Self { name: "system_versioning_alter_history", storage: Storage::Text },
-    ];
-
     const SQL_MODE: Self = Self { name: "sql_mode", storage: Storage::Text };
     const TIME_ZONE: Self = Self { name: "time_zone", storage: Storage::Text };
     const CHARACTER_SET: Self = Self { name: "character_set_client", storage: Storage::Text };
+    const LOCK_WAIT: Self = Self { name: "lock_wait_timeout", storage: Storage::Bytes(8) };
     const TIME_LIMIT: Self = Self { name: "max_statement_time", storage: Storage::Bytes(8) };
-
-    /// Its name in SQL.
-    pub fn name(self) -> &'static str {
-        self.name
-    }
-
-    /// Whether the thread's session has a value other than the global one.
-    pub fn is_overridden(self, thread: &Thread) -> bool {
-        self.read(thread, SESSION) != self.read(thread, GLOBAL)
-    }
 
     fn read(self, thread: &Thread, scope: i32) -> Vec<u8> {
         let (server, no_prefix) = (symbols(), Buffer { start: null(), length: 0 });
@@ -89,9 +70,15 @@ impl Thread {
         mask & 1 != 0
     }
 
-    /// Whether the session's `sql_mode` includes `mode`.
-    pub fn has_sql_mode(&self, mode: &str) -> bool {
-        Variable::SQL_MODE.read(self, SESSION).split(|&byte| byte == b',').any(|it| it == mode.as_bytes())
+    /// The session's `sql_mode` and its client's character set, which decide how a statement is parsed.
+    pub fn dialect(&self) -> [String; 2] {
+        [Variable::SQL_MODE, Variable::CHARACTER_SET]
+            .map(|it| String::from_utf8_lossy(&it.read(self, SESSION)).into())
+    }
+
+    /// The current statement's `lock_wait_timeout`.
+    pub fn lock_wait_seconds(&self) -> u64 {
+        Variable::LOCK_WAIT.read(self, SESSION).try_into().map_or(0, u64::from_ne_bytes)
     }
 
     /// The name of the session's time zone.

@@ -60,7 +60,7 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
             None,
         ),
         ("ALTER TABLE n MODIFY id INT, ADD k SERIAL", Some(1235)),
-        ("ALTER TABLE n MODIFY id INT, ADD k SERIAL, AUTO_INCREMENT = 1", None),
+        ("ALTER TABLE n MODIFY id INT, ADD k SERIAL, AUTO_INCREMENT = 1", Some(1235)),
         (
             "CREATE TABLE w (id INT KEY REFERENCES t (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING",
             Some(1235),

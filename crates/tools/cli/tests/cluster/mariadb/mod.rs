@@ -5,6 +5,7 @@ mod binlog;
 mod commands;
 mod commits;
 mod copies;
+mod definitions;
 mod hostile;
 mod ids;
 mod outcomes;

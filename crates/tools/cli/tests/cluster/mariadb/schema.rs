@@ -58,10 +58,10 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
         assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM information_schema.TRIGGERS").await, "0");
     }
 
-    // No request shows the text of these. Nothing short of a restart stops the last, which reads no table.
+    // No request shows the text of these.
     session.query("CREATE TABLE source LIKE t").await.unwrap();
     for (from, error) in
-        [("FROM source", Some(1235)), ("FROM (SELECT * FROM source) AS s", Some(1235)), ("", None)]
+        [("FROM source", Some(1235)), ("FROM (SELECT * FROM source) AS s", Some(1235)), ("", Some(1235))]
     {
         let hidden =
             format!("CONCAT('CREATE OR REPLACE', ' TABLE t (PRIMARY KEY (id)) SELECT 1 AS id {from}')");

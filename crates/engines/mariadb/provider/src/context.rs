@@ -1,0 +1,141 @@
+//! Refuses a schema change that would take something from its session which replicas do not get.
+//!
+//! Replicas run it from its text, with only the few variables that the server logs. So it must be of a known kind, and
+//! any other variable must have its global value, unless it is known to be harmless or the text itself sets it.
+
+use std::collections::HashMap;
+
+use synod_mariadb_server::tokens;
+use wsrep::Thread;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::expressions::is_listed;
+use crate::failure::Failure;
+use crate::session;
+
+/// The variables that are logged with a statement. One that ends in `_` stands for all that start so.
+const LOGGED: &str = "auto_increment_ autocommit character_set_ check_constraint_checks collation_ \
+    explicit_defaults_for_timestamp foreign_key_checks lc_time_names sql_auto_is_null sql_if_exists sql_mode \
+    system_versioning_insert_history time_zone unique_checks";
+
+/// Those that bear on speed, on logs, on the connection or on other kinds of statement. A limit among them can only fail
+/// a change before it has done anything, or is checked by itself.
+const HARMLESS: &str = "analyze_ aria_ big_tables binlog_annotate_row_events binlog_format bulk_insert_buffer_size \
+    completion_type deadlock_ default_tmp_storage_engine eq_range_index_dive_limit expensive_subquery_limit \
+    group_concat_max_len gtid_domain_id histogram_ idle_ in_predicate_conversion_threshold innodb_lock_wait_timeout \
+    innodb_snapshot_isolation innodb_table_locks innodb_tmpdir interactive_timeout join_ lc_messages lock_wait_timeout \
+    log_ long_query_time low_priority_updates max_allowed_packet max_delayed_threads max_error_count \
+    max_heap_table_size max_insert_delayed_threads max_join_size max_length_for_sort_data max_recursive_iterations \
+    max_relay_log_size max_rowid_filter_size max_seeks_for_key max_sort_length max_sp_recursion_depth \
+    max_statement_time max_tmp_tables max_user_connections min_examined_row_limit mrr_buffer_size myisam_ net_ \
+    note_verbosity optimizer_ preload_buffer_size profiling profiling_history_size progress_report_time query_ \
+    range_alloc_block_size read_buffer_size read_rnd_buffer_size rowid_merge_buff_size server_id session_track_ \
+    slow_query_log sort_buffer_size sql_big_selects sql_buffer_result sql_log_bin sql_log_off sql_notes \
+    sql_safe_updates sql_select_limit sql_slave_skip_counter sql_warnings tcp_nodelay thread_pool_priority tmp_ \
+    transaction_ tx_ use_stat_tables wait_timeout wsrep_causal_reads wsrep_dirty_reads wsrep_sync_wait";
+
+/// The fewest seconds for which a statement's text may have it wait for a lock. A replica frees any well within that.
+const SHORTEST_WAIT: u64 = 60;
+
+/// How many prepared statements a session remembers. It forgets all of them when it has more.
+const MAX_PREPARED: usize = 1024;
+
+/// Checks the schema change that the thread is about to log.
+pub fn check(thread: &Thread) -> Result<(), Failure> {
+    if thread.subject().is_none() {
+        return Err(Failure::unrepeatable("Synod does not know this kind of statement"));
+    }
+    let text = thread.with_query(<[u8]>::to_vec);
+    let own_settings = own_settings(&text)?;
+    let sets = |name: &str| own_settings.iter().any(|it| it.eq_ignore_ascii_case(name.as_bytes()));
+    // `old_alter_table` is another name for `alter_algorithm`.
+    for name in thread.overridden_variables().into_iter().filter(|name| name != "old_alter_table") {
+        if !is_among(LOGGED, &name) && !is_among(HARMLESS, &name) && !sets(&name) {
+            let why = format!("replicas lack this session's {name}; use SET STATEMENT {name} = ... FOR");
+            return Err(Failure::unrepeatable(&why));
+        }
+    }
+    // The server parses a statement before it applies the statement's own settings, and logs the settings.
+    if sets("sql_mode") {
+        return Err(Failure::unrepeatable("replicas would parse it otherwise; SET sql_mode in the session"));
+    }
+    if session::with(thread, |local| local.prepared.was_read_otherwise(thread, &text)) {
+        return Err(Failure::unrepeatable("sql_mode or the character set has changed; prepare it again"));
+    }
+    // A limit in the text would hold on the replicas too. And a statement that drops tables may be stopped halfway.
+    if thread.has_time_limit() && (sets("max_statement_time") || thread.is_dropping_tables()) {
+        return Err(Failure::time_limit());
+    }
+    // `NOWAIT` and `WAIT` set this variable too. The server ignores it here from now on, and a replica would not.
+    if thread.lock_wait_seconds() < SHORTEST_WAIT && says_how_long_to_wait(&text) {
+        return Err(Failure::unrepeatable(
+            "a reader on a replica would make it fail there; SET lock_wait_timeout in the session instead",
+        ));
+    }
+    if thread.is_renaming_tables() && thread.has_temporary_tables() {
+        return Err(Failure::temporary_tables());
+    }
+    Ok(())
+}
+
+fn says_how_long_to_wait(text: &[u8]) -> bool {
+    tokens(text).any(|token| is_listed("nowait wait lock_wait_timeout", token))
+}
+
+fn is_among(list: &str, name: &str) -> bool {
+    list.split_whitespace().any(|it| it == name || (it.ends_with('_') && name.starts_with(it)))
+}
+
+/// The variables that a `SET STATEMENT` at the start of `text` sets. It must give each a plain name and a constant.
+fn own_settings(text: &[u8]) -> Result<Vec<&[u8]>, Failure> {
+    let all: Vec<&[u8]> = tokens(text).collect();
+    let mut rest = &all[..];
+    let mut names = Vec::new();
+    let mut is_in_list = false;
+    loop {
+        match rest {
+            [name, b"=", value, end, after @ ..]
+                if is_in_list && is_plain(name, value) && is_listed(", for", end) =>
+            {
+                names.push(*name);
+                is_in_list = *end == b",";
+                rest = after;
+            }
+            _ if is_in_list => {
+                return Err(Failure::unrepeatable(
+                    "SET STATEMENT must give each variable one word, number or text",
+                ));
+            }
+            [set, statement, after @ ..] if is_listed("set", set) && is_listed("statement", statement) => {
+                is_in_list = true;
+                rest = after;
+            }
+            _ => return Ok(names),
+        }
+    }
+}
+
+fn is_plain(name: &[u8], value: &[u8]) -> bool {
+    name[0].is_ascii_alphabetic() && (value[0].is_ascii_alphanumeric() || value[0] == b'\'')
+}
+
+/// How a session read the statements that it has prepared, by sums of their texts. The server parses one when it is
+/// prepared, and logs it with the `sql_mode` and the character set under which it is executed.
+#[derive(Default)]
+pub struct Prepared(HashMap<u64, [String; 2]>);
+
+impl Prepared {
+    pub fn note(&mut self, thread: &Thread, text: &[u8]) {
+        if tokens(text).next().is_some_and(|first| is_listed("select insert update delete replace", first)) {
+            return;
+        }
+        if self.0.len() >= MAX_PREPARED {
+            self.0.clear();
+        }
+        self.0.insert(xxh3_64(text), thread.dialect());
+    }
+
+    fn was_read_otherwise(&self, thread: &Thread, text: &[u8]) -> bool {
+        self.0.get(&xxh3_64(text)).is_some_and(|dialect| *dialect != thread.dialect())
+    }
+}

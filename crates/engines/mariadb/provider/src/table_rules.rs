@@ -1,0 +1,114 @@
+//! Judges the table that a schema change is about to leave, as the server has parsed it.
+//!
+//! The statement is in the log by then. A refusal fails it before it has changed anything, so its result is void. A
+//! replica that runs it without a result applies the same rules, and so comes to the same end.
+
+use std::path::Path;
+
+use synod_mariadb_server::{Definition, Versioning, tokens};
+use wsrep::{NewTable, Sql, Thread};
+
+use crate::expressions::{is_listed, is_repeatable};
+use crate::failure::{self, Failure};
+use crate::member::Member;
+
+/// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
+const CASCADES: u8 = 15;
+
+pub fn check(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    let Some(definition) = Definition::parse(&table.definition) else {
+        return Err(Failure::unrepeatable(
+            "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
+        ));
+    };
+    // A replica would scan all of a table without a key for each row that changes, and keep its rows in another order.
+    if !definition.has_primary_key && !definition.is_sequence {
+        return Err(Failure::new(failure::NO_PRIMARY_KEY, "a table needs a primary key to be replicated"));
+    }
+    if table.has_data_directory {
+        return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
+    }
+    let names_sequence = |(_, default): &(usize, Vec<u8>)| {
+        tokens(default).any(|token| is_listed("lastval nextval setval", token))
+    };
+    if thread.has_temporary_tables() && definition.defaults.iter().any(names_sequence) {
+        return Err(Failure::temporary_tables());
+    }
+    check_versioning(member, table, &definition)?;
+    match unrepeatable_filling(table, &definition) {
+        Some(why) if has_rows(member, table) => Err(Failure::unrepeatable(why)),
+        _ => Ok(()),
+    }
+}
+
+fn check_versioning(member: &Member, table: &NewTable, definition: &Definition) -> Result<(), Failure> {
+    let Some(versioning) = definition.versioning else { return Ok(()) };
+    if versioning == Versioning::TransactionIds {
+        return Err(Failure::unrepeatable(
+            "transaction IDs differ between members; version the table by timestamps",
+        ));
+    }
+    let mut words = tokens(&definition.partitioning);
+    let is_by_time = words.any(|word| word == b"SYSTEM_TIME");
+    if is_by_time && words.any(|word| word == b"LIMIT" || word == b"AUTO") {
+        return Err(Failure::unrepeatable(
+            "each member would begin a partition at another row; partition by INTERVAL, and without AUTO",
+        ));
+    }
+    let gains_versioning = original_definition(table).is_some_and(|it| it.versioning.is_none());
+    if table.gains_cascade || (gains_versioning && has_cascade(member, table)) {
+        return Err(Failure::unrepeatable(
+            "each member would keep another history; version it without cascades",
+        ));
+    }
+    Ok(())
+}
+
+/// Why members would give the table's present rows different values, if they would.
+fn unrepeatable_filling(table: &NewTable, definition: &Definition) -> Option<&'static str> {
+    table.original.as_ref()?;
+    if table.columns.iter().any(|column| column.gains_auto_increment) {
+        return Some("each member might number the rows otherwise; make a new table, and insert into that");
+    }
+    for (index, default) in &definition.defaults {
+        let is_used = table.columns.get(*index).is_none_or(|column| column.is_new || column.loses_nulls);
+        if is_used && !is_repeatable(default) {
+            return Some(
+                "each member might fill the column otherwise; add it, UPDATE it, and SET DEFAULT in a later statement",
+            );
+        }
+    }
+    None
+}
+
+fn original_definition(table: &NewTable) -> Option<Definition> {
+    Definition::parse(&std::fs::read(table.original.as_ref()?.with_extension("frm")).ok()?)
+}
+
+fn has_rows(member: &Member, table: &NewTable) -> bool {
+    let name = table.name.each_ref().map(|part| format!("`{}`", part.replace('`', "``"))).join(".");
+    let is_versioned = original_definition(table).is_some_and(|it| it.versioning.is_some());
+    let history = if is_versioned { "FOR SYSTEM_TIME ALL" } else { "" };
+    may_find(member, format!("SELECT 1 FROM {name} {history} LIMIT 1"))
+}
+
+fn has_cascade(member: &Member, table: &NewTable) -> bool {
+    let name = table.original.as_deref().map(innodb_name).unwrap_or_default();
+    let keys = "information_schema.INNODB_SYS_FOREIGN";
+    may_find(member, format!("SELECT 1 FROM {keys} WHERE FOR_NAME = BINARY '{name}' AND TYPE & {CASCADES}"))
+}
+
+/// InnoDB names a table by its path, in which the server has spelled out any quote.
+pub fn innodb_name(path: &Path) -> String {
+    path.to_string_lossy().trim_start_matches("./").into()
+}
+
+/// Is false only if the query surely gives no row. The schema change may have locked its table even against readers.
+pub fn may_find(member: &Member, query: String) -> bool {
+    let look = move |sql: &mut Sql| {
+        sql.query("SET NAMES utf8mb4, sql_mode = '', lock_wait_timeout = 1")?;
+        sql.query(&query)
+    };
+    let Ok(looking) = Sql::spawn(&member.server, "synod-rules", look) else { return true };
+    !looking.join().expect("a panic ends the process").is_ok_and(|rows| rows.is_empty())
+}

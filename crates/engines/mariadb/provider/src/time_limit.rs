@@ -1,0 +1,68 @@
+//! Ends an `ALTER TABLE` that holds up writes for long. It changes nothing then, so replicas skip it.
+//!
+//! The clock must not fail an ordinary migration on a slow disk or a busy machine. So it starts only when InnoDB is
+//! about to go through the rows, and only if there are so many that a quick machine would need about that long.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::time::Duration;
+
+use wsrep::{NewTable, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::table_rules;
+
+const LIMIT: Duration = Duration::from_secs(1);
+/// A table that is smaller in both ways is never interrupted. Its files lack the rows that InnoDB has yet to write.
+const LARGE_BYTES: u64 = 32 << 20;
+const LARGE_ROWS: u64 = 200_000;
+
+thread_local! {
+    /// The last statement whose table was measured. Each of a table's partitions would ask again.
+    static MEASURED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The thread's schema change is about to make `table`. A session that has set a limit of its own keeps that.
+pub fn start(member: &Member, thread: &Thread, table: &NewTable) {
+    let Some(path) = &table.original else { return };
+    if !thread.is_altering_table() || table.is_instant || thread.has_time_limit() {
+        return;
+    }
+    if MEASURED.replace(thread.statement()) == thread.statement() {
+        return;
+    }
+    if bytes_of(path) >= LARGE_BYTES || has_many_rows(member, path) {
+        thread.limit_schema_change(LIMIT);
+    }
+}
+
+fn has_many_rows(member: &Member, path: &Path) -> bool {
+    let name = table_rules::innodb_name(path);
+    let rows = format!(
+        "SELECT SUM(NUM_ROWS) AS total FROM information_schema.INNODB_SYS_TABLESTATS \
+         WHERE SUBSTRING_INDEX(NAME, '#P#', 1) = BINARY '{name}' HAVING total >= {LARGE_ROWS}"
+    );
+    table_rules::may_find(member, rows)
+}
+
+/// The error to give in place of the server's, if the limit has stopped the thread's statement.
+pub fn explain(thread: &Thread, code: u32) -> Option<Failure> {
+    let advice = "this held up all writes for a second, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
+                  or allow it longer with SET max_statement_time = SECONDS";
+    let is_interruption = [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&code);
+    (is_interruption && thread.has_overrun_limit()).then(|| Failure::new(failure::STATEMENT_TIMEOUT, advice))
+}
+
+/// The size of the files of the table at `path`, which has no extension, and of its partitions.
+fn bytes_of(path: &Path) -> u64 {
+    let table = path.file_name().unwrap_or_default().as_encoded_bytes();
+    let Some(Ok(files)) = path.parent().map(std::fs::read_dir) else { return 0 };
+    let mut bytes = 0;
+    for file in files.flatten() {
+        if let Some([b'.' | b'#', ..]) = file.file_name().as_encoded_bytes().strip_prefix(table) {
+            bytes += file.metadata().map_or(0, |it| it.len());
+        }
+    }
+    bytes
+}

@@ -1,0 +1,84 @@
+//! Stops the statements that would change the schema on this member alone, since the server does not offer them to the log.
+//!
+//! The server offers `CREATE TABLE ... SELECT` only as rows, after it has made the table. It also goes on with a
+//! `CREATE OR REPLACE` that it has refused for its engine. Neither is looked for: no table is made or dropped outside
+//! a logged change, whatever the statement is.
+
+use synod_mariadb_server::Marker;
+use synod_runtime::Fault;
+use wsrep::{Subject, Thread};
+
+use crate::failure::{self, Failure};
+use crate::member::Member;
+use crate::session::{self, Local};
+
+/// Whether the thread's statement works on tables, and the other members know nothing of it.
+fn is_changing_tables(thread: &Thread) -> bool {
+    thread.subject() == Some(Subject::Tables) && thread.is_replicated() && !thread.is_changing_schema()
+}
+
+fn refusal() -> Failure {
+    let advice = "CREATE TABLE ... SELECT cannot be replicated; create the table, and then insert into it";
+    Failure::new(failure::NOT_SUPPORTED, advice)
+}
+
+/// The thread is about to make a table of InnoDB's.
+pub fn before_creation(thread: &Thread) -> Result<(), Failure> {
+    if is_changing_tables(thread) { Err(refusal()) } else { Ok(()) }
+}
+
+/// The thread is about to drop a table. It may take back one that it has just made.
+pub fn before_drop(thread: &Thread) -> Result<(), Failure> {
+    if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
+        return Err(refusal());
+    }
+    Ok(())
+}
+
+/// The thread has dropped a table, which [`before_drop`] should have made impossible outside a logged change.
+pub fn after_drop(member: &Member, thread: &Thread) {
+    if is_changing_tables(thread) && !session::with(thread, |local| local.has_made_table()) {
+        // The marker keeps these rows from being used if the process dies before they are set aside.
+        let _ = Marker::Started(member.order.position()).write(".".as_ref(), None);
+        member.fail(Fault::Diverged("a statement has dropped a table here alone".into()));
+    }
+}
+
+/// The thread has made a table. Outside a logged change that is not InnoDB's, and the server removes it after an error.
+pub fn after_creation(thread: &Thread) {
+    if is_changing_tables(thread) {
+        session::with(thread, Local::note_made_table);
+        stop(thread, refusal());
+    }
+}
+
+/// The thread is about to alter a table. The server does not log `DISCARD TABLESPACE` and `IMPORT TABLESPACE`.
+pub fn before_alter(thread: &Thread) {
+    if is_changing_tables(thread) && thread.is_remote() {
+        stop(thread, Failure::unrepeatable("it works on the files of one member"));
+    }
+}
+
+/// The thread has locked a table. The server never logs `ALTER PROCEDURE` and `ALTER FUNCTION`.
+pub fn before_table(thread: &Thread) {
+    if thread.is_altering_routine() {
+        stop(
+            thread,
+            Failure::unrepeatable("it would change the routine on one member; use CREATE OR REPLACE"),
+        );
+    }
+}
+
+/// Before it logs an `ALTER TABLE` or a `TRUNCATE`, the server opens the table to list its foreign keys. If that times
+/// out, it does not log the statement, and yet runs it.
+pub fn before_error(thread: &Thread, code: u32) {
+    let goes_on = || thread.is_altering_table() || thread.is_truncating_table();
+    if code == failure::TIMED_OUT && goes_on() && !thread.is_changing_schema() {
+        thread.interrupt();
+    }
+}
+
+fn stop(thread: &Thread, failure: Failure) {
+    session::refuse(thread, failure);
+    thread.interrupt();
+}

@@ -1,0 +1,128 @@
+//! Reads a table's definition from its `.frm` file, which the server writes in `build_frm_image`.
+//!
+//! The file is what the server made of a statement, so no spelling, comment or `sql_mode` can hide anything in it.
+
+use crate::definitions::{HEADER_BYTES, TABLE};
+
+/// The size of the block that precedes the columns, and that of each column after it.
+const SUMMARY_BYTES: usize = 288;
+const COLUMN_BYTES: usize = 17;
+/// The blank bytes before the first expression.
+const EXPRESSIONS_GAP: usize = 16;
+
+/// The tag of the extension that names the columns of `SYSTEM_TIME`.
+const SYSTEM_TIME: usize = 4;
+const BIGINT: usize = 8;
+/// The kind of an expression that is a column's default.
+const DEFAULT: usize = 2;
+
+/// What Synod needs to know of a table's definition.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Definition {
+    /// Whether it has a key that is declared as `PRIMARY`.
+    pub has_primary_key: bool,
+    /// Whether it is a sequence, which has one row and no key.
+    pub is_sequence: bool,
+    /// How it keeps past rows, if it does.
+    pub versioning: Option<Versioning>,
+    /// Its `PARTITION BY` clause, as the server prints it, or nothing.
+    pub partitioning: Vec<u8>,
+    /// Each default that is not stored as a value: the column's index, and the expression as the server prints it.
+    pub defaults: Vec<(usize, Vec<u8>)>,
+}
+
+/// What a system-versioned table marks its rows with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Versioning {
+    /// The time.
+    Timestamps,
+    /// InnoDB's numbers for its transactions.
+    TransactionIds,
+}
+
+impl Definition {
+    /// Gives `None` unless `file` is a table's, in the format of MariaDB 10.2 and later.
+    pub fn parse(file: &[u8]) -> Option<Self> {
+        if !file.starts_with(&TABLE) {
+            return None;
+        }
+        let extensions = part(file, HEADER_BYTES, number(file, 4, 2)?)?;
+        let summary = file.get(number(file, HEADER_BYTES + extensions.len(), 4)?..)?;
+        let columns = part(summary, SUMMARY_BYTES, number(summary, 258, 2)? * COLUMN_BYTES)?;
+        // The columns' names, the values of their `ENUM`s, and their comments lie before the expressions.
+        let texts = number(summary, 268, 2)? + number(summary, 274, 2)? + number(summary, 284, 2)?;
+        let expressions = part(summary, SUMMARY_BYTES + columns.len() + texts, number(summary, 286, 2)?)?;
+
+        let versioning = match extension(extensions, SYSTEM_TIME) {
+            None => None,
+            Some(period) if number(columns, number(period, 0, 2)? * COLUMN_BYTES + 13, 1)? == BIGINT => {
+                Some(Versioning::TransactionIds)
+            }
+            Some(_) => Some(Versioning::Timestamps),
+        };
+        let keys = part(file, number(file, 6, 2)?, number(file, 28, 2)?)?;
+        Some(Self {
+            has_primary_key: key_names(keys)?.starts_with(b"\xffPRIMARY\xff"),
+            is_sequence: number(file, 39, 1)? >> 4 & 3 == 2,
+            versioning,
+            partitioning: partitioning(file)?.to_vec(),
+            defaults: defaults(expressions)?,
+        })
+    }
+}
+
+fn part(bytes: &[u8], start: usize, length: usize) -> Option<&[u8]> {
+    bytes.get(start..start + length)
+}
+
+/// A little-endian number.
+fn number(bytes: &[u8], start: usize, length: usize) -> Option<usize> {
+    Some(part(bytes, start, length)?.iter().rev().fold(0, |sum, &byte| sum << 8 | usize::from(byte)))
+}
+
+fn extension(mut extensions: &[u8], wanted: usize) -> Option<&[u8]> {
+    loop {
+        let (start, length) = match number(extensions, 1, 1)? {
+            0 => (4, number(extensions, 2, 2)?),
+            length => (2, length),
+        };
+        if number(extensions, 0, 1)? == wanted {
+            return part(extensions, start, length);
+        }
+        extensions = extensions.get(start + length..)?;
+    }
+}
+
+/// The keys' names, each after a byte of 255. The primary key sorts first.
+fn key_names(keys: &[u8]) -> Option<&[u8]> {
+    let first = number(keys, 0, 1)?;
+    let count = if first < 128 { first } else { number(keys, 1, 1)? << 7 | (first - 128) };
+    let mut rest = keys.get(6..)?;
+    for _ in 0..count {
+        let columns = number(rest, 4, 1)?;
+        rest = rest.get(8 + 9 * columns..)?;
+    }
+    Some(rest)
+}
+
+fn partitioning(file: &[u8]) -> Option<&[u8]> {
+    // It follows the room for the keys, the row of default values, the connection string and the engine's name.
+    let mut at = number(file, 6, 2)? + number(file, 47, 4)? + number(file, 16, 2)?;
+    at += 2 + number(file, at, 2)?;
+    at += 2 + number(file, at, 2)?;
+    part(file, at + 4, number(file, at, 4)?)
+}
+
+fn defaults(expressions: &[u8]) -> Option<Vec<(usize, Vec<u8>)>> {
+    let mut expressions = expressions.get(EXPRESSIONS_GAP..).unwrap_or_default();
+    let mut found = Vec::new();
+    while !expressions.is_empty() {
+        let start = 6 + number(expressions, 5, 1)?;
+        let text = part(expressions, start, number(expressions, 3, 2)?)?;
+        if number(expressions, 0, 1)? == DEFAULT {
+            found.push((number(expressions, 1, 2)?, text.to_vec()));
+        }
+        expressions = &expressions[start + text.len()..];
+    }
+    Some(found)
+}

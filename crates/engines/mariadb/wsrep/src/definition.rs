@@ -1,0 +1,282 @@
+//! Asks the provider before InnoDB makes, alters or drops a table, which no interface of the server does.
+//!
+//! The server shows InnoDB a new definition in `create`, and for an `ALTER TABLE` that may not need a copy, in
+//! `check_if_supported_inplace_alter`. Nothing has changed by then, and an error ends the statement cleanly.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use crate::abi::{Buffer, DropTable, Opaque, StorageEngine};
+use crate::symbols::symbols;
+use crate::{Refusal, Sql, SqlError, Thread, guarded};
+
+// The places of fields in the server's classes. `prove_definitions` tries them out.
+const TABLE_SHARE: usize = 0;
+const SHARE_PATH: usize = 640;
+const CREATE_INFO_DATA_DIRECTORY: usize = 136;
+const CREATE_INFO_ALTER_INFO: usize = 568;
+const ALTER_INFO_NAME: usize = 0;
+const ALTER_INFO_KEYS: usize = 80;
+const ALTER_INFO_COLUMNS: usize = 128;
+const ALTER_INFO_ORIGINAL_TABLE: usize = 224;
+const CREATE_FIELD_FLAGS: usize = 104;
+const CREATE_FIELD_ORIGINAL: usize = 224;
+const FIELD_FLAGS: usize = 136;
+const KEY_TYPE: usize = 12;
+const FOREIGN_KEY_ACTIONS: usize = 224;
+
+const NOT_NULL: u32 = 1;
+const AUTO_INCREMENT: u32 = 512;
+const FOREIGN_KEY: u32 = 5;
+/// `SET NULL` and `SET DEFAULT` follow it.
+const CASCADE: u32 = 3;
+
+const PARTITION_ENGINE: c_int = 20;
+const GENERIC_ERROR: c_int = 168;
+// Two of the answers of `check_if_supported_inplace_alter`.
+const ALTER_ERROR: c_int = 0;
+const ALTER_INSTANT: c_int = 5;
+
+/// Something that a statement is about to do.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    /// Become a prepared statement with this text. That cannot be refused, and is not reported in a stored program.
+    Preparing(&'a [u8]),
+    /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
+    Defining(&'a NewTable),
+    /// Drop such a table, or any partitioned one.
+    Dropping,
+}
+
+/// A table as a statement would leave it.
+#[derive(Clone, Debug)]
+pub struct NewTable {
+    /// Its database and its name, before any renaming.
+    pub name: [String; 2],
+    /// The contents of its `.frm` file.
+    pub definition: Vec<u8>,
+    /// For an `ALTER TABLE`, the path of the present table's files, without an extension.
+    pub original: Option<PathBuf>,
+    /// What becomes of each column, in the order of the definition.
+    pub columns: Vec<ColumnChange>,
+    /// Whether it has a `DATA DIRECTORY`.
+    pub has_data_directory: bool,
+    /// Whether it gains a foreign key that changes or deletes its rows.
+    pub gains_cascade: bool,
+    /// The variables that the statement [overrides](Thread::overridden_variables). Only a rehearsal lists them.
+    overrides: Vec<String>,
+    /// Whether InnoDB can make the change without reading the rows.
+    pub is_instant: bool,
+}
+
+/// How a column of a [`NewTable`] differs from the one that its values come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ColumnChange {
+    /// There is no such column.
+    pub is_new: bool,
+    /// It is `NOT NULL`, and was not.
+    pub loses_nulls: bool,
+    /// It is `AUTO_INCREMENT`, and was not.
+    pub gains_auto_increment: bool,
+}
+
+type Judge = fn(&Thread, Step) -> Result<(), Refusal>;
+
+static JUDGE: OnceLock<Judge> = OnceLock::new();
+/// The server's own function, which InnoDB and the partition engine share.
+static DROP_TABLE: OnceLock<DropTable> = OnceLock::new();
+
+thread_local! {
+    /// Is `Some` during a [rehearsal](Sql::rehearse), and then takes its table.
+    static REHEARSED: RefCell<Option<Option<NewTable>>> = const { RefCell::new(None) };
+    /// Whether the thread has come through [`drop_table`].
+    static HAS_DROPPED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) fn listen(judge: Judge) {
+    let _ = JUDGE.set(judge);
+}
+
+pub(crate) fn allows(step: Step) -> bool {
+    JUDGE.get().is_none_or(|judge| judge(&Thread::current(), step).is_ok())
+}
+
+impl Sql {
+    /// Runs a statement up to the point at which it would give InnoDB a new table, and stops it there. `None` means
+    /// that it has succeeded without coming to that.
+    pub fn rehearse(&mut self, statement: &[u8]) -> Result<Option<NewTable>, SqlError> {
+        REHEARSED.set(Some(None));
+        let result = self.query_bytes(statement);
+        match REHEARSED.take().flatten() {
+            Some(table) => Ok(Some(table)),
+            None => result.map(|_| None),
+        }
+    }
+}
+
+/// Tries out all that this module and `overrides` assume of the server. Call it before the server is ready.
+pub fn prove_definitions(sql: &mut Sql) -> Result<(), String> {
+    let failed = |error: SqlError| error.to_string();
+    sql.query("CREATE TEMPORARY TABLE mysql.probe (a INT, b INT NOT NULL) ENGINE = InnoDB")
+        .map_err(failed)?;
+    let alter = b"ALTER TABLE mysql.probe MODIFY a INT AUTO_INCREMENT KEY, ADD c INT, \
+                  ADD FOREIGN KEY (b) REFERENCES other (b) ON DELETE RESTRICT ON UPDATE CASCADE";
+    let altered = sql.rehearse(alter).map_err(failed)?;
+    let create = b"SET STATEMENT div_precision_increment = 29 FOR \
+                   CREATE TEMPORARY TABLE mysql.elsewhere (a INT) ENGINE = InnoDB DATA DIRECTORY = '/dev'";
+    let created = sql.rehearse(create).map_err(failed)?;
+    HAS_DROPPED.set(false);
+    sql.query("DROP TEMPORARY TABLE mysql.probe").map_err(failed)?;
+
+    let kept = ColumnChange::default();
+    let columns = [
+        ColumnChange { loses_nulls: true, gains_auto_increment: true, ..kept },
+        kept,
+        ColumnChange { is_new: true, ..kept },
+    ];
+    let is_altered = altered.is_some_and(|it| {
+        let has_original = it.original.is_some_and(|path| path.to_string_lossy().contains("#sql-temptable"));
+        has_original && it.name == ["mysql", "probe"] && it.columns == columns && it.gains_cascade
+    });
+    let is_created = created.is_some_and(|it| {
+        let overrides = |name: &str| it.overrides.iter().any(|found| found == name);
+        let has_overrides = overrides("div_precision_increment") && !overrides("default_week_format");
+        has_overrides && it.has_data_directory && it.original.is_none() && !it.gains_cascade
+    });
+    if !is_altered || !is_created || !HAS_DROPPED.get() {
+        return Err("it describes a new table otherwise than the releases that Synod knows".into());
+    }
+    Ok(())
+}
+
+/// # Safety
+/// The server must have started its engines, and have no thread that drops tables yet.
+pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
+    // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
+    let partitions = unsafe { (symbols().find_engine)(null_mut(), PARTITION_ENGINE).as_mut() };
+    let own = innodb.drop_table.ok_or("its InnoDB cannot drop tables")?;
+    DROP_TABLE.set(own).map_err(|_| "it is loaded already")?;
+    // The partition engine deletes a file of its own before it turns to InnoDB, and so must be stopped itself.
+    for engine in partitions.into_iter().chain([innodb]) {
+        if engine.drop_table.replace(drop_table).is_none_or(|found| found as usize != own as usize) {
+            return Err("its engines drop tables otherwise than those of MariaDB 10.11".into());
+        }
+    }
+    Ok(())
+}
+
+unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char) -> c_int {
+    guarded(|| {
+        HAS_DROPPED.set(true);
+        // SAFETY: the server passes a C string.
+        let name = unsafe { CStr::from_ptr(path) }.to_bytes();
+        let is_scratch = name.windows(5).any(|it| it == b"/#sql");
+        if !is_scratch && !allows(Step::Dropping) {
+            return GENERIC_ERROR;
+        }
+        // SAFETY: the server's own function gets the server's arguments.
+        unsafe { DROP_TABLE.get().expect("nothing leads here before it is set")(engine, path) }
+    })
+}
+
+/// Stands in for InnoDB's `create`, which `own` calls.
+///
+/// # Safety
+/// The arguments must be that method's `TABLE` and `HA_CREATE_INFO`.
+pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl FnOnce() -> c_int) -> c_int {
+    // SAFETY: the caller vouches for them.
+    if unsafe { may_define(table, create_info, false) } { own() } else { GENERIC_ERROR }
+}
+
+/// Passes on InnoDB's `answer` to `check_if_supported_inplace_alter`, unless the provider refuses.
+///
+/// # Safety
+/// The arguments must be that method's `TABLE` and `Alter_inplace_info`, which begins with its `HA_CREATE_INFO`.
+pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, answer: c_int) -> c_int {
+    // SAFETY: the caller vouches for them.
+    let is_allowed = unsafe { may_define(table, field(inplace_info, 0), answer == ALTER_INSTANT) };
+    if is_allowed { answer } else { ALTER_ERROR }
+}
+
+unsafe fn may_define(table: Opaque, create_info: Opaque, is_instant: bool) -> bool {
+    // SAFETY: the server passes these objects, and they have the fields that are named above.
+    let (path, alter_info) =
+        unsafe { (path_of(table), field::<Opaque>(create_info, CREATE_INFO_ALTER_INFO)) };
+    let is_rehearsal = REHEARSED.with_borrow(Option::is_some);
+    // A temporary table's path is absolute. Without an `Alter_info` the server makes a table again as it was.
+    if alter_info.is_null() || (path.is_absolute() && !is_rehearsal) {
+        return true;
+    }
+    // SAFETY: as above.
+    let new = unsafe {
+        let original = field::<Opaque>(alter_info, ALTER_INFO_ORIGINAL_TABLE);
+        let name = field::<[Buffer; 2]>(alter_info, ALTER_INFO_NAME);
+        NewTable {
+            name: name.map(|part| String::from_utf8_lossy(part.bytes()).into()),
+            definition: std::fs::read(path.with_extension("frm")).unwrap_or_default(),
+            original: if original.is_null() { None } else { Some(path_of(original)) },
+            columns: list(alter_info, ALTER_INFO_COLUMNS).into_iter().map(|it| column_change(it)).collect(),
+            has_data_directory: !field::<Opaque>(create_info, CREATE_INFO_DATA_DIRECTORY).is_null(),
+            gains_cascade: list(alter_info, ALTER_INFO_KEYS).into_iter().any(|key| is_cascade(key)),
+            overrides: Vec::new(),
+            is_instant,
+        }
+    };
+    if is_rehearsal {
+        REHEARSED.set(Some(Some(NewTable { overrides: Thread::current().overridden_variables(), ..new })));
+        return false;
+    }
+    allows(Step::Defining(&new))
+}
+
+// Each of the rest is safe for an object of the server's that has the fields which it reads.
+
+unsafe fn field<T>(object: Opaque, place: usize) -> T {
+    // SAFETY: see above.
+    unsafe { object.byte_add(place).cast::<T>().read() }
+}
+
+/// The items of a `List`, which has its first node, its last, and its length. A node has the next, and its item.
+unsafe fn list(object: Opaque, place: usize) -> Vec<Opaque> {
+    let mut items = Vec::new();
+    // SAFETY: see above.
+    unsafe {
+        let mut node = field::<Opaque>(object, place);
+        for _ in 0..field::<u32>(object, place + 16) {
+            items.push(field(node, 8));
+            node = field(node, 0);
+        }
+    }
+    items
+}
+
+unsafe fn path_of(table: Opaque) -> PathBuf {
+    // SAFETY: see above.
+    unsafe { OsStr::from_bytes(field::<Buffer>(field(table, TABLE_SHARE), SHARE_PATH).bytes()).into() }
+}
+
+unsafe fn column_change(column: Opaque) -> ColumnChange {
+    // SAFETY: see above.
+    let (original, gained) = unsafe {
+        let original = field::<Opaque>(column, CREATE_FIELD_ORIGINAL);
+        let former_flags = if original.is_null() { 0 } else { field::<u32>(original, FIELD_FLAGS) };
+        (original, field::<u32>(column, CREATE_FIELD_FLAGS) & !former_flags)
+    };
+    ColumnChange {
+        is_new: original.is_null(),
+        loses_nulls: gained & NOT_NULL != 0,
+        gains_auto_increment: gained & AUTO_INCREMENT != 0,
+    }
+}
+
+unsafe fn is_cascade(key: Opaque) -> bool {
+    // SAFETY: see above. Only a foreign key has actions.
+    unsafe {
+        field::<u32>(key, KEY_TYPE) == FOREIGN_KEY
+            && field::<[u32; 2]>(key, FOREIGN_KEY_ACTIONS).iter().any(|&action| action >= CASCADE)
+    }
+}

@@ -1,0 +1,46 @@
+# Judging schema changes
+
+**Decision (2027-01-05, holds):** a MariaDB schema change is judged by the table that the server has parsed, and its outcome by the files that it has changed.
+This overturns the matching of words in [attacking-mariadb](attacking-mariadb.md) and [mariadb-software](mariadb-software.md).
+
+## The problem
+
+Replicas run a schema change from its text. We looked for bad words in that, and each attack found another spelling: `ADD u UUID, ALTER u SET
+DEFAULT UUID()` filled the column otherwise on each member, and dropping a key's column left a table without a key. A list of error numbers said
+which failures had changed nothing, and missed some. Members compared nothing but the error. Nobody synced `.par` and `db.opt`.
+
+## Seeing the new table
+
+| option | |
+|---|---|
+| Run it on a temporary copy, and read `SHOW CREATE TABLE` | Such a copy cannot have partitions or foreign keys, and `sql_mode` can hide `AUTO_INCREMENT` |
+| Call `show_create_table` when InnoDB is shown the table | It asks the handler for its counter and foreign keys, and the handler is not open yet |
+| **Read the `.frm` that the server has just written** | Safe code, and a format that a series does not change |
+
+Names cannot tell `DROP u, ADD u` from leaving `u` alone, nor a renamed column from a new one. So we also read from the server's `Alter_info`
+which column each comes from. That takes a dozen places of fields, which each start tries out on a temporary table.
+
+The verdict comes after the statement is logged. A refusal is therefore a void result, and a replica that has no result applies the same rules.
+For `CREATE OR REPLACE` that is too late, since the old table is dropped first, and InnoDB never hears of another engine's table. So a `CREATE
+TABLE` is also rehearsed under another name before it is logged, and stopped as it reaches InnoDB.
+
+The server runs some statements without offering them. Instead of finding those, we refuse to make or drop a table outside a logged change. We
+first meant to stop the drop in InnoDB's `delete_table`, but the partition engine deletes its `.par` before that. So the engines' `drop_table` is wrapped.
+
+Variables are not carried to the replicas: that would change the text that binlog readers get, and `SET STATEMENT` does it already. What is still
+read from the text is only what the server logs wrongly or does not keep: `?`, `NOWAIT`, an event's schedule, and its rewording of views.
+
+## The outcome
+
+Each member lists the databases' files before and after a change. What differs is synced, and summed for the result record. A failure that changed
+no file and no system table is void. `SHOW CREATE` of the touched tables would need their names and a lock on each, and would find nothing to sync.
+`syncfs` would wait for everything else on the disk while writes stand still.
+
+We guessed that a view's file is the same on all members but for its times. It is not: the primary stores `SQL SECURITY` as a default, and replicas as
+spelled out. A false mismatch stops members, so digests of different releases are not compared, since those may print an expression otherwise.
+
+## The time limit
+
+A clock over the whole statement would fail a `CREATE TABLE` on a disk that takes 200 ms for an fsync. So it starts when InnoDB is about to go through
+the rows, and only for a table of 32 MiB or 200,000 rows. The size of the file alone failed our first test: after 40 MB of inserts it had 64 KiB.
+A session lifts it with its own `max_statement_time`, which needs no new setting.
