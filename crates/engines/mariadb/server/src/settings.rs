@@ -93,7 +93,8 @@ const FORBIDDEN: [(&str, &str); 29] = [
 ];
 
 /// Options that break a promise only with one value.
-const FORBIDDEN_VALUES: [(&str, &str, &str); 3] = [
+const FORBIDDEN_VALUES: [(&str, &str, &str); 4] = [
+    ("innodb_lock_wait_timeout", "0", "an applier would then fail at any locked row; set it in each session"),
     ("transaction_isolation", "READ_UNCOMMITTED", "reads would then show rows that are not chosen"),
     ("innodb_flush_method", "NOSYNC", DURABLE),
     ("innodb_flush_method", "LITTLESYNC", DURABLE),
@@ -206,6 +207,7 @@ mod tests {
             "replicate-wild-ignore-table=a.%",
             "transaction-isolation=READ-UNCOMMITTED",
             "innodb_flush_method=nosync",
+            "innodb-lock-wait-timeout=0",
         ] {
             assert!(objection(option).is_some(), "{option}");
         }
@@ -214,6 +216,7 @@ mod tests {
             "wsrep_slave_threads=16",
             "transaction-isolation=READ-COMMITTED",
             "innodb_flush_method=O_DIRECT",
+            "innodb_lock_wait_timeout=10",
             "innodb_buffer_pool_size=8G",
             "log_bin_trust_function_creators=1",
         ] {
