@@ -124,6 +124,9 @@ pub struct Local {
     pub prepared: Prepared,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
+    /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
+    /// transaction but keeps its metadata locks, and `wsrep_handle_mdl_conflict` then finds nothing to roll back.
+    has_copied_table: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
@@ -189,6 +192,7 @@ impl Local {
             freshness: Freshness::default(),
             prepared: Prepared::default(),
             has_pinned_table: false,
+            has_copied_table: false,
             unconfirmed: None,
             slot: None,
             cork: None,
@@ -219,7 +223,12 @@ impl Local {
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool, ends_transaction: bool) {
         self.has_pinned_table |= !failed && thread.is_pinning_table();
-        self.session.holds_locks.store(self.has_pinned_table || thread.has_locked_tables(), Release);
+        self.has_copied_table |= thread.is_creating_table() && thread.has_temporary_tables();
+        if thread.is_autocommitting() || (thread.is_ending_transaction() && !failed) {
+            self.has_copied_table = false;
+        }
+        let holds_locks = self.has_pinned_table || self.has_copied_table || thread.has_locked_tables();
+        self.session.holds_locks.store(holds_locks, Release);
         self.id.end_statement(&Ending {
             has_failed: failed,
             ends_request,

@@ -228,6 +228,7 @@ async fn a_session_whose_table_lock_holds_up_the_log_is_closed() {
         (replica, "HANDLER t OPEN", "ALTER TABLE t ADD a INT"),
         (primary, "BACKUP LOCK t", "ALTER TABLE t ADD b INT"),
         (primary, "LOCK TABLES t WRITE", "ALTER TABLE t ADD c INT"),
+        (primary, "SET autocommit = 0; CREATE TEMPORARY TABLE s SELECT * FROM t", "ALTER TABLE t ADD d INT"),
     ] {
         let mut holder = cluster.connect(member).await;
         holder.query(lock).await.unwrap();
