@@ -28,6 +28,9 @@ Writes stop when those who have stopped leave no majority, and not only when the
 as final as a defeat. The primary keeps its lease and refuses commits. If it stepped down, a client would get a router's timeout
 in place of a reason, and no reads.
 
+With wrong balances planted on a MariaDB primary at 500 payments a second, it refused writes 16 ms after the first replica had failed, with 13
+more commits in the log. The exact position was known 1.5 s later. That was one run, on a busy machine.
+
 ## Finding the record
 
 MariaDB merges up to 64 write sets, and a failed applier cannot be released, since the server would store its position. So the
