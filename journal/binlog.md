@@ -133,3 +133,15 @@ Then, with a snapshot under load, two clean restarts, two `kill -9`s of the conn
 It would not be cheap. Its records are not binlog events, so each of its types would need an encoder. Its schema changes would have to
 become SQL that means the same on MariaDB, though its strings compare as bytes. And readers need user variables, `information_schema` and a
 dump, which its SQL lacks. `synod tail --follow` gives the same changes.
+
+## Failed statements, and `--stop-position`
+
+Decided on 2027-01-05, and it holds: the result record alone says what readers get for a failed statement. This overturns the list of words and error numbers.
+
+The list took a refused `DROP TABLE` and a failed `/*M! CREATE TABLE */` for statements that might have done a part, and a replica lost the table. Now a
+void result gives an empty transaction, and a result that lists dropped tables gives a drop of just those, as a stock server logs it. Only a failure with
+some other effect is sent as its text. When nobody knows, nothing is sent: a table too many on a replica is the smaller harm.
+
+`mariadb-binlog` compares `--stop-position` with the bytes that it has counted, and never tells the server of it. So the server can neither stop there nor
+refuse. We could have documented that offsets do not work, but the mistake replays the very `DROP` that somebody is recovering from. The holes are filled
+instead, at 100 kB a position. A reader that follows, or starts at a GTID, does not pay that.

@@ -16,7 +16,7 @@ use synod_types::{Position, Timestamp, Txn};
 
 use crate::coordinates::{File, Names, Point, SERVER_ID, SLOT_BYTES, Start, is_resumable};
 use crate::error::Stranded;
-use crate::statement::{has_failed_cleanly, with_columns_of, with_definer};
+use crate::statement::{with_columns_of, with_definer};
 
 const QUERY: u8 = 2;
 const ROTATE: u8 = 4;
@@ -194,8 +194,9 @@ impl Encoder {
         self.group(point, &group, out)
     }
 
-    /// A statement that has failed is sent only if it may have changed something. A replica then checks that it
-    /// gets the same error.
+    /// A statement that has failed is sent only if its result shows an effect, and a replica then checks that it gets the
+    /// same error. A result without a digest shows nothing. Guessing would cost tables, since a replica runs
+    /// `CREATE TABLE` as `CREATE OR REPLACE`.
     fn schema_change(
         &mut self,
         point: Point,
@@ -217,7 +218,8 @@ impl Encoder {
                     out,
                 );
             }
-            Record::SchemaResult { error, is_void, .. } if is_void || has_failed_cleanly(&text, error) => {
+            Record::SchemaResult { is_void: true, .. }
+            | Record::SchemaResult { error: 1.., digest: None, .. } => {
                 return self.transaction(point, time, &[], out);
             }
             Record::SchemaResult { error, .. } => error as u16,

@@ -127,4 +127,11 @@ async fn a_replica_has_the_clusters_definitions_and_rows_after_every_kind_of_sta
         .await
         .ok();
     assert_alike(&cluster, &mut replica, "statements about a configured account").await;
+
+    // With that filter it lacks the foreign key for which the cluster refuses this drop.
+    let referred = "CREATE TABLE referred (id INT PRIMARY KEY); CREATE DATABASE unseen;
+        CREATE TABLE unseen.t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES synod.referred (id))";
+    session.query(referred).await.unwrap();
+    assert_eq!(error_of(&mut session, "DROP TABLE referred").await, Some(1451));
+    assert_alike(&cluster, &mut replica, "a refused drop").await;
 }
