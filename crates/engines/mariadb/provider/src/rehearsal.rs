@@ -15,6 +15,8 @@ use crate::table_rules;
 const PATIENCE: u32 = 60;
 const PATIENCE_UNDER_LOCKS: u32 = 1;
 
+const NO_SUCH_TABLE: u32 = 1146;
+
 /// Checks the `CREATE TABLE` that the thread is about to log as `events`.
 pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     // For a copy of a temporary table, the server logs the definition of that table first.
@@ -45,7 +47,9 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
         Err(error) if error.code == failure::TIMED_OUT => Err(Failure::new(error.code, error.message)),
         // It may name a temporary sequence. The real statement would drop the old table, and then fail otherwise on replicas.
-        Err(_) if replaces && thread.has_temporary_tables() => Err(Failure::temporary_tables()),
+        Err(error) if error.code == NO_SUCH_TABLE && replaces && thread.has_temporary_tables() => {
+            Err(Failure::temporary_tables())
+        }
         // The real statement will say what is wrong, and under the right name.
         Err(_) => Ok(()),
     }
