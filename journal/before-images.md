@@ -31,6 +31,10 @@ has become NULL. We looked for a way to tell the two apart without the catalog, 
 So an applier asks `information_schema` the first time that a table shows such a NULL, and remembers the answer until the next schema
 change. A table without virtual columns never needs that, unless it really differs.
 
+We were wrong to think that *stored* generated columns were safe. The server computes those afresh for a before image too, so a `DELETE` with
+another `div_precision_increment` made both replicas stop at a right row. The SQL fuzzer found that within minutes. The catalog is now asked
+about any column that differs, and all generated ones are left to the comparison of rows.
+
 ## What it does not do
 
 - It sees a difference only when the row is next changed, and does not see the rows of a cascade.

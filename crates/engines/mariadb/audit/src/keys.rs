@@ -1,4 +1,4 @@
-//! What applying rows needs to know of the catalog: which may be changed side by side, and which columns are stored.
+//! What applying rows needs to know of the catalog: which may be changed side by side, and which columns are plain.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -43,10 +43,10 @@ pub fn tables_with_exact_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 
     Ok(tables.into_iter().filter_map(|(table, is_exact)| is_exact.then_some(table)).collect())
 }
 
-/// The names of a table's columns, less the virtual ones and those that the server adds for itself.
-pub fn stored_columns(sql: &mut dyn Session, database: &str, table: &str) -> io::Result<HashSet<String>> {
+/// The names of a table's columns, less the generated ones and those that the server adds for itself.
+pub fn plain_columns(sql: &mut dyn Session, database: &str, table: &str) -> io::Result<HashSet<String>> {
     let columns = format!(
-        "SELECT column_name FROM information_schema.columns WHERE {} AND extra NOT LIKE 'VIRTUAL%'",
+        "SELECT column_name FROM information_schema.columns WHERE {} AND is_generated = 'NEVER'",
         is_table(database, table)
     );
     Ok(texts(sql, &columns)?.into_iter().map(|[name]| name).collect())

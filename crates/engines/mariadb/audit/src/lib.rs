@@ -20,6 +20,6 @@ mod session;
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file, find_unreadable_table, write_pages};
-pub use keys::{stored_columns, tables_of_independent_rows, tables_with_exact_keys};
+pub use keys::{plain_columns, tables_of_independent_rows, tables_with_exact_keys};
 pub use rows::{RowSum, Rows, begin_snapshot, prepare_session, serve_snapshot};
 pub use session::{QueryError, Row, Session};

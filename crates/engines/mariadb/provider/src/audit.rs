@@ -74,9 +74,9 @@ pub fn in_session<T: Send + 'static>(
     })
 }
 
-/// Reads the stored columns of a table for an applier, which goes on after the engine has been closed.
-pub fn stored_columns(member: &Member, [database, table]: [String; 2]) -> io::Result<HashSet<String>> {
-    let read = move |sql: &mut Sql| audit::stored_columns(&mut Local(sql), &database, &table);
+/// Reads the plain columns of a table for an applier, which goes on after the engine has been closed.
+pub fn plain_columns(member: &Member, [database, table]: [String; 2]) -> io::Result<HashSet<String>> {
+    let read = move |sql: &mut Sql| audit::plain_columns(&mut Local(sql), &database, &table);
     Sql::spawn(&member.server, "synod-columns", read)?.join().expect("a panic ends the process")
 }
 

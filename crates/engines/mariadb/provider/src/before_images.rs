@@ -12,17 +12,17 @@ use synod_types::Position;
 use crate::audit;
 use crate::member::Member;
 
-/// The columns that InnoDB stores, for the tables about which an applier has had to ask. A before image also has
-/// values for virtual columns, for which InnoDB gives NULL, and only the catalog tells the two kinds apart.
+/// The columns that are not generated, for the tables about which an applier has had to ask. A before image's other
+/// values say nothing of the stored row: the primary computes them afresh, under its session's settings.
 #[derive(Default)]
-struct StoredColumns {
+struct PlainColumns {
     /// The last schema change before they were read.
     catalog: Position,
     tables: HashMap<[String; 2], HashSet<String>>,
 }
 
 thread_local! {
-    static COLUMNS: RefCell<StoredColumns> = RefCell::default();
+    static COLUMNS: RefCell<PlainColumns> = RefCell::default();
     static DIFFERENCE: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
@@ -60,25 +60,24 @@ fn compare(member: &Member, images: &mut BeforeImages<'_>, row: &[u8]) -> Result
     let image = images.next_image()?.ok_or(Malformed)?;
     for difference in image.differences(row)? {
         let column = difference.column;
-        if difference.stored.is_some() || is_stored(member, image.table(), column) {
-            let stored = difference.stored.unwrap_or("NULL".into());
-            let (row, logged) = (image.row(), difference.logged);
+        if is_plain(member, image.table(), column) {
+            let (row, stored, logged) = (image.row(), difference.stored, difference.logged);
             return Ok(Some(format!("{row} has {column} = {stored} here, and had {logged} on the primary")));
         }
     }
     Ok(None)
 }
 
-fn is_stored(member: &Member, table: [&str; 2], column: &str) -> bool {
+fn is_plain(member: &Member, table: [&str; 2], column: &str) -> bool {
     let read = |table: &[String; 2]| {
-        audit::stored_columns(member, table.clone()).unwrap_or_else(|error| {
+        audit::plain_columns(member, table.clone()).unwrap_or_else(|error| {
             member.fail(Fault::Disk(format!("cannot read a table's columns: {error}")))
         })
     };
     COLUMNS.with_borrow_mut(|known| {
         let catalog = member.schema.last_begun();
         if known.catalog != catalog {
-            *known = StoredColumns { catalog, tables: HashMap::new() };
+            *known = PlainColumns { catalog, tables: HashMap::new() };
         }
         known.tables.entry(table.map(String::from)).or_insert_with_key(read).contains(column)
     })

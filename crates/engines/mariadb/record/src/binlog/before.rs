@@ -41,8 +41,8 @@ pub struct ColumnDifference<'a> {
     pub column: &'a str,
     /// The value in the log, as text.
     pub logged: String,
-    /// The stored value as text, or `None` for NULL.
-    pub stored: Option<String>,
+    /// The stored value, as text.
+    pub stored: String,
 }
 
 /// The events cannot be read.
@@ -124,7 +124,7 @@ impl BeforeImage<'_> {
                 differences.push(ColumnDifference {
                     column: &column.name,
                     logged: logged.map_or("NULL".into(), |value| self.show(index, value)),
-                    stored: stored[&index].map(|value| self.show(index, value)),
+                    stored: stored[&index].map_or("NULL".into(), |value| self.show(index, value)),
                 });
             }
         }

@@ -48,6 +48,7 @@ async fn rows_that_are_the_same_pass_whatever_their_table_is_like() {
     let kinds = [
         ("luck DOUBLE AS (RAND()), rare INT AS (IF(RAND() < 0.5, 1, NULL)) INVISIBLE", ""),
         ("twice INT AS (2 * n), KEY (twice), kept INT AS (n + 1) STORED", ""),
+        ("third INT AS (n / 3) STORED", ""),
         ("long_text TEXT DEFAULT (id), UNIQUE (long_text)", ""),
         (
             "packed TEXT COMPRESSED DEFAULT (REPEAT('ab', 999)), large LONGBLOB DEFAULT (REPEAT('c', 99999))",
@@ -71,6 +72,7 @@ async fn rows_that_are_the_same_pass_whatever_their_table_is_like() {
         for statement in [
             "INSERT `a.b` (id, n) SELECT seq, NULLIF(seq, 3) FROM seq_1_to_9",
             "UPDATE `a.b` SET n = n + 1",
+            "SET STATEMENT div_precision_increment = 0 FOR DELETE FROM `a.b` WHERE id = 4",
             "UPDATE `a.b` SET id = id + 10 WHERE id > 7",
             "REPLACE `a.b` (id, n) VALUES (1, 0)",
             "INSERT `a.b` (id) VALUES (2) ON DUPLICATE KEY UPDATE n = NULL",
