@@ -23,6 +23,9 @@ arrive at the same sums. InnoDB's `prepare` and `commit` lead through us too, an
 | Build the write set ourselves | Nothing would be left to hold it against, and the table maps would be ours to get right |
 | **Two sums of hashes, in any order** | Each row is packed twice. Rows in the wrong order would pass, but nothing reorders them |
 
+An `UPDATE` of 100,000 rows of 50 bytes took 3.2 µs a row with the check and 2.6 without: medians of ten runs each, on a busy machine, and
+without the commit, whose parsing was not measured.
+
 Cascades are in neither account. They are the same on every member as long as the flag is, which is why it is hashed.
 
 Every rollback lowers InnoDB's `undo_no`. The tally keeps its sums for the start of the statement and for each savepoint, 56 bytes each, and

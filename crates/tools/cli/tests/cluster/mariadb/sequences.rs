@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::write_sets::{assert_agreement, play};
-use super::{ask, mariadb};
+use super::{ask, error_of, mariadb};
 use crate::support::{PATIENCE, store};
 
 #[tokio::test]
@@ -107,5 +107,25 @@ async fn a_default_from_a_sequence_in_prepared_statements_harms_no_member() {
     let rows: u64 =
         ask(&mut cluster.connect_primary().await, "SELECT COUNT(*) FROM t").await.parse().unwrap();
     assert!(committed > 0 && rows > committed, "{rows} rows after {committed} commits");
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_primary_without_a_majority_gives_no_value() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE; DO NEXTVAL(s)").await;
+    let mut session = cluster.connect_primary().await;
+    // A strong read would fail before it came to the sequence.
+    session.query("SET wsrep_sync_wait = 0").await.unwrap();
+    let others = cluster.others(cluster.primary().await);
+    others.iter().for_each(|&member| cluster.freeze_member(member));
+    // The member closes its sessions when it is deposed, unless it owes them the answer to a commit.
+    let error = error_of(&mut session, "SELECT NEXTVAL(s)").await;
+    assert!(matches!(error, None | Some(1290)), "{error:?}");
+    others.iter().for_each(|&member| cluster.wake_member(member));
+    cluster.wait_until_settled().await;
+    // The step may have been chosen after all.
+    let next = ask(&mut cluster.connect_primary().await, "SELECT NEXTVAL(s)").await;
+    assert!(next == "2" || next == "3", "{next}");
     assert_agreement(&cluster, 0).await;
 }
