@@ -43,7 +43,11 @@ A range takes two statements, one to find its last key and one to sum. A functio
 depend on the order in which the server evaluates it, and members need not choose the same plan.
 
 Neither engine should lose its hot pages. RocksDB's long scans do not fill the block cache. InnoDB takes a page for hot only if it is read again a
-second or more after its first use, and the two statements are milliseconds apart.
+second or more after its first use, and the two statements are milliseconds apart. I thought that enough, and it was not: a scan of 1.4 GB through a
+pool of 1 GiB evicted all 7,473 pages of a hot table, as a plain `SELECT` did in a smaller trial. InnoDB frees `innodb_lru_scan_depth` pages at once, and
+from its source, the boundary between old and young pages then moves over most of those that it reads next. With 512 in place of 1,536 all the pages
+stayed, but as old ones. With 100, now the default, all stayed through two scans and half were still young.
+Payments over rows that did not fit in the pool ran at 2,504 and 2,581 a second with 100, and 2,544 and 2,598 with 1,536, side by side on a busy machine.
 
 Configured accounts rightly differ while a change of configuration is rolled out, and no rebuild would mend them. Leaving them out on each member is
 not enough, since a name may be configured on one and made by SQL on the others. So a difference is narrowed down as usual, and stepped over if any
@@ -56,3 +60,26 @@ rests for about a thousand times its work. Spreading each pass over the whole da
 find a difference in a small database after half a day instead of half a minute.
 
 I first took the work from the clock. One store that froze for 20 s in a step would then have bought a rest of five hours.
+
+## What it costs
+
+`bench/compare` at 6749422, on a quiet machine with 32 cores that held three members and the client. Payments went as fast as 256 connections could send
+them, with Zipf's skew, for three alternating runs of 60 s. The rows fitted in memory. This was before `innodb_lru_scan_depth` was lowered.
+
+| | payments/s, off | payments/s, comparing 32 MB/s | medians | p99 ms, off | p99 ms, comparing |
+|---|--:|--:|--:|--:|--:|
+| row store | 86,654 86,841 84,727 | 88,492 80,582 81,765 | -5.6% | 6.2-6.5 | 6.3-6.9 |
+| MariaDB | 7,187 6,829 6,848 | 6,604 6,883 6,655 | -2.8% | 607-669 | 625-802 |
+
+The row store's means differ by 2.9%, and its runs by more than that, so three of them do not settle whether it is under 5%. With 2 TB, the members
+compare for 17 hours of the day.
+
+`synod verify` over a million rows in memory, one run each, with the CPU of one store:
+
+| | rows of 216 bytes | rows of 16 bytes |
+|---|--:|--:|
+| row store | 304 MB/s, 0.55 s | 40 MB/s, 0.28 s |
+| MariaDB | 287 MB/s, 0.55 s | 34 MB/s, 0.36 s |
+
+So the pace takes 8% of a core for the wider rows, and about a third for the narrowest. On a busy machine, MariaDB compared 1.4 GB that did not fit in its
+pool in 7 s, and an idle row store used 0.33% of a core with the comparison and 0.30% without.

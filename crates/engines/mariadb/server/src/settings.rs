@@ -167,6 +167,9 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     // A larger buffer collects a whole second of redo, and writing that at once holds up the log's syncs on the same disk.
     set("innodb_log_buffer_size", &(2 << 20));
     set("innodb_buffer_pool_size", &store.memory.max(32 << 20));
+    // When InnoDB frees many pages at once, it takes most of those that it reads next for hot ones, and a scan evicts the
+    // real ones. Comparing members is such a scan.
+    set("innodb_lru_scan_depth", &100);
     set("innodb_log_file_size", &(store.memory / 4).clamp(16 << 20, 8 << 30));
     set("wsrep_slave_threads", &store.thread_count().min(4));
     // This gives `synod tail` the names of the columns, for about 76 bytes a payment.
