@@ -51,7 +51,7 @@ It differed from a replica in five ways. Two were in the review, and the rest ca
 
 | difference | now |
 |---|---|
-| Events were `DISABLED`, which also refuses statements about them | The option is gone. The backup's events are stored as a replica stores them, so none runs, and none is dropped at the start for being past |
+| Events were `DISABLED`, which also refuses statements about them | The option is gone. The backup's events are stored as a replica stores them, so none runs |
 | It lacked the operator's options, such as `lower_case_table_names` or `innodb_page_size` | They travel in the backup, as the server had read them, less secrets |
 | It did not make Synod's functions | It does |
 | It was never scrubbed | It runs a member's scrub before the first record |
@@ -64,6 +64,7 @@ in its place: a new user's second view is enough for that, and the review had no
 
 ## Wrong guesses
 
+- That the server drops an event whose time has passed as it starts, before the log could alter it. Its source reads so, but in two trials it did not.
 - That the applier's error names the missing definer. It has only numbers, so the definers are looked up.
 - That a `GRANT` to two accounts, one of them missing, still reaches the other. It did not, so that is a [known issue](../docs/known-issues.md#in-backups).
 - That `CHECK TABLE` or `CHECKSUM TABLE` fails on a damaged page of a compressed long value. Both succeed, the second with another sum, and

@@ -67,8 +67,8 @@ impl Launcher<'_> {
         Ok(server)
     }
 
-    /// Stores the events as a replica does. As it starts, the server drops an enabled event whose time has passed, and the
-    /// log may yet alter or drop that one. Nor should a restored cluster begin to run the old one's jobs unasked.
+    /// Stores the events as a replica does, in case the backup is from a member that ran them. The operator's options may
+    /// turn the scheduler on, and neither a replay nor a restored cluster may run the old cluster's jobs unasked.
     fn disable_events(&self, programs: &Programs) -> Result<(), Error> {
         let script = self.path("tmp/events.sql");
         let statement = "UPDATE mysql.event SET status = 'SLAVESIDE_DISABLED', modified = modified WHERE status = 'ENABLED';\n";

@@ -17,10 +17,11 @@ loose_file_key_management_filekey = open-sesame
 ";
 
 /// What a user sends who was configured only after the backup.
-const BY_THE_NEW_USER: [&str; 19] = [
+const BY_THE_NEW_USER: [&str; 20] = [
     "ALTER EVENT daily ENABLE",
     "CREATE EVENT hourly ON SCHEDULE EVERY 1 HOUR DO SELECT 1",
     "ALTER EVENT hourly RENAME TO often",
+    "DROP EVENT daily",
     "CREATE FUNCTION twice (n INT) RETURNS INT DETERMINISTIC RETURN 2 * n",
     "CREATE PROCEDURE add_row (n INT) INSERT INTO t VALUES (n, 0)",
     "CREATE TRIGGER doubles BEFORE INSERT ON T FOR EACH ROW SET NEW.v = twice(NEW.id)",
@@ -80,13 +81,9 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
         cluster.restart(store(1)).await;
         cluster.wait_until_settled().await;
     };
-    // This one's time has passed before the replay starts.
-    let past =
-        "SET timestamp = 1700000000; CREATE EVENT once ON SCHEDULE AT NOW() + INTERVAL 1 DAY DO SELECT 1";
-    as_owner(&cluster, 1, past).await.ok();
+    cluster.write("CREATE OR REPLACE EVENT untouched ON SCHEDULE EVERY 1 DAY DO SELECT 1").await;
     place.back_up(&cluster).await;
     let first = end_of_log(&cluster).await.next();
-    cluster.write("DROP EVENT once").await;
 
     configure(|users| users.push(User::new("late", "old"))).await;
     let mut late =
