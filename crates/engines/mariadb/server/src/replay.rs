@@ -107,8 +107,11 @@ impl Launcher<'_> {
             let output = complaints[complaints.len().saturating_sub(10)..].join("\n");
             return Err(Error::Server { task: "replay the log", output });
         };
-        if let Some(line) = messages.lines().find(|line| is_of_a_damaged_page(line)) {
-            return Err(Error::Server { task: "read all of the rows", output: line.into() });
+        if messages.lines().any(is_of_a_damaged_page) {
+            // It may be another line that names the file.
+            let errors: Vec<_> = messages.lines().filter(|it| it.contains("[ERROR] InnoDB:")).collect();
+            let output = errors[..errors.len().min(10)].join("\n");
+            return Err(Error::Server { task: "read all of the rows", output });
         }
         // These are the provider's own, and the file is deleted with the scratch folder.
         let mut warnings: Vec<_> =
