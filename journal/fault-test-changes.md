@@ -959,3 +959,9 @@ where to start. That is [now refused](judging-schema-changes.md) on a table with
 expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... SELECT`. It now demands error 1235.
 
 *Check: pending*
+
+### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`, for savepoints
+
+A trigger that sets a savepoint was refused, and is now accepted. `mariadb::write_sets` checks what such savepoints do.
+
+*Check: pending*

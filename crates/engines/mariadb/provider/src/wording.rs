@@ -31,8 +31,6 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         "replicas would misread what is not ASCII; first SET NAMES utf8mb4"
     } else if thread.is_defining_event() && !is_schedule_repeatable(&logged) {
         "replicas would work out the event's schedule anew; give it as constants"
-    } else if sets_savepoint_in_function(&typed) {
-        "a function or a trigger must not set a savepoint"
     } else {
         return Ok(());
     };
@@ -44,12 +42,6 @@ fn is_schedule_repeatable(tokens: &[&[u8]]) -> bool {
     let schedule =
         tokens[start + 2..].iter().take_while(|it| !is_listed("on rename enable disable comment do", it));
     are_repeatable(&Vec::from_iter(schedule.copied().filter(|it| !is_listed("at every starts ends", it))))
-}
-
-/// The server takes a savepoint for the start of the statement, whose earlier rows would then outlive a failure.
-fn sets_savepoint_in_function(tokens: &[&[u8]]) -> bool {
-    let kind = tokens.iter().find(|it| is_listed("event function procedure table trigger", it));
-    kind.is_some_and(|it| is_listed("function trigger", it)) && has(tokens, "savepoint")
 }
 
 fn has(tokens: &[&[u8]], phrase: &str) -> bool {

@@ -54,7 +54,7 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("CREATE FUNCTION clear() RETURNS INT BEGIN DELETE FROM t; RETURN 1; END", None),
         ("CREATE VIEW clearing AS SELECT clear()", None),
         ("CREATE PROCEDURE careful() BEGIN SAVEPOINT s; END", None),
-        ("CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW SAVEPOINT s", Some(1235)),
+        ("CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW SAVEPOINT s; DROP TRIGGER g", None),
         (
             "CREATE TABLE n (id SERIAL KEY); INSERT INTO n VALUES (); BEGIN; INSERT INTO n VALUES (); ROLLBACK",
             None,
