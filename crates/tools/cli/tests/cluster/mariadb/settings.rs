@@ -4,6 +4,7 @@ use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options, Tls};
 
 use super::{as_owner, ask, error_of, mariadb};
+use crate::runbook::document::Section;
 use crate::support::{run, store, wait_until};
 
 #[tokio::test]
@@ -135,4 +136,18 @@ async fn statements_about_configured_accounts_outlast_a_restart_and_a_change_of_
         grants.contains("RELOAD") && grants.contains("auditor") && !grants.contains("ALL PRIVILEGES"),
         "{grants}"
     );
+}
+
+#[tokio::test]
+async fn the_documented_command_gives_every_member_the_named_time_zones() {
+    let cluster = mariadb(2).start().await;
+    let command = Section::on_mariadb("Other software").inline("mariadb-tzinfo-to-sql").concat();
+    // One region takes the same steps as the whole world, in less time.
+    let command = command.replace("/usr/share/zoneinfo", "/usr/share/zoneinfo/Indian");
+    let folder = cluster.data(store(cluster.primary().await));
+    run("sh", &["-c", &format!("cd {} && {command}", folder.display())]).await.fails(1, "ERROR 4165");
+    for member in cluster.members() {
+        let convert = "SELECT CONVERT_TZ('2020-01-01 00:00:00', '+00:00', 'Maldives')";
+        assert_eq!(ask(&mut cluster.connect(member).await, convert).await, "2020-01-01 05:00:00");
+    }
 }
