@@ -127,6 +127,9 @@ pub struct Local {
     /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
     /// transaction but keeps its metadata locks, and `wsrep_handle_mdl_conflict` then finds nothing to roll back.
     has_copied_table: bool,
+    /// Its transaction was rolled back while it prepared a statement, and it has had no error since. The server answers
+    /// the preparation of a `SELECT` before it looks for an abort, and `wsrep_override_error` then drops the error.
+    is_owed_abort: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
@@ -193,6 +196,7 @@ impl Local {
             prepared: Prepared::default(),
             has_pinned_table: false,
             has_copied_table: false,
+            is_owed_abort: false,
             unconfirmed: None,
             slot: None,
             cork: None,
@@ -359,8 +363,8 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 }
             });
             // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
-            let refusal = confirm_late(member, thread)
-                .err()
+            let refusal = with(thread, |local| local.is_owed_abort.then(Failure::aborted))
+                .or_else(|| confirm_late(member, thread).err())
                 .or_else(|| freshness::before_request(member, thread).err());
             if refusal.is_some() {
                 with(thread, |local| local.request.refusal = refusal);
@@ -379,10 +383,13 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             unlogged::after_drop(member, thread);
         }
         Event::Failing(code) => {
+            let was_owed_abort = with(thread, |local| std::mem::take(&mut local.is_owed_abort));
             member.audits.note_error(code);
             unlogged::before_error(thread, code);
             with(thread, |local| local.end_unreported_request(thread, false));
-            let correction = time_limit::explain(thread, code)
+            let correction = was_owed_abort
+                .then(Failure::aborted)
+                .or_else(|| time_limit::explain(thread, code))
                 .or_else(|| with(thread, |local| local.correct(member, thread, code)));
             // An error such as a duplicate key tells of the rows, so it is a read.
             let is_read = correction.is_none() && !failure::means_not_committed(code);
@@ -397,7 +404,10 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 local.end_statement(thread, failed, ends_request, thread.is_ending_transaction())
             });
         }
-        Event::RolledBack => with(thread, |local| local.id.abandon()),
+        Event::RolledBack => with(thread, |local| {
+            local.id.abandon();
+            local.is_owed_abort = thread.is_in_prepare_request();
+        }),
         Event::StoppedCommit => {
             refuse(
                 thread,
@@ -408,6 +418,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             local.id = HeldId::default();
             local.last_commit = Position(0);
             local.has_pinned_table = false;
+            local.is_owed_abort = false;
             local.freshness.note_reset();
         }),
         Event::Disconnected => {
