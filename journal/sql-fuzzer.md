@@ -34,6 +34,20 @@ the first statement to the verdict. The grammar has changed since, so the same s
 The grammar has savepoints, temporary tables, `SKIP LOCKED` and a lock wait of zero as separate alternatives, and none of these cases whole.
 I had read the cases, though, and tuned the fuzzer until it met the third.
 
+## What it found that nobody knew
+
+Within an hour, on the commits that followed. The first two are probably the sightings that had never been reproduced.
+
+- **A row that only the primary has.** At `READ COMMITTED` the server undoes a duplicate on `UNIQUE ... USING HASH` by a deletion that it does not log,
+  and a foreign key can refuse that deletion, or cascade from it.
+- **Requests that hang.** An idle session that had copied into a temporary table held up a schema change, and so all writes.
+- **An acknowledged transaction on no member.** A schema change aborted it while it prepared a `SELECT`, and the server dropped the error. Members
+  were equal, so only the marks could show it. It is on 4d1d0fb too: 8 of 1,351 tries in a loop.
+- History partitions that each member adds by itself, a `?` in a prepared trigger, and a hash key on a partitioned table.
+- Several mistakes in that day's own fixes, of which two stopped all writes.
+
+[Known issues](../docs/known-issues.md) has what is left. Until that is fixed, CI runs the fuzzer only on the row store.
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
