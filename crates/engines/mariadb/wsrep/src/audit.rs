@@ -27,6 +27,9 @@ const CREATE: u32 = 1;
 const DROP: u32 = 2;
 const ALTER: u32 = 4;
 
+/// `ER_NEED_REPREPARE`: a table has changed since the statement was prepared.
+const NEEDS_PREPARING: i32 = 1615;
+
 static LISTENER: OnceLock<fn(&Thread, Event)> = OnceLock::new();
 static GUARD: OnceLock<Guard> = OnceLock::new();
 
@@ -84,6 +87,8 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 }
                 // A prepared statement that fails is not reported again once it has been answered.
                 let ends_request = thread.has_answered() || (failed && command != b"Query");
+                // `execute_loop` prepares such a statement anew and runs it again, so its transaction is still to come.
+                let failed = failed && event.error != NEEDS_PREPARING;
                 Event::StatementEnded { failed, ends_request }
             }
             (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,

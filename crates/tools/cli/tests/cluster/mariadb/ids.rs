@@ -70,5 +70,11 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
     .await;
     session.execute(commit, &[]).await.unwrap();
     assert_eq!(ask(&mut session, "SELECT synod_txn_status(@id)").await, "committed");
+
+    // The server fails a prepared statement whose table has changed, and runs it again without a word.
+    let pay = session.prepare("INSERT payment (id) VALUES (2)").await.unwrap();
+    session.query("ALTER TABLE payment FORCE; SET @id = synod_txn_id()").await.unwrap();
+    session.execute(pay, &[]).await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT synod_txn_status(@id)").await, "committed");
     assert_agreement(&cluster, 0).await;
 }
