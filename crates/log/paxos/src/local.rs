@@ -65,7 +65,11 @@ impl Local {
     }
 
     pub fn send_with_witnesses(&mut self, to: MemberId, message: Message) {
-        let witnesses = self.witnesses.for_peer(to, self.log.membership());
+        let witnesses = match message {
+            // A candidate counts the voters of the highest log, and this one may not name them all yet.
+            Message::Promise { .. } => self.witnesses.0.clone(),
+            _ => self.witnesses.for_peer(to, self.log.membership()),
+        };
         let envelope = Envelope { from: self.own_witness(), witnesses, message };
         self.out.push(Output::Send { to, envelope });
     }

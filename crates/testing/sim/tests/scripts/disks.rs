@@ -1,6 +1,6 @@
 //! Members that come back with an empty or an old disk.
 
-use synod_paxos::{Core, Envelope, Message, Output, Role};
+use synod_paxos::{Change, Core, Envelope, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
 use synod_types::{Recovered, Write};
 
@@ -194,6 +194,33 @@ fn a_survey_is_answered_only_once_the_new_boot_is_durably_witnessed() {
         assert!(matches!(cluster.intercept(C, B)[..], [Envelope { message: Message::Surveyed { .. }, .. }]));
         assert!(cluster.machine(C).disk.durable.witnesses.iter().any(|seen| seen.nonce == survey.from.nonce));
     }
+}
+
+/// B is a voter, but its log is from before E joined. Its promise must cancel E's all the same.
+#[test]
+fn a_forgotten_promise_is_cancelled_by_a_voter_that_does_not_know_the_member_yet() {
+    let mut cluster = Cluster::led_by_a(4, Cluster::config());
+    cluster.start_empty(E);
+    cluster.fill(E);
+    cluster.step(A, |core, now| core.change_membership(now, Change::Add(E, Default::default()))).unwrap();
+    cluster.run_for(LEASE, &[A, C, D, E]);
+    assert!(cluster.core(D).base().membership.is_voter(cluster.core(E).node()));
+
+    let backup = Recovered { verified: false, ..cluster.machine(E).disk.clone() };
+    cluster.campaign(D);
+    cluster.round_trip(D, E);
+    let late = cluster.intercept(D, B);
+    cluster.in_flight.clear();
+    cluster.start_on(E, backup);
+    cluster.settle(&[A, B, C, E]);
+    let payment = cluster.append(A);
+    cluster.settle(&[A, C, E]);
+    cluster.run_for(LEASE / 20, &[A, C, E]);
+    assert_eq!(cluster.committed(), payment);
+
+    cluster.receive(B, late);
+    cluster.settle(&[B, D, E]);
+    assert_eq!(cluster.role(D), Role::Candidate);
 }
 
 /// With the same identity the second copy would inherit the vote that the first has earned since.
