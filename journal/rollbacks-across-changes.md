@@ -26,7 +26,10 @@ Each repair of a disk in a cluster of three passes through the third row. [One p
 | | Have `synod up` vouch if its folder has one member | `member add --config` leaves no trace in that folder |
 | | **Wait for an operator** | Chosen. A cluster of one now needs a command after a reboot |
 | "everybody" | Always ask learners too | A learner that is down would hold up three or five voters, and the argument needs it only for an even number |
-| two voters becoming one | Choose the removal only once the leaving voter holds it | If that one dies just then, nothing is chosen again and `force` sees a majority. We left it as an assumption |
+| two voters becoming one | Choose the removal only once the leaving voter holds it | If that one dies just then, nothing is chosen again and `force` sees a majority. |
+| | Assume that no disk goes back across that | Our first choice. Without the assumption the model loses a commit in six steps |
+| | Have the last leader of two wait for an operator | Every crash of that machine would need one, also while a third member's disk is repaired |
+| | **Drain the leaving voter first** | Chosen. Both hold that record, and it needs no new format. The price is a vouch if one of two reboots while the other is drained |
 | a power cut to all | Go on if the survivors' marks match what they recorded of each other | Witnesses compare those already. With `--vouches-blindly` the model keeps them, and still loses a commit |
 | vouching | End the survey at once, as a receipt does | Our first idea. No peer need then have saved the boot, and a later, lower one could not cancel its votes |
 
@@ -34,6 +37,10 @@ A vouched survey does not excuse the disk, so a returning member that knows bett
 
 We meant to delete what the argument does not use: a witness's marks, and the check of inodes. But they are all that notices a machine
 resumed with its memory, most disks restored from copies, or a wrong vouch, and tests hold each to that. So nothing went.
+
+A review found one more by reading. A promise carried witnesses only of the voters in the promiser's own log. With five voters, one that had
+missed a member's joining did not cancel that member's forgotten promise. A promise now carries every witness. The model cannot reach that
+case, so a script spells it out.
 
 ## What the model covers
 

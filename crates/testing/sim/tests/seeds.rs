@@ -92,6 +92,7 @@ fn small_models_are_safe() {
         Bounds { appends: 1, wipes: 1, ..led },
         Bounds { appends: 1, reads: 1, ..led },
         Bounds { members: 1, spares: 2, changes: 2, ..rolled_back() },
+        Bounds { members: 2, changes: 1, ..rolled_back() },
         Bounds { changes: 1, elections: 2, ..rolled_back() },
         Bounds { outages: 1, vouches: 1, ..rolled_back() },
     ] {

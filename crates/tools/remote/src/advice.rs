@@ -97,7 +97,7 @@ fn on_waiting(member: &MemberReport, members: &[MemberReport]) -> Option<String>
         return Some(format!("{why} it has fetched the newest log from its peers."));
     }
     if *awaited == [id] {
-        return Some(format!("{why} you vouch for it: its log names no other voter to ask."));
+        return Some(format!("{why} you vouch for it: it is the only voter, or may have been."));
     }
     let names: Vec<_> = awaited.iter().map(|id| format!("member {id}")).collect();
     let is_down = |other: &MemberReport| awaited.contains(&other.id) && other.log_error.is_some();

@@ -9,7 +9,7 @@
 //! of answers suffice, and `docs/old-disks.md` has the argument:
 //!
 //! - those of a majority of the voters, not counting this node or any other that is surveying;
-//! - those of everybody, as after a power cut to all, unless there is only one voter;
+//! - those of everybody, as after a power cut to all, unless there is, or may since have been, only one voter;
 //! - those of any majority, once an operator has [vouched](Core::vouch) for this disk.
 //!
 //! That leaves decisions still in the making: a leader that has not answered may hold a vote that
@@ -157,12 +157,19 @@ impl Core {
 
     /// The members whose answers this node's survey still lacks, or `None` if it is not surveying. The
     /// list is empty while it fetches the highest log. A sole voter is on it, be it this node itself, until
-    /// an operator has vouched for its disk.
+    /// an operator has vouched for its disk. So is this node, once all have answered, if it may have become one.
     pub fn awaited(&self) -> Option<Vec<MemberId>> {
         let State::Surveying(survey) = &self.state else { return None };
         let Survey::Collecting { answers, .. } = survey else { return Some(Vec::new()) };
         let count = answers.count(&self.local);
         let voters: Vec<_> = count.best.membership.voters().map(|voter| voter.member).collect();
-        Some(if voters.len() == 1 { voters } else { count.silent_deciders() })
+        if voters.len() == 1 {
+            return Some(voters);
+        }
+        let mut silent = count.silent_deciders();
+        if silent.is_empty() && count.may_have_been_left_alone() {
+            silent.push(self.local.member());
+        }
+        Some(silent)
     }
 }

@@ -80,7 +80,19 @@ impl Count {
     /// else, so no answers can show that its disk is current.
     pub fn has_everybody(&self) -> bool {
         let fewest_voters = if planted::is_on(Bug::SoleVoterTrustsItself) { 1 } else { 2 };
-        self.best.membership.voters().count() >= fewest_voters && self.silent_deciders().is_empty()
+        self.best.membership.voters().count() >= fewest_voters
+            && !self.may_have_been_left_alone()
+            && self.silent_deciders().is_empty()
+    }
+
+    /// Whether this node may have removed the only other voter since, which it would have chosen alone. A leader
+    /// drains that voter first, with its vote.
+    pub fn may_have_been_left_alone(&self) -> bool {
+        let membership = &self.best.membership;
+        let is_drained = |voter: NodeId| membership.candidacy(voter.member).is_drained;
+        membership.voters().count() == 2
+            && membership.is_voter(self.me)
+            && membership.voters().any(|voter| voter != self.me && is_drained(voter))
     }
 
     /// Whether a majority of the voters has answered, this node included.

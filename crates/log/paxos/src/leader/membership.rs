@@ -7,6 +7,9 @@
 //! Operators only add and remove members. Votes follow by themselves: whichever disk answers for
 //! a member gets that member's vote, once it has caught up. Whoever asks for it, a change of voters
 //! also waits until the new voters hold enough copies of the data (`copies`).
+//!
+//! One of two voters is drained before it is removed. The other chooses the removal alone, so the drain is
+//! the last record that both are sure to hold. It warns a survey that there may be more: see `election::tally`.
 
 use serde::{Deserialize, Serialize};
 use synod_types::{
@@ -183,7 +186,8 @@ impl Leader {
         let was_choosing_held = std::mem::replace(&mut self.holdback, holdback).choosing;
         if let Some(Due { next, event, .. }) = ready {
             event.into_iter().for_each(|event| local.emit(event));
-            self.propose_change(local, now, next);
+            let step = first_step(local.log.membership(), next);
+            self.propose_change(local, now, step);
         }
         if was_choosing_held {
             self.advance_chosen(local, now);
@@ -246,5 +250,15 @@ impl Leader {
                 self.peers.push(Progress::new(id, local.log.end(), now + local.config.liveness_timeout()));
             }
         }
+    }
+}
+
+/// `next`, unless that would remove one of two voters before it is drained.
+fn first_step(current: &Membership, next: Membership) -> Membership {
+    match current.voters().map(|voter| voter.member).find(|&member| next.get(member).is_none()) {
+        Some(leaving) if next.voters().count() == 1 && !current.candidacy(leaving).is_drained => {
+            Change::Drain(leaving, true).applied_to(current)
+        }
+        _ => next,
     }
 }

@@ -126,7 +126,7 @@ impl State {
             let snapshots = &self.rollbacks.snapshots;
             let may_copy = snapshots.len() < left.rollbacks.into() && !snapshots.contains_key(&member);
             offer(may_copy, Action::Snapshot(member));
-            offer(self.rollbacks.allows(member, &self.oracle.base().membership), Action::RollBack(member));
+            offer(self.rollbacks.allows(member), Action::RollBack(member));
             self.members()
                 .for_each(|other| offer(left.in_pairs && member < other, Action::Exchange(member, other)));
             (0..=node.unsynced.len()).for_each(|kept| offer(left.crashes > 0, Action::Crash(member, kept)));

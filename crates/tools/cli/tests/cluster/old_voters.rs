@@ -157,6 +157,26 @@ async fn two_of_four_that_missed_a_removal_do_not_end_a_survey() {
     }
 }
 
+/// The leader would drain the other voter by itself. Here that is done first, so that it can miss only the removal.
+#[tokio::test]
+async fn a_voter_that_was_left_alone_does_not_go_on_with_the_one_that_missed_its_removal() {
+    for engine in ENGINES {
+        let cluster = Cluster::of(2).options(&["--engine", engine]).set("lease=16s").start().await;
+        cluster.write(CREATE).await;
+        let leader = cluster.wait_until_settled().await.primary.unwrap().get();
+        let removed = MemberId::new(cluster.others(leader)[0]);
+        cluster.admin(leader).drain(removed, true).await.unwrap();
+        cluster.kill(log(removed.get()));
+        take_snapshot(&cluster, leader).await;
+        wait_until("the removal", async || cluster.admin(leader).remove_member(removed).await.is_ok()).await;
+        cluster.write("INSERT INTO payments VALUES (1)").await;
+
+        boot_from_snapshot(&cluster, leader).await;
+        cluster.restart(log(removed.get())).await;
+        expect_waiting(&cluster, leader, leader).await;
+    }
+}
+
 #[tokio::test]
 async fn after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for() {
     for engine in ENGINES {
