@@ -21,6 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// A store that takes longer than this to answer is probably frozen; the router will find another.
 const ATTEMPT: Duration = Duration::from_secs(3);
 const SETTLING: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -91,10 +92,24 @@ pub fn found(folder: &Folder) -> Result<()> {
 pub async fn start(folder: &Folder, processes: &[Process]) -> Result<Vec<Process>> {
     let started = folder.start(processes).await?;
     let (router, login) = (folder.address(Process::Router)?.to_string(), login(folder)?);
-    ensure_database(&router, &login).await.with_context(|| {
-        format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
-    })?;
+    let remote = Remote::load(&folder.admin_file())?;
+    tokio::select! {
+        outcome = ensure_database(&router, &login) => outcome.with_context(|| {
+            format!("the cluster takes no writes yet; `synod status --dir {folder}` says what it waits for")
+        })?,
+        () = until_a_sole_voter_waits(&remote), if folder.members().len() == 1 => bail!(
+            "after a reboot, a cluster of one cannot tell whether its disk is old. If it was not restored from a \
+             snapshot or a backup, run `synod member vouch --dir {folder}`"
+        ),
+    }
     Ok(started)
+}
+
+/// Returns once a member waits for nothing but an operator's word.
+async fn until_a_sole_voter_waits(remote: &Remote) {
+    while !remote.report().await.members.iter().any(|member| member.awaited == Some(vec![member.id])) {
+        sleep(LOOK_EVERY).await;
+    }
 }
 
 /// A script's next line may well read from a replica. One that needs longer is left to catch up.

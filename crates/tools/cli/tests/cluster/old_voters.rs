@@ -178,6 +178,17 @@ async fn a_voter_that_was_left_alone_does_not_go_on_with_the_one_that_missed_its
 }
 
 #[tokio::test]
+async fn after_a_reboot_up_says_what_a_cluster_of_one_needs() {
+    let cluster = Cluster::of(1).start().await;
+    cluster.kill_member(1);
+    cluster.clear_memory(1);
+    let refusal = cluster.synod("up").await;
+    assert!(refusal.code == Some(1) && refusal.stderr.contains("`synod member vouch --dir"), "{refusal:?}");
+    cluster.synod("member vouch").await.ok();
+    cluster.synod("up").await.ok();
+}
+
+#[tokio::test]
 async fn after_a_power_cut_a_majority_goes_on_once_its_disks_are_vouched_for() {
     for engine in ENGINES {
         let cluster = Cluster::of(3).options(&["--engine", engine]).start().await;
