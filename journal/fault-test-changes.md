@@ -287,14 +287,15 @@ A sole voter now waits after a reboot, and so does one of an even number of vote
 ([why](rollbacks-across-changes.md)). The simulator asked for progress in both cases. Its operator now vouches for a sole voter whose
 disk has not been lost, and after a forced recovery that keeps one member or an even number. Nowhere else, and no limit has changed.
 
-*Check: pending.*
+*Check:* As strict on safety, which the oracle judges as before. On progress it gives up only what was changed on purpose. After a forced
+recovery that keeps an even number it vouches whether or not anybody is stranded, so a survey that hung there for another reason would pass.
 
 ### `bad_messages::a_follower_cuts_nothing_to_make_room_for_an_entry_that_it_cannot_take`
 
 It moves a slice back by one slot. A slice now names the checksum at its start, and with the old one the follower stopped before it
 reached the code under test. The test now takes the checksum out, and demands the same.
 
-*Check: pending.*
+*Check:* As strict. A slice need not have a checksum, so this one is still one that can arrive, and it reaches the same code.
 
 ## The model checker
 
@@ -335,7 +336,7 @@ form catches that bug.
 
 A model with `--changes` had one spare machine. The number is now a bound of its own, and every model that had one names it.
 
-*Check: pending.*
+*Check:* As strict. Every model with `--changes`, in the tests and in `scripts/model`, names its one spare.
 
 ## The fault harness and its stories
 
@@ -843,6 +844,13 @@ another test shares.
 After a power cut with a member missing, status and the runbook named `synod member force`. They now name `synod member vouch`, so
 the first test demands those words, and the second runs that command. Both still check every payment. `force` on rebooted members
 is still covered in `force`.
+
+*Check:* As strict. The second also demands 20 more payments before the dead member is replaced.
+
+### `access::stale_member`: a log to give out
+
+One test hung in two of six runs on tmpfs. It killed member 5 before that had first saved its chosen point, and then waited for the first
+chosen entry from it. The set-up now waits until member 5 knows of a commit, and has one more switchover, whose promise saves that.
 
 *Check: pending.*
 
