@@ -47,7 +47,7 @@ impl Engine for MariaDb {
     async fn apply(&self, batch: Batch) -> Result<(), Fault> {
         self.0.queue.wait_for_room().await;
         if let Some(change) = self.0.queue.add(&batch)? {
-            self.0.schema.set_unacknowledged(change);
+            self.0.schema.set_unacknowledged(Some((change, batch.through().id.epoch)));
         }
         Ok(())
     }

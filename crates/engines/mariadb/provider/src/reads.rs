@@ -29,7 +29,9 @@ pub async fn confirm_rounds(member: &Member, runtime: &Runtime<MariaDb>) {
         member.reads.has_waiters.notified().await;
         let tickets = std::mem::take(&mut *member.reads.waiting.lock());
         if !tickets.is_empty() {
-            let position = member.schema.needed_for_reads(runtime.confirm().await);
+            let confirmed = runtime.confirm().await;
+            let epoch = runtime.lease_holder().map(|(_, epoch)| epoch);
+            let position = member.schema.needed_for_reads(confirmed, epoch);
             member.order.wake_at(tickets.iter().map(|ticket| (position, ticket.answer(position))));
         }
     }

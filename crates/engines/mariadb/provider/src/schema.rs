@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, statements};
 use synod_mariadb_server::{Footprint, Marker, Stamp};
 use synod_runtime::Fault;
-use synod_types::{Position, Tip};
+use synod_types::{Epoch, Position, Tip};
 use wsrep::{Applier, Flags, NewTable, Subject, Thread};
 
 use crate::awaited::Awaited;
@@ -42,8 +42,8 @@ pub struct Schema {
     connection: AtomicU64,
     /// The tables that the last change to begin has dropped.
     dropped: Mutex<Vec<[String; 2]>>,
-    /// The position of a change whose client has no answer unless the log goes beyond it, or 0.
-    unacknowledged: AtomicU64,
+    /// A change whose client has no answer unless the log goes beyond it, and the epoch of its primary.
+    unacknowledged: Mutex<Option<(Position, Epoch)>>,
     /// The position of the last change that has begun in this process, or 0.
     last_begun: AtomicU64,
     /// The position of the last change that a crash could have split, or of a later one, or 0.
@@ -73,7 +73,7 @@ impl Schema {
             dropped: Mutex::default(),
             observer: Observer::default(),
             is_known_to_succeed: false.into(),
-            unacknowledged: 0.into(),
+            unacknowledged: Mutex::default(),
             last_begun: 0.into(),
         }
     }
@@ -102,17 +102,16 @@ impl Schema {
         if self.last_begun() == position { self.dropped.lock().clone() } else { Vec::new() }
     }
 
-    pub fn set_unacknowledged(&self, position: Position) {
-        self.unacknowledged.store(position.0, SeqCst);
+    pub fn set_unacknowledged(&self, change: Option<(Position, Epoch)>) {
+        *self.unacknowledged.lock() = change;
     }
 
-    /// The position that a strong read must wait for, if the log ends at `confirmed`. It need not wait for a schema
-    /// change that still runs on the primary, so reads go on meanwhile.
-    pub fn needed_for_reads(&self, confirmed: Position) -> Position {
-        match self.unacknowledged.load(SeqCst) == confirmed.0 {
-            true => Position(confirmed.0.saturating_sub(1)),
-            false => confirmed,
-        }
+    /// The position that a strong read must wait for, if the log ends at `confirmed` and the lease is that of `epoch`.
+    /// It need not wait for a schema change that still runs on the primary, since no member shows that position until
+    /// its result is chosen or its epoch is over. So reads go on meanwhile.
+    pub fn needed_for_reads(&self, confirmed: Position, epoch: Option<Epoch>) -> Position {
+        let is_running = epoch.is_some_and(|epoch| *self.unacknowledged.lock() == Some((confirmed, epoch)));
+        if is_running { confirmed.previous() } else { confirmed }
     }
 
     /// The position of the change that a session runs now.
@@ -177,9 +176,13 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     finish(member, tip.position, outcome);
     *member.schema.running.lock() = None;
     let result = sequencer.finish_schema_change(tip.position, ending, true);
+    let is_chosen = result.is_some_and(|result| sequencer.wait(result).is_ok());
+    // Until the result is chosen, a strong read on a replica would give the position before this one.
     member.order.advance(tip.position.previous(), tip);
-    // Without a chosen result, the next primary's counts, and it may differ.
-    result.and_then(|result| sequencer.wait(result).ok()).ok_or(Failure::unknown_outcome(tip.id))?;
+    if !is_chosen {
+        // The next primary's result counts, and it may differ.
+        return Err(Failure::unknown_outcome(tip.id));
+    }
     if error == 0 {
         session::with(thread, |local| local.note_commit(tip));
     }
@@ -189,7 +192,7 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
 /// Step 4.
 pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8], ending: Option<Ending>) {
     block_on(member.order.reached(tip.position.previous()));
-    let _ = member.schema.unacknowledged.compare_exchange(tip.position.0, 0, SeqCst, SeqCst);
+    member.schema.unacknowledged.lock().take_if(|(position, _)| *position == tip.position);
     if ending.is_some_and(|ending| ending.is_void) {
         return skip(member, applier, tip);
     }

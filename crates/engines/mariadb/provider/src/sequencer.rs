@@ -166,7 +166,7 @@ impl Sequencer {
             Offer::SchemaChange => {
                 state.schema_change = Some(position);
                 state.schema_change_began = Instant::now();
-                self.member.schema.set_unacknowledged(position);
+                self.member.schema.set_unacknowledged(Some((position, self.epoch)));
                 draft.schema_change(Flags::SCHEMA_CHANGE.0)
             }
         };
@@ -343,7 +343,7 @@ impl Sequencer {
         let pending = std::mem::take(&mut state.pending);
         if state.schema_change.take_if(|change| pending.iter().any(|it| it.tip.position == *change)).is_some()
         {
-            self.member.schema.set_unacknowledged(Position(0));
+            self.member.schema.set_unacknowledged(None);
             self.member.server.set_read_only(true);
         }
         drop(state);

@@ -132,3 +132,29 @@ async fn a_session_that_was_opened_during_recovery_ends_with_the_role_that_follo
     cluster.synod(&format!("switchover --to {member}")).await.ok();
     wait_until("the session to end", async || session.query("SELECT synod_role()").await.is_err()).await;
 }
+
+/// The primary has finished a change some time before its result is chosen.
+#[tokio::test]
+async fn no_strong_read_gives_a_position_below_an_earlier_one_while_the_schema_changes() {
+    let cluster = mariadb(3).start().await;
+    let primary = cluster.primary().await;
+    let mut changer = cluster.connect(primary).await;
+    let mut readers = [cluster.connect(primary).await, cluster.connect(cluster.others(primary)[0]).await];
+    let migrate = async {
+        for table in 0..40 {
+            changer.query(format!("CREATE TABLE t{table} (id INT PRIMARY KEY)")).await.unwrap();
+        }
+    };
+    let read = async {
+        let mut highest = 0;
+        for turn in 0.. {
+            let position: u64 = ask(&mut readers[turn % 2], "SELECT synod_position()").await.parse().unwrap();
+            assert!(position >= highest, "{position} came after {highest}");
+            highest = position;
+        }
+    };
+    tokio::select! {
+        () = migrate => {}
+        () = read => {}
+    }
+}
