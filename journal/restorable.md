@@ -29,6 +29,10 @@ Many clusters may share it, so a scratch folder is locked while in use, and the 
 hold a wrong row, which only a before image shows. A mark in the catalog, left by `verify`, would have saved that
 restore. But the mark would be a week old when it is used, and `verify` would need the right to write.
 
+A replay on MariaDB sums long runs of write sets up, and a sum showed the applier only each row's first before image. So `verify` passed a
+record that replicas had refused, and a restore to a point just after it failed. A run whose images do not follow from each other is now
+applied as it is.
+
 ## The catalog is kept twice
 
 | option | why not |

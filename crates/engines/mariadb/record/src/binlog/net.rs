@@ -19,6 +19,8 @@ pub struct NetChanges<'a> {
     tables: Vec<NetTable<'a>>,
     /// Which of `tables` each table map describes, if any. The key leaves out the ID, which varies.
     maps: HashMap<&'a [u8], Option<usize>>,
+    /// Whether a write set has found a row otherwise than an earlier one left it. A sum would hide that from the applier.
+    has_break: bool,
 }
 
 struct NetTable<'a> {
@@ -48,22 +50,29 @@ impl<'a> NetChanges<'a> {
     /// `independent` has the databases and names of the tables whose rows may be written in any order, and whose keys
     /// are equal only if their bytes are.
     pub fn new(independent: &'a [[String; 2]]) -> Self {
-        Self { independent, tables: Vec::new(), maps: HashMap::new() }
+        Self { independent, tables: Vec::new(), maps: HashMap::new(), has_break: false }
     }
 
     /// Adds the next write set. Returns false, and adds nothing, if it does more than change rows of those tables.
     pub fn add(&mut self, write_set: &'a [u8]) -> bool {
         let Some(steps) = self.steps(write_set) else { return false };
         for Step { table, key, image, vanishes } in steps {
-            let first = NetRow { before: vanishes.then_some(image), last: image, is_deleted: vanishes };
+            let first = NetRow { before: vanishes.then_some(image), last: image, is_deleted: !vanishes };
             let row = self.tables[table].rows.entry(key).or_insert(first);
-            (row.last, row.is_deleted) = (image, vanishes);
+            let follows = if vanishes { !row.is_deleted && row.last == image } else { row.is_deleted };
+            self.has_break |= !follows;
+            row.last = image;
+            row.is_deleted = vanishes;
         }
         true
     }
 
-    /// Write sets of about `bytes` each that have the same effect, and share no row.
+    /// Write sets of about `bytes` each that have the same effect, and share no row. There are none if those that
+    /// were added do not follow from each other, and so must be applied as they are.
     pub fn take(&mut self, bytes: usize) -> Vec<Vec<u8>> {
+        if std::mem::take(&mut self.has_break) {
+            self.tables.iter_mut().for_each(|table| table.rows.clear());
+        }
         let mut write_sets = Vec::new();
         for table in &mut self.tables {
             let mut rows = std::mem::take(&mut table.rows).into_values().peekable();

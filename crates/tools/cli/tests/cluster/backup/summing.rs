@@ -4,6 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::{Place, scalar};
+use crate::mariadb::as_owner;
 use crate::support::*;
 
 /// More transactions than the shortest run that is summed up.
@@ -74,4 +75,21 @@ async fn the_restored_rows_are_those_of_the_cluster_on_mariadb() {
     }
     let ticket = scalar(&restored, "INSERT INTO tickets VALUES () RETURNING id").await;
     assert!(ticket.parse::<u32>().unwrap() > 2 * RUN, "the number {ticket} is given out again");
+}
+
+/// A restore to a point just after the wrong record has too short a run to sum up, so it stops there.
+#[tokio::test]
+async fn a_sum_hides_no_record_that_does_not_fit_on_mariadb() {
+    let (cluster, place) = (Cluster::of(1).options(&["--engine", "mariadb"]).start().await, Place::folder());
+    let mut session = cluster.connect_primary().await;
+    session.query("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 100)").await.unwrap();
+    place.back_up(&cluster).await;
+    let updates = |count| vec!["UPDATE t SET v = v + 1"; count].join("; ");
+    session.query(&updates(5)).await.unwrap();
+    as_owner(&cluster, 1, "SET wsrep_on = OFF, sql_log_bin = OFF; UPDATE t SET v = 7").await.ok();
+    session.query(&updates(RUN as usize)).await.unwrap();
+    place.follow(&cluster).await.stop().await;
+
+    let said = place.synod("backup verify --from PLACE").await.fails(1, "had 7 on the primary").stdout;
+    assert!(!said.contains("Restorable"), "{said}");
 }
