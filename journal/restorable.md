@@ -63,8 +63,9 @@ It differed from a replica in five ways. Two were in the review, and the rest ca
 
 Configured users are made outside the log. Putting their names into each schema change would make the replay exact, but would not help
 an archive that exists, and changes a format that every member reads. The restored cluster drops those users anyway. So a statement whose
-outcome differs only by an error about accounts gives a warning. A statement that needs a missing definer is run again, with a locked account
-in its place: a new user's second view is enough for that, and the review had not found it.
+outcome differs only by an error about accounts gives a warning. A statement that fails for want of a definer, or of a definer's right, is run again
+while every definer has an account with all rights. A new user's second view is enough for that, and so is a view by a user who could
+only read at the time of the backup.
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use synod_config::User;
+use synod_config::{Access, User};
 use synod_mysql_protocol::client::{Connection, Options};
 
 use super::{Place, end_of_log, scalar};
@@ -28,7 +28,7 @@ const BY_THE_NEW_USER: [&str; 20] = [
     "CREATE VIEW inner_view AS SELECT id, twice(v) AS w FROM t",
     "CREATE VIEW outer_view AS SELECT SUM(w) AS total, synod_role() AS role FROM inner_view",
     "CREATE SEQUENCE numbers NOCACHE",
-    "CALL add_row(1)",
+    "CALL add_row(NEXTVAL(numbers))",
     "SELECT NEXTVAL(numbers)",
     "ALTER SEQUENCE numbers INCREMENT BY 5 NOCACHE",
     "SET sql_mode = ORACLE",
@@ -39,6 +39,11 @@ const BY_THE_NEW_USER: [&str; 20] = [
     "OPTIMIZE TABLE t",
     "DROP PROCEDURE add_row",
 ];
+
+/// What a user sends who could only read at the time of the backup.
+const BY_THE_PROMOTED_USER: &str = "
+    CREATE FUNCTION thrice (n INT) RETURNS INT DETERMINISTIC RETURN 3 * n;
+    CREATE VIEW tripled AS SELECT thrice(v) AS w FROM t";
 
 /// These are logged, and then fail or are denied.
 const FAILING: [&str; 5] = [
@@ -54,6 +59,7 @@ const BY_THE_OWNER: &str = "
     GRANT SELECT ON synod.* TO clerks;
     CREATE USER eve IDENTIFIED BY 'secret';
     GRANT clerks TO eve;
+    CREATE DEFINER = eve VIEW of_eve AS SELECT 1 AS one;
     SET DEFAULT ROLE clerks FOR eve";
 
 /// What the two clusters are compared by.
@@ -82,14 +88,21 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
         cluster.wait_until_settled().await;
     };
     cluster.write("CREATE OR REPLACE EVENT untouched ON SCHEDULE EVERY 1 DAY DO SELECT 1").await;
+    configure(|users| users.insert(0, User { access: Access::ReadOnly, ..User::new("promoted", "old") }))
+        .await;
     place.back_up(&cluster).await;
     let first = end_of_log(&cluster).await.next();
 
-    configure(|users| users.push(User::new("late", "old"))).await;
-    let mut late =
-        Connection::open(&Options::new(cluster.config(1).store.sql, "late", "old").database(DATABASE))
-            .await
-            .unwrap();
+    configure(|users| {
+        users[0].access = Access::ReadWrite;
+        users.push(User::new("late", "old"));
+    })
+    .await;
+    let log_in = async |name| {
+        let options = Options::new(cluster.config(1).store.sql, name, "old").database(DATABASE);
+        Connection::open(&options).await.unwrap()
+    };
+    let mut late = log_in("late").await;
     for statement in BY_THE_NEW_USER {
         late.query(statement).await.unwrap_or_else(|error| panic!("{statement}: {error}"));
     }
@@ -97,6 +110,7 @@ async fn every_kind_of_statement_is_replayed_with_the_clusters_options_and_witho
         late.query(statement).await.expect_err(statement);
     }
     as_owner(&cluster, 1, BY_THE_OWNER).await.ok();
+    log_in("promoted").await.query(BY_THE_PROMOTED_USER).await.unwrap();
     as_owner(&cluster, 1, "SET PASSWORD FOR late = PASSWORD('new')").await.ok();
     as_owner(&cluster, 1, "GRANT INSERT ON synod.t TO late; GRANT clerks TO late").await.ok();
     cluster.write("REPLACE INTO t VALUES (100, 0)").await;
