@@ -14,7 +14,7 @@ use crate::error::at;
 pub(crate) const RECORD: &str = "synod-options.cnf";
 
 /// Options whose names end so are left out, since a backup must not hold the key to itself or to anything else.
-const SECRETS: [&str; 4] = ["password", "filekey", "token", "secret"];
+const SECRETS: [&str; 6] = ["password", "passphrase", "filekey", "token", "secret", "secret_key"];
 
 /// The text of an option file that includes no other.
 pub struct Options(String);
@@ -28,7 +28,7 @@ impl Options {
         let mut text = String::from("[mariadbd]\n");
         for option in options {
             let written = match option.split_once('=') {
-                Some((name, _)) if SECRETS.iter().any(|secret| name.to_lowercase().ends_with(secret)) => {
+                Some((name, _)) if is_secret(name) => {
                     writeln!(text, "# {name} is a secret, so it was left out.")
                 }
                 Some((name, value)) => {
@@ -60,6 +60,11 @@ impl Options {
             "{self}innodb_buffer_pool_size = {size}\nskip_log_error\nslow_query_log = 0\ngeneral_log = 0\n"
         )
     }
+}
+
+fn is_secret(name: &str) -> bool {
+    let name = name.to_lowercase().replace('-', "_");
+    SECRETS.iter().any(|secret| name.ends_with(secret))
 }
 
 impl fmt::Display for Options {

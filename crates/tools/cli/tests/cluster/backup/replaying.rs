@@ -9,11 +9,12 @@ use super::{Place, end_of_log, scalar};
 use crate::mariadb::as_owner;
 use crate::support::*;
 
-/// The first decides how statements end, the second whether the rows can be read, and the third is a secret.
+/// The first decides how statements end, the second whether the rows can be read, and the others are secrets.
 const OPTIONS: &str = "[mariadbd]
 lower_case_table_names = 1
 innodb_page_size = 8k
 loose_file_key_management_filekey = open-sesame
+loose-s3-secret-key = open-sesame
 ";
 
 /// What a user sends who was configured only after the backup.
