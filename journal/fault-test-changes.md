@@ -958,7 +958,9 @@ insert, so the commit must now succeed, and that row must be there. The members 
 that it succeeds without either of its files, and still that the harm is found. Counts of files are one higher. The test of `prune` has
 an empty piece where it had a missing one. Two cluster tests follow the new words of `list`.
 
-*Check: pending.*
+*Check:* As strict. Every harm to every file must still be found, and only the catalog's two files have joined those that a restore can do
+without. The test of `prune` now also demands that no file is deleted. A backup with a missing piece takes the same path there as one with an
+empty piece, and `backup::damage` removes each file in turn.
 
 ### Two expectations of MariaDB's schema changes
 
