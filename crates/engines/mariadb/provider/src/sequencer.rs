@@ -326,6 +326,8 @@ impl Sequencer {
             let waker = ticket.answer(Verdict::Chosen);
             match pending.loan {
                 Some(loan) => loans.push(loan),
+                // Its session does not commit it, and so has no turn to wait for.
+                None if pending.to_apply.is_some() => wakers.push((Position(0), waker)),
                 None => wakers.push((pending.tip.position.previous(), waker)),
             }
         }
