@@ -945,6 +945,9 @@ there is no majority, and makes the same demands of `synod verify` and of the re
 Other tests on real processes turn the comparison off, so that a difference stays until they look for it. Fault runs leave it on, and now also
 fail if a member keeps rows that were outvoted.
 
+*Check:* The runbook's test and the fault runs are as strict, and demand more. But with the comparison off, the other tests no longer ran what users
+run. It is now off only where a test plants a difference or damage and looks for that itself. Any other test fails if a member finds a difference.
+
 ### `mariadb::hostile::a_write_set_holds_just_what_the_primary_committed`
 
 It expected 1213 for a commit after a duplicate key with both checks off. InnoDB [no longer undoes](checking-write-sets.md) the earlier

@@ -11,8 +11,8 @@ use crate::support::*;
 const SUBJECT: &str = "synod.vault, row id = 10";
 
 async fn start(engine: &str) -> Cluster {
-    let cluster =
-        Cluster::of(3).options(&["--engine", engine]).set("store.compare_interval=1s").start().await;
+    let setup = Cluster::of(3).options(&["--engine", engine]).set("store.compare_interval=1s");
+    let cluster = setup.expecting_differences().start().await;
     let rows: Vec<_> = (10..5000).map(|id| format!("({id}, 100)")).collect();
     cluster.write("CREATE TABLE IF NOT EXISTS vault (id INT PRIMARY KEY, gold BIGINT)").await;
     cluster

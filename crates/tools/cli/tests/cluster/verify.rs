@@ -14,7 +14,7 @@ async fn stores_are_compared_at_one_position_while_writes_continue() {
 
 #[tokio::test]
 async fn a_row_altered_behind_a_stores_back_is_named() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::of(3).not_comparing().start().await;
     let payments = cluster.pay().await;
     let rows: Vec<_> = (10..5000).map(|id| format!("({id}, 100)")).collect();
     let sql = format!(

@@ -34,7 +34,8 @@ async fn a_record_that_nobody_can_apply_ends_no_restore_once_it_is_void() {
 
 #[tokio::test]
 async fn a_backup_that_has_applied_a_void_record_is_not_used() {
-    let (cluster, place) = (mariadb(4).options(&["--lease", "3s"]).start().await, Place::folder());
+    let (cluster, place) =
+        (mariadb(4).not_comparing().options(&["--lease", "3s"]).start().await, Place::folder());
     cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     place.back_up(&cluster).await;

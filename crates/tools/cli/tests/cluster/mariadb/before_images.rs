@@ -5,7 +5,7 @@ use crate::support::store;
 
 #[tokio::test]
 async fn a_row_that_differs_on_a_replica_is_named_at_its_next_change() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     let table =
         "id INT PRIMARY KEY, balance INT DEFAULT 0, owner VARCHAR(9), memo INT, twice INT AS (2 * balance)";
     cluster.write(&format!("CREATE TABLE account ({table}) PARTITION BY HASH (id) PARTITIONS 2")).await;

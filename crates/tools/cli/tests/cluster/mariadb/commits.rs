@@ -147,7 +147,7 @@ async fn the_largest_transaction_is_replicated_and_a_larger_one_is_refused() {
 
 #[tokio::test]
 async fn a_member_that_cannot_apply_a_row_sets_its_rows_aside_and_starts_over() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)").await;
     let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
     let pid = cluster.pid(store(replica));

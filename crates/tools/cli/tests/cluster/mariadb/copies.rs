@@ -86,7 +86,7 @@ async fn a_member_that_is_behind_the_trim_point_or_empty_is_rebuilt_under_load_a
 
 #[tokio::test]
 async fn a_damaged_page_or_a_missing_file_is_found_and_the_member_is_rebuilt() {
-    let cluster = start().await;
+    let cluster = mariadb(3).trimming().not_comparing().start().await;
     let payments = cluster.pay().await;
     cluster
         .write("CREATE TABLE cold (id INT PRIMARY KEY); INSERT INTO cold SELECT seq FROM seq_1_to_5000")
@@ -118,7 +118,7 @@ async fn a_damaged_page_or_a_missing_file_is_found_and_the_member_is_rebuilt() {
 
 #[tokio::test]
 async fn a_primary_that_meets_a_damaged_page_hands_over_and_is_rebuilt() {
-    let cluster = start().await;
+    let cluster = mariadb(3).trimming().not_comparing().start().await;
     let payments = cluster.pay().await;
     cluster
         .write("CREATE TABLE cold (id INT PRIMARY KEY); INSERT INTO cold SELECT seq FROM seq_1_to_5000")
@@ -156,7 +156,7 @@ async fn members_are_added_and_replaced_under_load() {
 
 #[tokio::test]
 async fn verify_passes_while_writes_go_on_and_names_what_was_done_behind_the_logs_back() {
-    let cluster = start().await;
+    let cluster = mariadb(3).trimming().not_comparing().start().await;
     let payments = cluster.pay_with(16, 0).await;
     cluster
         .write(
@@ -328,7 +328,7 @@ type Harm = fn(&Path);
 
 /// Does each harm to a file of a stopped replica, and requires its next start to notice.
 async fn assert_each_harm_is_repaired(harms: &[(&str, Harm)]) {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     let member = replica(&cluster).await;
     for (before, (file, harm)) in harms.iter().enumerate() {
@@ -373,7 +373,7 @@ async fn a_member_with_a_damaged_wsrep_table_is_rebuilt() {
 
 #[tokio::test]
 async fn a_flipped_bit_in_a_definition_is_found_and_the_servers_own_changes_are_not() {
-    let cluster = mariadb(2).start().await;
+    let cluster = mariadb(2).not_comparing().start().await;
     let member = replica(&cluster).await;
     let checksums = || std::fs::read(datadir(&cluster, member).join("synod-definitions")).unwrap_or_default();
     wait_until("the first checksums", async || !checksums().is_empty()).await;

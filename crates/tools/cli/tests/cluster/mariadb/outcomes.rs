@@ -10,7 +10,7 @@ use crate::support::{Cluster, store};
 /// The statement succeeds everywhere, so only the digest shows that this member has made something else of it.
 #[tokio::test]
 async fn a_member_that_makes_another_definition_of_a_statement_says_so() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
     let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
     let stray = "SET wsrep_on = OFF, sql_log_bin = OFF; ALTER DATABASE synod COLLATE latin1_bin";

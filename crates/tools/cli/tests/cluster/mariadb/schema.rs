@@ -76,7 +76,7 @@ async fn a_statement_that_fails_leaves_all_members_the_same() {
 
 #[tokio::test]
 async fn a_member_on_which_a_change_ends_otherwise_is_rebuilt() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().start().await;
     let replica = cluster.others(cluster.primary().await)[0];
     let stray = "SET wsrep_on = OFF, sql_log_bin = OFF; CREATE TABLE t (stray INT PRIMARY KEY)";
     as_owner(&cluster, replica, stray).await.ok();

@@ -29,7 +29,7 @@ const CHANGES: [(&str, u32, &str); 13] = [
 
 #[tokio::test]
 async fn every_row_is_summed_once_and_every_change_to_one_shows() {
-    let cluster = mariadb(2).start().await;
+    let cluster = mariadb(2).not_comparing().start().await;
     for (number, (kind, values)) in KEYS.iter().enumerate() {
         let values = values.replace("UUID()", "'12345678-0000-4000-8000-000000000000'");
         let rows =
@@ -70,7 +70,7 @@ async fn set_packet_limit(cluster: &Cluster, bytes: u32) {
 /// With an interval of a day, and rows enough for a rest of minutes, no ordinary pass would come to the table in time.
 #[tokio::test]
 async fn a_table_that_a_schema_change_has_rewritten_is_compared_at_once() {
-    let cluster = mariadb(3).start().await;
+    let cluster = mariadb(3).not_comparing().expecting_differences().start().await;
     cluster
         .write(
             "CREATE TABLE ballast (id INT PRIMARY KEY, body BLOB); CREATE TABLE t (id INT PRIMARY KEY, n INT);

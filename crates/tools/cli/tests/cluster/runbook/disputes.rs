@@ -193,7 +193,7 @@ async fn neither_a_store_that_is_down_nor_a_copy_outvotes_a_member_but_an_operat
 
 #[tokio::test]
 async fn of_two_members_neither_is_outvoted_when_a_schema_change_ends_otherwise() {
-    let cluster = mariadb(2).start().await;
+    let cluster = mariadb(2).not_comparing().start().await;
     cluster.write(&format!("{ACCOUNTS}; INSERT INTO account VALUES (1, 100), (2, 200)")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let replica = cluster.others(primary)[0];
@@ -211,7 +211,7 @@ async fn of_two_members_neither_is_outvoted_when_a_schema_change_ends_otherwise(
 /// Three members with three accounts: the cluster, its primary, and its replicas.
 async fn ledger_on_mariadb() -> (Cluster, u8, [u8; 2]) {
     // The lease is long, so that the primary stays where the tests have planted their rows.
-    let cluster = mariadb(3).options(&["--lease", "3s"]).start().await;
+    let cluster = mariadb(3).not_comparing().options(&["--lease", "3s"]).start().await;
     cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let replicas = cluster.others(primary).try_into().unwrap();

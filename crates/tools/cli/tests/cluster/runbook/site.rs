@@ -53,7 +53,8 @@ impl Site {
         Self { options: "--engine mariadb", ..self }
     }
 
-    pub fn comparing_often(self) -> Self {
+    pub fn comparing_often(mut self) -> Self {
+        self.cluster.may_differ = true;
         Self { options: "--set store.compare_interval=1s", ..self }
     }
 

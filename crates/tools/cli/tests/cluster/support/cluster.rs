@@ -15,14 +15,12 @@ use super::{BINARY, DATABASE, Home, Link, PASSWORD, Process, USER, eventually, l
 /// Small enough for many clusters to share a small machine.
 const MODEST: [&str; 3] = ["store.memory=64MiB", "store.threads=2", "log.segment_size=4MiB"];
 
-/// A difference that a test plants must stay until it looks, and one that a bug makes must not be mended in silence.
-const NOT_COMPARING: &str = "store.compare_interval=0s";
-
 /// A cluster to be.
 #[must_use]
 pub struct Setup {
     setup: synod_cluster::Setup,
     is_proxied: bool,
+    may_differ: bool,
 }
 
 impl Setup {
@@ -44,6 +42,16 @@ impl Setup {
             .set("store.flush_interval=200ms")
     }
 
+    /// Leaves a difference that the test plants where it is.
+    pub fn not_comparing(self) -> Self {
+        self.set("store.compare_interval=0s")
+    }
+
+    /// Lets the members find a difference. In any other test that is a bug, which they must not mend in silence.
+    pub fn expecting_differences(self) -> Self {
+        Self { may_differ: true, ..self }
+    }
+
     /// Does without certificates.
     pub fn no_tls(self) -> Self {
         self.options(&["--no-tls"])
@@ -60,7 +68,7 @@ impl Setup {
         let processes = self.setup.create(home.path(), synod_cluster::Ports(home.port())).unwrap();
         let links =
             if self.is_proxied { Links::insert(&processes.folder).unwrap() } else { Links::default() };
-        Cluster::new(home, processes, links)
+        Cluster::new(home, processes, links, self.may_differ)
     }
 
     /// Starts only the log nodes, and returns once they listen.
@@ -88,6 +96,8 @@ pub struct Cluster {
     pub folder: Folder,
     /// Its addresses.
     pub ports: Ports,
+    /// See [`Setup::expecting_differences`].
+    pub may_differ: bool,
     processes: Processes,
     links: Links,
     _home: Home,
@@ -98,18 +108,18 @@ impl Cluster {
     pub fn of(members: u8) -> Setup {
         let setup =
             synod_cluster::Setup::new(BINARY, members).options(&["--user", USER, "--password", PASSWORD]);
-        MODEST.into_iter().fold(Setup { setup, is_proxied: false }, Setup::set).set(NOT_COMPARING)
+        MODEST.into_iter().fold(Setup { setup, is_proxied: false, may_differ: false }, Setup::set)
     }
 
     /// The cluster that is, or will be, laid out in a folder within `home`, on its ports.
     pub fn laid_out_in(home: Home, folder: &str) -> Self {
         let processes = Processes::adopt(BINARY, home.path().join(folder));
-        Self::new(home, processes, Links::default())
+        Self::new(home, processes, Links::default(), false)
     }
 
-    fn new(home: Home, processes: Processes, links: Links) -> Self {
+    fn new(home: Home, processes: Processes, links: Links, may_differ: bool) -> Self {
         let (folder, ports) = (Folder::new(&processes.folder.0), Ports(home.port()));
-        Self { folder, ports, processes, links, _home: home }
+        Self { folder, ports, processes, links, may_differ, _home: home }
     }
 
     /// Three members and a router, ready for writes.
@@ -266,7 +276,11 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         let has_bug = |&process: &_| self.processes.output(process).contains("this is a bug in Synod");
-        let panicked = self.processes.kill_all().into_iter().find(has_bug);
+        let has_difference = |&process: &_| self.processes.output(process).contains("members differ: ");
+        let processes = self.processes.kill_all();
+        let panicked = processes.iter().copied().find(has_bug);
+        let finder = processes.iter().copied().find(has_difference).filter(|_| !self.may_differ);
+        assert!(std::thread::panicking() || finder.is_none(), "{}", self.processes.output(finder.unwrap()));
         assert!(std::thread::panicking() || panicked.is_none(), "{:?} panicked", panicked.unwrap());
     }
 }

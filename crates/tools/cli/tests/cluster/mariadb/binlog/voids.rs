@@ -14,7 +14,7 @@ const BALANCES: &str = "SELECT GROUP_CONCAT(balance ORDER BY id) FROM account";
 
 #[tokio::test]
 async fn a_reader_that_had_a_void_record_is_stopped_and_a_later_one_never_gets_it() {
-    let cluster = mariadb(2).options(&["--lease", "3s"]).start().await;
+    let cluster = mariadb(2).not_comparing().options(&["--lease", "3s"]).start().await;
     cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let (mut early, mut late) = tokio::join!(Replica::seed(&cluster, true), Replica::seed(&cluster, false));
