@@ -42,6 +42,12 @@ each rebuild would tell, and the wrong member would serve for up to a day meanwh
 A range takes two statements, one to find its last key and one to sum. A function in the `WHERE` clause could do both in one scan, but would
 depend on the order in which the server evaluates it, and members need not choose the same plan.
 
+A key travels in the notes, so it must be short. It was at first the whole value of each column, and one table with `PRIMARY KEY (body(10))` and values of
+300 KB made the notes too large for the port. That ended all comparison, for good. A key now holds only what the index does.
+
+The past rows of a system-versioned table count, with their times: they reach replicas as ordinary row changes. Stores of earlier builds read neither
+those nor short keys, so `synod verify` beside one reads as they do.
+
 Neither engine should lose its hot pages. RocksDB's long scans do not fill the block cache. InnoDB takes a page for hot only if it is read again a
 second or more after its first use, and the two statements are milliseconds apart. I thought that enough, and it was not: a scan of 1.4 GB through a
 pool of 1 GiB evicted all 7,473 pages of a hot table, as a plain `SELECT` did in a smaller trial. InnoDB frees `innodb_lru_scan_depth` pages at once, and

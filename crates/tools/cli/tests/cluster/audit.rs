@@ -76,11 +76,14 @@ async fn a_comparison_meets_each_row_once_whatever_the_type_of_its_key() {
             let distinct = seen.iter().map(|(_, hash)| hash).collect::<BTreeSet<_>>().len();
             let wanted = match &*table.1 {
                 "numbers" => 2,
+                "versioned" => 12,
                 "strings" | "times" => 1,
                 _ => 6,
             };
             assert_eq!((seen.len(), distinct), (wanted, wanted), "{table:?}: {seen:?}");
         }
+        let versioned = RowRange { table: ("the keys".into(), "versioned".into()), after: None, rows: 100 };
+        assert_eq!(snapshot(&server).digest(&versioned).unwrap().rows, 6, "earlier builds read no past rows");
         let injected = synod_types::codec::encode(&[Some(&b"0 OR SLEEP(9)"[..]), Some(b"1")][..]);
         assert!(rows.digest(&RowRange { table: tables[2].clone(), after: Some(injected), rows: 1 }).is_err());
     };

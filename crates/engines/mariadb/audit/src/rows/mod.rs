@@ -20,15 +20,16 @@ use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableL
 
 use self::catalog::Catalog;
 pub use self::sum::RowSum;
-use self::table::Table;
+use self::table::{Scope, Table};
 use crate::session::{NOT_THE_SERVERS, QueryError, Row, Session, texts};
 
 /// How soon an idle snapshot notices that it must end.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
-/// Settings under which a value has one spelling, whatever the server's defaults. Keys are sorted in full.
+/// Settings under which a value has one spelling, whatever the server's defaults. Keys are sorted in full. A statement ends
+/// when its caller has given up on it, or each new try at a table that is slow to read would add one more.
 const SETTINGS: &str = "SET NAMES utf8mb4, time_zone = '+00:00', sql_mode = '', sql_quote_show_create = ON,
-    sql_select_limit = DEFAULT, sql_big_selects = ON, max_statement_time = 0, max_sort_length = 65536,
+    sql_select_limit = DEFAULT, sql_big_selects = ON, max_statement_time = 30, max_sort_length = 65536,
     sort_buffer_size = 8388608, tx_isolation = 'REPEATABLE-READ'";
 
 /// A handle on a snapshot, which ends when the last clone is dropped.
@@ -119,10 +120,11 @@ impl Reader<'_> {
         Ok(self.catalog.as_ref().expect("it has just been read"))
     }
 
-    fn table(&mut self, name: &(String, String)) -> io::Result<(&Table, &mut dyn Session)> {
+    /// The first question about a table fixes its scope, so that a row is looked up by the keys that found it to differ.
+    fn table(&mut self, name: &(String, String), scope: Scope) -> io::Result<(&Table, &mut dyn Session)> {
         let table = match self.tables.entry(name.clone()) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(Table::read(&mut self.sql, &name.0, &name.1)?),
+            Entry::Vacant(unknown) => unknown.insert(Table::read(&mut self.sql, &name.0, &name.1, scope)?),
         };
         Ok((table, &mut self.sql))
     }
@@ -142,6 +144,7 @@ impl Rows {
     fn read<T: Default + Send + 'static>(
         &self,
         range: &RowRange,
+        scope: Scope,
         of_catalog: fn(&Catalog, &RowRange) -> T,
         of_table: fn(&Table, &mut dyn Session, &RowRange) -> io::Result<T>,
     ) -> io::Result<T> {
@@ -150,7 +153,7 @@ impl Rows {
             if range.table == TableList::catalog() {
                 return Ok(of_catalog(reader.catalog()?, &range));
             }
-            let (table, sql) = reader.table(&range.table)?;
+            let (table, sql) = reader.table(&range.table, scope)?;
             if table.exists() { of_table(table, sql, &range) } else { Ok(T::default()) }
         })
     }
@@ -170,14 +173,14 @@ impl Snapshot for Rows {
     }
 
     fn digest(&self, range: &RowRange) -> io::Result<RangeDigest> {
-        self.read(range, Catalog::digest, Table::digest)
+        self.read(range, Scope::AsEarlierBuilds, Catalog::digest, Table::digest)
     }
 
     fn sum(&self, range: &RowRange) -> io::Result<RangeDigest> {
-        self.read(range, Catalog::digest, Table::sum)
+        self.read(range, Scope::Whole, Catalog::digest, Table::sum)
     }
 
     fn first_row(&self, range: &RowRange) -> io::Result<Option<Sample>> {
-        self.read(range, Catalog::first_row, Table::first_row)
+        self.read(range, Scope::Whole, Catalog::first_row, Table::first_row)
     }
 }

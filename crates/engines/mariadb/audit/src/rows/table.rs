@@ -22,42 +22,84 @@ const FIRST_ROWS: usize = 64;
 /// How much of each value is shown to the operator.
 const SHOWN_CHARACTERS: usize = 100;
 
+/// Which rows of a table are read, and by which keys.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Scope {
+    /// The past rows of a system-versioned table too. A key holds only what the index does, so it is always short.
+    Whole,
+    /// What stores of earlier builds read: the current rows, by the whole values of the key's columns.
+    AsEarlierBuilds,
+}
+
 pub(super) struct Table {
     /// Its quoted name.
     name: String,
+    /// What follows `FROM` in a statement that reads it.
+    source: String,
     columns: Vec<Column>,
     /// The primary key's columns, each with whether the index has it in descending order.
     key: Vec<(Column, bool)>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Column {
     name: String,
     data_type: String,
     character_set: String,
+    /// An `ENUM` has no more values than this.
+    choices: usize,
+    /// In a key, how many of its characters the index holds, unless it holds all.
+    prefix: Option<usize>,
 }
 
 impl Table {
-    pub fn read(sql: &mut dyn Session, database: &str, table: &str) -> io::Result<Self> {
+    pub fn read(sql: &mut dyn Session, database: &str, table: &str, scope: Scope) -> io::Result<Self> {
         let this = is_table(database, table);
         // Virtual columns are not stored, and may be computed from the time of day.
         let columns = format!(
-            "SELECT column_name, data_type, character_set_name, column_key FROM information_schema.columns
-             WHERE {this} AND extra NOT LIKE '%VIRTUAL%' ORDER BY ordinal_position"
+            "SELECT column_name, data_type, column_type, character_set_name, column_key, generation_expression
+             FROM information_schema.columns WHERE {this} AND extra NOT LIKE '%VIRTUAL%' ORDER BY ordinal_position"
         );
         let (mut all, mut keyed) = (Vec::new(), Vec::new());
-        for [name, data_type, character_set, key] in texts(sql, &columns)? {
+        let mut lists_row_end = false;
+        for [name, data_type, column_type, character_set, key, expression] in texts(sql, &columns)? {
             keyed.extend((key == "PRI").then(|| name.clone()));
-            all.push(Column { name, data_type, character_set });
+            lists_row_end |= expression == "ROW END";
+            let choices = column_type.split("','").count();
+            all.push(Column { name, data_type, character_set, choices, prefix: None });
         }
         // The index that serves as the primary key comes first, whatever its name.
-        let indexes =
-            format!("SELECT column_name, collation FROM information_schema.statistics WHERE {this}");
-        let parts =
-            texts(sql, &indexes)?.into_iter().take(keyed.len()).filter(|[name, _]| keyed.contains(name));
-        let key = parts
-            .filter_map(|[name, order]| Some((all.iter().find(|it| it.name == name)?.clone(), order == "D")));
-        Ok(Self { name: format!("{}.{}", quote(database), quote(table)), key: key.collect(), columns: all })
+        let indexes = format!(
+            "SELECT column_name, collation, sub_part FROM information_schema.statistics WHERE {this}"
+        );
+        let mut key = Vec::new();
+        for [name, order, prefix] in texts(sql, &indexes)?.into_iter().take(keyed.len()) {
+            let Some(column) = all.iter().find(|it| it.name == name && keyed.contains(&name)) else {
+                continue;
+            };
+            let prefix = prefix.parse().ok().filter(|_| scope == Scope::Whole);
+            key.push((Column { prefix, ..column.clone() }, order == "D"));
+        }
+        let name = format!("{}.{}", quote(database), quote(table));
+        let mut table = Self { source: name.clone(), name, key, columns: all };
+        let kind = texts(sql, &format!("SELECT table_type FROM information_schema.tables WHERE {this}"))?;
+        if scope == Scope::Whole && kind == [["SYSTEM VERSIONED"]] {
+            table.source += " FOR SYSTEM_TIME ALL";
+            if !lists_row_end {
+                table.add_hidden_period();
+            }
+        }
+        Ok(table)
+    }
+
+    /// Adds the columns that the server gives a system-versioned table that declares none. It ends each key with the second.
+    fn add_hidden_period(&mut self) {
+        let time =
+            |name: &str| Column { name: name.into(), data_type: "timestamp".into(), ..Column::default() };
+        self.columns.extend([time("row_start"), time("row_end")]);
+        if !self.key.is_empty() {
+            self.key.push((time("row_end"), false));
+        }
     }
 
     pub fn exists(&self) -> bool {
@@ -70,7 +112,7 @@ impl Table {
         if self.key.is_empty() {
             return self.digest(sql, range);
         }
-        let (name, key) = (&self.name, self.key_values());
+        let (name, key) = (&self.source, self.key_values());
         let values = join(self.columns.iter().map(Column::summed), ", ");
         let (mut sum, mut last) = (RowSum::default(), None);
         let mut rows = FIRST_ROWS;
@@ -85,7 +127,7 @@ impl Table {
             }
             let Some(end) = end.map(|key| encode(&key)) else { break };
             if !is_end_of_table {
-                condition = format!("{condition} AND NOT {}", self.rows_after(Some(&end))?);
+                condition = format!("{condition} AND {}", self.rows_on(Side::UpTo, &end)?);
             }
             let piece = texts(sql, &format!("SELECT synod_sum({values}) FROM {name} WHERE {condition}"))?;
             let piece = piece.first().and_then(|[text]| RowSum::parse(text));
@@ -160,7 +202,7 @@ impl Table {
         rows: usize,
         values: &str,
     ) -> io::Result<Vec<Row>> {
-        let name = &self.name;
+        let name = &self.source;
         let statement = match (&range.after, self.key.is_empty()) {
             (Some(_), true) => return Ok(Vec::new()),
             (None, true) => {
@@ -184,29 +226,67 @@ impl Table {
     fn order(&self, is_reversed: bool) -> String {
         let parts = self.key.iter().map(|(column, is_descending)| {
             let direction = if *is_descending == is_reversed { "ASC" } else { "DESC" };
-            format!("{}.{} {direction}", self.name, quote(&column.name))
+            format!("{} {direction}", column.indexed(&format!("{}.{}", self.name, quote(&column.name))))
         });
         join(parts, ", ")
     }
 
     fn rows_after(&self, key: Option<&[u8]>) -> io::Result<String> {
         let Some(key) = key else { return Ok("TRUE".into()) };
-        self.is_after(key).ok_or_else(|| io::Error::other("that is not a key of this table"))
+        self.rows_on(Side::After, key)
     }
 
-    /// The condition for the rows after `key`. It is spelled out column by column, because the server does not
+    fn rows_on(&self, side: Side, key: &[u8]) -> io::Result<String> {
+        self.condition(side, key).ok_or_else(|| io::Error::other("that is not a key of this table"))
+    }
+
+    /// The condition for the rows on one side of `key`. It is spelled out column by column, because the server does not
     /// use an index to compare two tuples.
-    fn is_after(&self, key: &[u8]) -> Option<String> {
+    fn condition(&self, side: Side, key: &[u8]) -> Option<String> {
         let key = codec::decode::<Row>(key).ok().filter(|key| key.len() == self.key.len())?;
-        self.key.iter().zip(key).try_rfold("FALSE".into(), |later_parts, ((column, is_descending), value)| {
-            let (name, value) = (quote(&column.name), column.literal(&value?)?);
-            let beyond = if *is_descending { '<' } else { '>' };
-            Some(format!("({name} {beyond} {value} OR {name} = {value} AND {later_parts})"))
-        })
+        let at_the_key = if side == Side::UpTo { "TRUE" } else { "FALSE" };
+        self.key.iter().zip(key).try_rfold(
+            at_the_key.into(),
+            |later_parts, ((column, is_descending), value)| {
+                let (name, value) = (column.indexed(&quote(&column.name)), column.literal(&value?)?);
+                let is_above = (side == Side::After) != *is_descending;
+                let beyond = column.beyond(&value, is_above)?;
+                Some(format!("({beyond} OR {name} = {value} AND {later_parts})"))
+            },
+        )
     }
 }
 
+/// The rows that follow a key, or all the others.
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    After,
+    UpTo,
+}
+
 impl Column {
+    /// What the index holds of `value`, which is this column's.
+    fn indexed(&self, value: &str) -> String {
+        match self.prefix {
+            Some(length) => format!("LEFT({value}, {length})"),
+            None => value.into(),
+        }
+    }
+
+    /// The condition that it is above `value`, or below. The server seeks to an `ENUM` only if its values are listed.
+    fn beyond(&self, value: &str, is_above: bool) -> Option<String> {
+        let name = self.indexed(&quote(&self.name));
+        if self.data_type != "enum" {
+            return Some(format!("{name} {} {value}", if is_above { '>' } else { '<' }));
+        }
+        let value = value.parse::<usize>().ok()?.min(self.choices);
+        let listed = if is_above { value + 1..self.choices + 1 } else { 0..value };
+        if listed.is_empty() {
+            return Some("FALSE".into());
+        }
+        Some(format!("{name} IN ({})", join(listed.map(|number| number.to_string()), ", ")))
+    }
+
     /// Whether it sorts as a number does.
     fn is_number(&self) -> bool {
         let kinds = ["tinyint", "smallint", "mediumint", "int", "bigint", "decimal", "float", "double"];
@@ -242,8 +322,8 @@ impl Column {
     /// An expression whose text [`literal`](Self::literal) turns back into the value.
     fn key_value(&self) -> String {
         match self.is_number() || self.character_set.is_empty() {
-            true => format!("CONCAT({})", self.exact()),
-            false => format!("CAST({} AS BINARY)", quote(&self.name)),
+            true => format!("CONCAT({})", self.indexed(&self.exact())),
+            false => format!("CAST({} AS BINARY)", self.indexed(&quote(&self.name))),
         }
     }
 
@@ -253,7 +333,7 @@ impl Column {
             return Some(text(Some(value))).filter(|number| is_plain && number.parse::<f64>().is_ok());
         }
         // What is neither text nor bytes, such as a date or a UUID, is written as text.
-        let otherwise = if self.is_bytes() { "binary" } else { "utf8mb4" };
+        let otherwise = if self.is_bytes() || self.prefix.is_some() { "binary" } else { "utf8mb4" };
         Some(literal(if self.character_set.is_empty() { otherwise } else { &self.character_set }, value))
     }
 

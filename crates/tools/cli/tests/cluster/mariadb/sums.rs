@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{behind_the_logs_back, mariadb};
+use super::{ask, behind_the_logs_back, mariadb};
 use crate::audit::KEYS;
 use crate::support::*;
 
@@ -59,6 +59,45 @@ async fn every_row_is_summed_once_and_every_change_to_one_shows() {
     }
     let said = cluster.synod("verify").await.ok();
     assert!(said.contains(&same), "{said}");
+}
+
+#[tokio::test]
+async fn past_rows_and_long_keys_are_compared_and_an_enum_key_is_sought() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    cluster
+        .write(
+            "CREATE TABLE hidden (id INT PRIMARY KEY, n INT) WITH SYSTEM VERSIONING;
+             CREATE TABLE listed (id INT PRIMARY KEY, n INT, since TIMESTAMP(6) AS ROW START, till TIMESTAMP(6) AS ROW END,
+                 PERIOD FOR SYSTEM_TIME (since, till)) WITH SYSTEM VERSIONING;
+             INSERT INTO hidden SELECT seq, 0 FROM seq_1_to_100;
+             INSERT INTO listed (id, n) SELECT seq, 0 FROM seq_1_to_100;
+             CREATE TABLE long_keys (body LONGTEXT, n INT, PRIMARY KEY (body(9)));
+             INSERT INTO long_keys SELECT CONCAT(seq, REPEAT('x', 300000)), 0 FROM seq_1_to_3;
+             CREATE TABLE regions (region ENUM('west', 'east'), id INT, PRIMARY KEY (region, id));
+             INSERT INTO regions SELECT 1 + seq % 2, seq FROM seq_1_to_200000",
+        )
+        .await;
+    cluster.write("UPDATE hidden SET n = 1; UPDATE listed SET n = 1").await;
+    cluster.write("DELETE FROM hidden WHERE id = 1").await;
+    let member = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    let reads = "SELECT SUM(VARIABLE_VALUE) FROM information_schema.GLOBAL_STATUS WHERE VARIABLE_NAME LIKE 'HANDLER_READ%'";
+    let reads = async || ask(&mut cluster.connect(member).await, reads).await.parse::<u64>().unwrap();
+    let before = reads().await;
+    let said = cluster.synod("verify").await.ok();
+    assert!(said.contains("the same 200403 rows"), "{said}");
+    let read = reads().await - before;
+    assert!(read < 3 * 200_000, "each row should be read twice, but {read} were read");
+
+    // Each comes before the last in the order of the comparison, so that it is then the first difference.
+    for (change, subject) in [
+        ("UPDATE long_keys SET n = 1 WHERE body LIKE '2%'", "long_keys, row body = \"2xxxxxxxx\""),
+        ("DELETE HISTORY FROM listed", "listed, row id = 1, till = "),
+        ("DELETE HISTORY FROM hidden", "hidden, row id = 1, row_end = "),
+    ] {
+        behind_the_logs_back(&cluster, member, change).await;
+        let said = cluster.synod("verify").await.fails(1, "the stores differ").stdout;
+        assert!(said.contains(&format!("first in synod.{subject}")), "{change}: {said}");
+    }
 }
 
 async fn set_packet_limit(cluster: &Cluster, bytes: u32) {
