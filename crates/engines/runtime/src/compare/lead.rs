@@ -17,6 +17,10 @@ use crate::verify::{Budget, Cursor, Definitions, Outcome, Participants, Request,
 /// How often the primary looks whether there is anything to do, and how soon it tries again after a failure.
 const TICK: Duration = Duration::from_secs(1);
 
+/// The longest wait after a step that a schema change has ended. It varies, since a fixed one can fall in step with a job
+/// that changes the schema at fixed times, and then every step is ended.
+const AFTER_SCHEMA_CHANGE: Duration = Duration::from_millis(200);
+
 /// How often a known difference is looked at again, and how often stores that are missing are called.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 
@@ -73,23 +77,28 @@ pub(super) async fn run<E: Engine>(comparer: &Comparer<E>) {
         failures: 0,
     };
     let mut laggard = None;
+    let mut wait = TICK;
     loop {
-        sleep(TICK).await;
+        sleep(std::mem::replace(&mut wait, TICK)).await;
         if lead.next_task(true).is_none() {
             continue;
         }
         // A store that has spoilt a step sits out the next few, so that the others get on meanwhile.
         let mut participants = comparer.gather(laggard.take()).await;
         lead.notes = comparer.state.comparison.notes();
-        // A schema change ends a step, which is nobody's fault.
-        if let Err(error) = lead.take_steps(&mut participants).await
-            && lead.stepped_version == comparer.state.engine().schema_version()
-        {
-            lead.failures += 1;
-            if lead.failures.is_power_of_two() {
-                tracing::info!("the comparison of rows is delayed: {error}");
+        match lead.take_steps(&mut participants).await {
+            Ok(()) => {}
+            // A schema change ends a step, which is nobody's fault.
+            Err(_) if lead.stepped_version != comparer.state.engine().schema_version() => {
+                wait = AFTER_SCHEMA_CHANGE.mul_f64(rand::random());
             }
-            laggard = Some(error.member).filter(|&member| member != comparer.config.member);
+            Err(error) => {
+                lead.failures += 1;
+                if lead.failures.is_power_of_two() {
+                    tracing::info!("the comparison of rows is delayed: {error}");
+                }
+                laggard = Some(error.member).filter(|&member| member != comparer.config.member);
+            }
         }
         lead.publish();
     }
