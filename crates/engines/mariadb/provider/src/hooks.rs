@@ -135,10 +135,9 @@ impl Provider for Hooks {
     fn release(&self, thread: &Thread, transaction: u64) {
         if self.member.victims.forget(transaction) == Some(Fate::Aborted) {
             self.member.counters.aborted.inc();
-            session::with(thread, |local| local.id.abandon());
             // Without an error, the server would go on with the rest of a multi-statement request, and commit each
             // of its statements alone.
-            refuse(thread, Failure::aborted());
+            session::report_abort(thread);
         } else if thread.error() == 0
             && let Err(failure) = session::confirm_late(self.member, thread)
         {

@@ -127,8 +127,7 @@ pub struct Local {
     /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
     /// transaction but keeps its metadata locks, and `wsrep_handle_mdl_conflict` then finds nothing to roll back.
     has_copied_table: bool,
-    /// Its transaction was rolled back while it prepared a statement, and it has had no error since. The server answers
-    /// the preparation of a `SELECT` before it looks for an abort, and `wsrep_override_error` then drops the error.
+    /// Its transaction was aborted, and no error has told the client. Until one has, every statement fails.
     is_owed_abort: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
     /// This is the role in which it began, which a session on the socket file may outlive.
@@ -226,6 +225,7 @@ impl Local {
     }
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool, ends_transaction: bool) {
+        self.is_owed_abort &= !failed;
         self.has_pinned_table |= !failed && thread.is_pinning_table();
         self.has_copied_table |= thread.is_creating_table() && thread.has_temporary_tables();
         if thread.is_autocommitting() || (thread.is_ending_transaction() && !failed) {
@@ -324,6 +324,16 @@ pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
     Refusal
 }
 
+/// Tells the client that its transaction has been aborted: now if the request can still fail, and else in the next one.
+///
+/// The server drops any error once it has written an answer of its own. It does that before it looks for an abort, in
+/// the preparation of a `SELECT` and in `COM_STATISTICS`. The client would go on in autocommit, and its `COMMIT` succeed.
+pub fn report_abort(thread: &Thread) {
+    with(thread, |local| local.id.abandon());
+    refuse(thread, Failure::aborted());
+    with(thread, |local| local.is_owed_abort = thread.error() == 0);
+}
+
 fn raise(thread: &Thread, failure: &Failure) {
     IS_RAISING.set(true);
     thread.raise(failure.code, &failure.message);
@@ -362,8 +372,13 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                     local.cork = thread.cork();
                 }
             });
+            let owed_abort = with(thread, |local| local.is_owed_abort.then(Failure::aborted));
+            // An interruption stops the parser and the opening of tables, but a prepared `COMMIT` needs neither.
+            if let Some(failure) = &owed_abort {
+                raise(thread, failure);
+            }
             // A transaction is still unconfirmed if its request left it open, or if a trigger is running.
-            let refusal = with(thread, |local| local.is_owed_abort.then(Failure::aborted))
+            let refusal = owed_abort
                 .or_else(|| confirm_late(member, thread).err())
                 .or_else(|| freshness::before_request(member, thread).err());
             if refusal.is_some() {
@@ -383,12 +398,10 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             unlogged::after_drop(member, thread);
         }
         Event::Failing(code) => {
-            let was_owed_abort = with(thread, |local| std::mem::take(&mut local.is_owed_abort));
             member.audits.note_error(code);
             unlogged::before_error(thread, code);
             with(thread, |local| local.end_unreported_request(thread, false));
-            let correction = was_owed_abort
-                .then(Failure::aborted)
+            let correction = with(thread, |local| local.is_owed_abort.then(Failure::aborted))
                 .or_else(|| time_limit::explain(thread, code))
                 .or_else(|| with(thread, |local| local.correct(member, thread, code)));
             // An error such as a duplicate key tells of the rows, so it is a read.
@@ -404,10 +417,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 local.end_statement(thread, failed, ends_request, thread.is_ending_transaction())
             });
         }
-        Event::RolledBack => with(thread, |local| {
-            local.id.abandon();
-            local.is_owed_abort = thread.is_in_prepare_request();
-        }),
+        Event::RolledBack => with(thread, |local| local.id.abandon()),
         Event::StoppedCommit => {
             refuse(
                 thread,

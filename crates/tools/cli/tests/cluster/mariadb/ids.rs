@@ -1,7 +1,14 @@
 //! The ID that a client was given tells the truth, whatever savepoints, handlers and sequences did.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
+use tokio::sync::Mutex;
+
 use super::write_sets::{assert_agreement, play};
 use super::{ask, mariadb};
+use crate::support::wait_until;
 
 const SCHEMA: &str = "CREATE TABLE payment (id INT PRIMARY KEY, txn TEXT); CREATE TABLE other (id SERIAL PRIMARY KEY);
     INSERT other VALUES (1); CREATE SEQUENCE s NOCACHE;
@@ -77,4 +84,55 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
     session.execute(pay, &[]).await.unwrap();
     assert_eq!(ask(&mut session, "SELECT synod_txn_status(@id)").await, "committed");
     assert_agreement(&cluster, 0).await;
+}
+
+/// The server answers the preparation of a `SELECT` before it looks for an abort. This answer is far larger than a socket's
+/// buffers, so the server stays in between for as long as the client does not read.
+#[tokio::test]
+async fn a_transaction_that_is_aborted_while_it_prepares_a_select_cannot_commit() {
+    let cluster = mariadb(3).start().await;
+    let table = "w".repeat(64);
+    let columns = Vec::from_iter((0..100).map(|number| format!("c{number:063} INT")));
+    cluster.write("CREATE TABLE payment (id INT PRIMARY KEY)").await;
+    cluster.write(&format!("CREATE TABLE {table} (id INT PRIMARY KEY, {})", columns.join(", "))).await;
+    let select = format!("SELECT {} FROM {table}", vec![format!("{table}.*"); 600].join(", "));
+    let watcher = Mutex::new(cluster.connect_primary().await);
+    let shows = async |state: &str| {
+        let count = format!("SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE {state}");
+        ask(&mut *watcher.lock().await, &count).await != "0"
+    };
+
+    for is_commit_prepared in [false, true] {
+        let mut session = cluster.connect_primary().await;
+        let commit = session.prepare("COMMIT").await.unwrap();
+        let pay = session.prepare("INSERT payment VALUES (2)").await.unwrap();
+        session.query("BEGIN").await.unwrap();
+        session.query("INSERT payment VALUES (1)").await.unwrap();
+        let statement = {
+            let mut preparing = pin!(session.prepare(&select));
+            // One poll sends the request, and reads nothing yet.
+            assert!(poll_fn(|context| Poll::Ready(preparing.as_mut().poll(context))).await.is_pending());
+            wait_until("the answer fills the socket", || {
+                shows("COMMAND = 'Prepare' AND STATE = 'Writing to net'")
+            })
+            .await;
+            let read_on = async {
+                wait_until("the change waits", || shows("STATE = 'Waiting for table metadata lock'")).await;
+                preparing.await.unwrap()
+            };
+            tokio::join!(read_on, cluster.write("ALTER TABLE payment FORCE")).0
+        };
+        // This request has no answer, so the error must outlast it.
+        session.close_statement(statement);
+        let answer = if is_commit_prepared {
+            session.execute(commit, &[]).await
+        } else {
+            session.query("COMMIT").await
+        };
+        assert_eq!(answer.err().and_then(|error| error.code()), Some(1213), "{is_commit_prepared}");
+
+        // It is reported once.
+        session.execute(pay, &[]).await.unwrap();
+        assert_eq!(ask(&mut session, "DELETE FROM payment RETURNING id").await, "2");
+    }
 }
