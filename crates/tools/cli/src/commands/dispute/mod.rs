@@ -46,6 +46,11 @@ pub enum Command {
         /// Also void the later transactions that change the same rows, and those that depend on them in turn
         #[arg(long)]
         with_dependents: bool,
+        /// Void it although no store says that it cannot apply it, as when stores crash on it
+        ///
+        /// If every store has applied it after all, none of them serves again.
+        #[arg(long)]
+        without_dispute: bool,
         /// Accept the loss without being asked
         #[arg(long)]
         yes: bool,
@@ -81,8 +86,8 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Show(_) => show(&poll, &stakes),
         Command::Trust { member, yes, .. } => trust(&remote, &poll, position, member, yes).await,
-        Command::Void { with_dependents, yes, .. } => {
-            void(&remote, &poll, &stakes, with_dependents, yes).await
+        Command::Void { with_dependents, without_dispute, yes, .. } => {
+            void(&remote, &poll, &stakes, with_dependents, without_dispute, yes).await
         }
     }
 }
@@ -95,7 +100,7 @@ fn show(poll: &ClusterPoll, stakes: &Stakes) -> Result<()> {
         say!("If the record is right:  synod dispute trust {position} --member {member}");
         explain_trust(&dispute, *member);
     }
-    match check_void(poll, position) {
+    match check_void(poll, position, false) {
         Ok(()) => {
             let option = if stakes.dependents.is_empty() { "" } else { " --with-dependents" };
             say!("If the record is wrong:  synod dispute void {position}{option}");
@@ -149,9 +154,10 @@ async fn void(
     poll: &ClusterPoll,
     stakes: &Stakes,
     with_dependents: bool,
+    without_dispute: bool,
     yes: bool,
 ) -> Result<()> {
-    check_void(poll, stakes.position)?;
+    check_void(poll, stakes.position, without_dispute)?;
     explain_void(poll, stakes, with_dependents);
     let mut records = vec![(stakes.position, stakes.id)];
     if with_dependents {
@@ -163,7 +169,7 @@ async fn void(
         records.extend(&stakes.dependents);
     }
     ensure!(yes || is_confirmed("void")?, "nothing was changed; to accept the loss, repeat with --yes");
-    check_void(&remote.poll(ANSWER_WITHIN).await, stakes.position)?;
+    check_void(&remote.poll(ANSWER_WITHIN).await, stakes.position, without_dispute)?;
     order(remote, Ruling::Void(records.clone())).await?;
     for (position, id) in records {
         say!("Transaction {id} at position {position} is void.");
@@ -172,7 +178,8 @@ async fn void(
 }
 
 /// Rows that have applied a void record are replaced, so some rows that have not must be left to replace them with.
-fn check_void(poll: &ClusterPoll, position: Position) -> Result<()> {
+/// Only a store that has stopped at the record proves that: one that is silent or merely behind may have applied it by now.
+fn check_void(poll: &ClusterPoll, position: Position, without_dispute: bool) -> Result<()> {
     if dispute_at(poll, position).is_some_and(|dispute| dispute.verdict != Verdict::Outvoted) {
         return Ok(());
     }
@@ -183,14 +190,19 @@ fn check_void(poll: &ClusterPoll, position: Position) -> Result<()> {
         votes <= membership.voters().count() / 2,
         "a majority has applied the record; undo it with another transaction, or restore to the point before it"
     );
+    ensure!(
+        without_dispute,
+        "no store says that it cannot apply the record; start those that are down, and see `synod status`. If they crash \
+         on it, repeat with --without-dispute"
+    );
     Ok(())
 }
 
-/// A silent store's log node remembers how far it had flushed.
+/// A frozen store's log node has its last report. Of a store that is down, nothing is known.
 fn applied_by(poll: &ClusterPoll, position: Position) -> Vec<MemberId> {
     let has_applied = |seen: &PolledMember| match (&seen.store, &seen.log) {
         (Ok(store), _) => store.applied >= position,
-        (Err(_), Ok(log)) => log.holdings.flushed >= position,
+        (Err(_), Ok(log)) => log.store.is_some_and(|report| report.applied >= position),
         (Err(_), Err(_)) => false,
     };
     poll.members().filter(|(_, seen)| has_applied(seen)).map(|(id, _)| id).collect()

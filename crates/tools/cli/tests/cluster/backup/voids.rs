@@ -22,7 +22,7 @@ async fn a_record_that_nobody_can_apply_ends_no_restore_once_it_is_void() {
     place.try_restore(1, "").await.1.fails(1, &format!("position {position}"));
 
     // No store runs, and no transaction follows the ruling.
-    cluster.synod(&format!("dispute void {position} --yes")).await.ok();
+    cluster.synod(&format!("dispute void {position} --without-dispute --yes")).await.ok();
     archiver.stop().await;
     assert_balances(&place.restore(1, "").await, "100 100 100").await;
 

@@ -64,6 +64,8 @@ async fn void_what_nobody_can_apply(setup: Setup, repeated: &str) {
     for member in cluster.members() {
         assert!(cluster.stop(store(member)).await.success());
     }
+    // To void what all have applied would leave no rows to go on with, and silence does not show that they have not.
+    acknowledged.void().await.fails(1, "no store says that it cannot apply the record");
     let (position, id) = append_again(&cluster, if repeated == ACCOUNTS { created } else { opened }).await;
     cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
 
