@@ -39,6 +39,10 @@ failure that came from applying side by side a second chance. Until then the sto
 only those who have passed all of it vote against the store: at first I counted from its start, and then a replica that had stopped
 at the very same record would have helped the primary to a majority.
 
+A deadlock is no mismatch. At first it counted as one, and a loop of `LOCK TABLES ... READ` on both replicas restarted them every two seconds,
+and stopped the writes. The server always picks the applier as the victim, and has no setting for that. So for this one error we keep InnoDB
+from storing the position, and the applier tries again.
+
 A schema change cannot be tried twice, and rows that stop inside one are discarded at the next start. So it is finished, and the
 member stops at its result.
 

@@ -1,7 +1,7 @@
 //! Committing what is chosen: the appliers, and each thread's turn in the commit order.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use synod_mariadb_record::Record;
 use synod_mariadb_server::Stamp;
@@ -13,7 +13,7 @@ use crate::member::Member;
 use crate::outcome::Ending;
 use crate::park::block_on;
 use crate::queue::{Entry, Job};
-use crate::{before_images, schema};
+use crate::{before_images, failure, schema};
 
 /// What the thread is about to commit. The server's calls name only the last position.
 enum Turn {
@@ -27,6 +27,15 @@ enum Turn {
 
 thread_local! {
     static TURN: RefCell<Option<Turn>> = const { RefCell::new(None) };
+    /// Whether the server has chosen this applier as the victim of a deadlock, in its current attempt.
+    static IS_VICTIM: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The server is raising this error on the current thread.
+pub fn note_error(code: u32) {
+    if code == failure::ABORTED {
+        IS_VICTIM.set(true);
+    }
 }
 
 pub fn gtid(tip: Tip) -> Gtid {
@@ -39,7 +48,7 @@ pub fn expect_turn(tip: Tip) {
 }
 
 /// When a chosen transaction fails, the server rolls it back, and enters the order to store its position all the
-/// same. That would hide the gap for ever, so such a thread never gets in.
+/// same. That would hide the gap for ever, so such a thread never gets in, unless it stores nothing and tries again.
 pub fn enter(member: &Member, thread: &Thread, position: Position) {
     TURN.with_borrow(|turn| match turn.as_ref().expect("only what is chosen enters the commit order") {
         Turn::Session(_) if !thread.is_committing() => {
@@ -49,6 +58,12 @@ pub fn enter(member: &Member, thread: &Thread, position: Position) {
             member.order.wait_for_turn(position.previous());
             member.order.claim(position);
             wait_for_snapshots(member);
+        }
+        Turn::WriteSets { .. } if IS_VICTIM.get() => {
+            assert!(!thread.is_committing(), "the victim of a deadlock rolls back");
+            thread.withhold_position();
+            // The server's `wsrep_dump_rbr_buf_with_header` has left the events in its working directory.
+            let _ = std::fs::remove_file(format!("GRA_{}_{position}_v2.log", thread.connection()));
         }
         Turn::WriteSets { previous, .. } => {
             member.order.wait_for_turn(*previous);
@@ -70,6 +85,7 @@ fn wait_for_snapshots(member: &Member) {
 pub fn leave(member: &Member, position: Position, error: &[u8]) {
     let (previous, tip) = match TURN.take().expect("it has entered the commit order") {
         Turn::Session(tip) => (tip.position.previous(), tip),
+        Turn::WriteSets { .. } if IS_VICTIM.get() => return,
         Turn::WriteSets { previous, tip } => (previous, tip),
         Turn::Alone(_) => return TURN.set(Some(Turn::Alone(error.into()))),
     };
@@ -116,10 +132,20 @@ fn apply_write_sets(member: &Member, applier: &Applier, entries: &[Entry], flags
         }
     }
     block_on(member.order.reached(needed));
-    TURN.set(Some(Turn::WriteSets { previous, tip }));
-    let has_worked = before_images::check(member, &merged, || applier.apply(gtid(tip), flags, &merged));
-    if !has_worked || TURN.take().is_some() {
-        member.fail(cannot_apply(previous, tip.position));
+    loop {
+        TURN.set(Some(Turn::WriteSets { previous, tip }));
+        IS_VICTIM.set(false);
+        let attempt = || applier.apply(gtid(tip), flags, &merged) && !IS_VICTIM.get();
+        let has_worked = before_images::check(member, &merged, attempt);
+        let has_left_order = TURN.take().is_none();
+        if has_worked && has_left_order {
+            break;
+        }
+        // A reader's `LOCK TABLES` can deadlock with an applier, and always wins. That says nothing against the rows.
+        if !IS_VICTIM.get() || !has_left_order {
+            member.fail(cannot_apply(previous, tip.position));
+        }
+        tracing::info!("position {} lost a deadlock, and is applied again", previous.next());
     }
     member.counters.merged.observe(entries.len() as u64);
 }

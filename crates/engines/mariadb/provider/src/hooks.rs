@@ -210,6 +210,9 @@ impl Provider for Hooks {
     }
 
     fn observe(&self, thread: &Thread, event: Event) {
+        if let Event::Failing(code) = event {
+            apply::note_error(code);
+        }
         session::observe(self.member, thread, event);
     }
 }

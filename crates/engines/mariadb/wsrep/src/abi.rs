@@ -205,6 +205,11 @@ pub struct StorageEngine {
     pub drop_table: Option<DropTable>,
     stop: usize,
     pub take_snapshot: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
+    logs_status_and_flags: [usize; 6],
+    binlog: [usize; 2],
+    abort_transaction: usize,
+    pub store_position: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
+    read_position: usize,
 }
 
 /// Drops the table at a path.
@@ -226,6 +231,10 @@ impl StorageEngine {
             && self.drop_database != 0
             && self.drop_table.is_some()
             && self.stop != 0
+            && self.binlog == [0; 2]
+            && self.abort_transaction != 0
+            && self.store_position.is_some()
+            && self.read_position != 0
     }
 }
 

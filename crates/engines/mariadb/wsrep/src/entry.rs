@@ -243,7 +243,10 @@ unsafe extern "C" fn leave_commit_order<P: Provider>(
 ) -> Status {
     // SAFETY: the buffer is the server's.
     let error = error.map_or(&[][..], |error| unsafe { error.bytes() });
-    guarded(|| provider::<P>().leave_commit_order(placement.gtid.seqno as u64, error));
+    guarded(|| {
+        crate::retry::assert_nothing_withheld();
+        provider::<P>().leave_commit_order(placement.gtid.seqno as u64, error);
+    });
     OK
 }
 

@@ -50,6 +50,7 @@ mod images;
 mod loan;
 mod overrides;
 mod provider;
+mod retry;
 mod server;
 mod skip_locked;
 mod snapshot;

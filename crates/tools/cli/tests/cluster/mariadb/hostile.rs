@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::schema::assert_no_rows_were_replaced;
-use super::{ask, error_of, mariadb};
+use super::{as_owner, ask, error_of, mariadb};
 use crate::support::{Cluster, log, run, store, wait_until};
 
 const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 1), (2, 2)";
@@ -244,6 +244,46 @@ async fn a_session_whose_table_lock_holds_up_the_log_is_closed() {
     // This is how a dump is restored.
     bystander.query("LOCK TABLES t WRITE; ALTER TABLE t DISABLE KEYS; UNLOCK TABLES").await.unwrap();
     assert_members_agree(&cluster).await;
+}
+
+/// How many of the member's threads wait for a table.
+async fn waiters(cluster: &Cluster, member: u8) -> String {
+    let count = "SET wsrep_sync_wait = 0; \
+        SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE STATE = 'Waiting for table metadata lock'";
+    as_owner(cluster, member, count).await.ok().trim().into()
+}
+
+#[tokio::test]
+async fn an_applier_that_loses_a_deadlock_to_a_reader_tries_again() {
+    let cluster = mariadb(3).start().await;
+    for table in ["a", "b", "c"] {
+        cluster.write(&format!("CREATE TABLE {table} (id INT AUTO_INCREMENT PRIMARY KEY)")).await;
+    }
+    let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    // The applier holds `c` and waits for `b`, while the reader takes `a` and waits for `c`. On a slow machine the gate may
+    // be closed for holding up the log before the reader is there.
+    wait_until("a deadlock", async || {
+        let (mut gate, mut reader) = (cluster.connect(replica).await, cluster.connect(replica).await);
+        let _ = gate.query("LOCK TABLES b READ").await;
+        cluster.write("BEGIN; INSERT c VALUES (); INSERT b VALUES (); INSERT a VALUES (); COMMIT").await;
+        let wait_for_waiters = async |count: &str| {
+            for _ in 0..20 {
+                if waiters(&cluster, replica).await == count {
+                    break;
+                }
+            }
+        };
+        wait_for_waiters("1").await;
+        reader.send("SET wsrep_sync_wait = 0; LOCK TABLES a READ, c READ; UNLOCK TABLES");
+        let _ = reader.flush().await;
+        wait_for_waiters("2").await;
+        let _ = gate.query("UNLOCK TABLES").await;
+        cluster.wait_until_settled().await;
+        cluster.output(store(replica)).contains("Deadlock found")
+    })
+    .await;
+    assert_members_agree(&cluster).await;
+    assert!(!cluster.output(store(replica)).contains("cannot apply"), "the replica has restarted");
 }
 
 #[tokio::test]
