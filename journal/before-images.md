@@ -35,6 +35,18 @@ We were wrong to think that *stored* generated columns were safe. The server com
 another `div_precision_increment` made both replicas stop at a right row. The SQL fuzzer found that within minutes. The catalog is now asked
 about any column that differs, and all generated ones are left to the comparison of rows.
 
+## Images that are out of date on the primary
+
+A `BEFORE` trigger or a function can change the parent of the row that its statement has just read. The cascade changes or deletes that row, and
+the server then logs its old copy. Both replicas stopped at such a record, for a row that was right.
+
+| option | against |
+|---|---|
+| Let appliers forgive it | An update's after image is stale too, and a row that the cascade has deleted is not there at all |
+| Read the row again before each change | It moves the statement's cursor, or needs a second handler |
+| Refuse a change after any cascade in a trigger | Deleting a row's children in a trigger is ordinary |
+| **Refuse it if a cascade has reached its table since the handler last read** | Each read of a row passes through us. It also refuses a cascade to other rows of that table, as the server refuses a direct change of them |
+
 ## What it does not do
 
 - It sees a difference only when the row is next changed, and does not see the rows of a cascade.

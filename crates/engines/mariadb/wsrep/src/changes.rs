@@ -19,7 +19,7 @@ use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
-use crate::{Event, Refusal, Thread, audit, guarded, skip_locked};
+use crate::{Event, Refusal, Thread, audit, cascades, guarded, skip_locked};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
@@ -29,6 +29,9 @@ const FAILED: c_int = 168;
 
 /// The server's error for a statement that did nothing, and may be sent again.
 const TIMED_OUT: u32 = 1205;
+
+/// The server's error for a trigger or a function that changes the table of the statement which calls it.
+const TABLE_IN_USE: u32 = 1442;
 
 /// The buffer for a row keeps no more than this between transactions.
 const KEPT_BYTES: usize = 64 << 10;
@@ -125,6 +128,7 @@ impl Session {
 
     fn forget(&self) {
         TRANSACTION.take();
+        cascades::forget();
         IMAGE.with_borrow_mut(|image| {
             image.clear();
             image.shrink_to(KEPT_BYTES);
@@ -205,6 +209,12 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         session.thread.raise(TIMED_OUT, "the server has mixed up two sessions' DEFAULT NEXTVAL(); try again");
         return FAILED;
     }
+    if !matches!(change, Change::Insert(_)) && cascades::has_overtaken(handler, name) {
+        let why = "a trigger or a function has cascaded into this table before the statement could change its row; \
+                   use an AFTER trigger, or a statement of its own";
+        session.thread.raise(TABLE_IN_USE, why);
+        return FAILED;
+    }
     let row = Row { session: &session, table, name };
     // SAFETY: the caller vouches for the records.
     if let Some(digest) = unsafe { row.digest_if_taken_back(handler, change) } {
@@ -215,7 +225,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         }
         return error;
     }
-    let error = session.with_logged_checks(|| own(change));
+    let error = session.with_logged_checks(|| cascades::watching(name, || own(change)));
     let after = session.undo();
     // SAFETY: the caller vouches for the records. The server packs the same ones next.
     unsafe {

@@ -178,8 +178,12 @@ unsafe extern "C" fn append_key<P: Provider>(
     // SAFETY: the server passes `count` keys, each with its parts.
     guarded(|| unsafe {
         for key in slice(keys, count) {
-            let parts = slice(key.parts, key.count).iter().map(|part| part.bytes());
-            P::append_key(write_set::<P>(handle), parts, kind >= abi::FIRST_WRITING_KEY);
+            let parts = slice(key.parts, key.count);
+            let is_write = kind >= abi::FIRST_WRITING_KEY;
+            if is_write && let [database, table, ..] = parts {
+                crate::cascades::note_key(database.bytes(), table.bytes());
+            }
+            P::append_key(write_set::<P>(handle), parts.iter().map(|part| part.bytes()), is_write);
         }
     });
     OK

@@ -39,6 +39,7 @@ mod aggregate;
 mod alarm;
 mod audit;
 mod cache;
+mod cascades;
 mod changes;
 mod command;
 mod cork;

@@ -13,7 +13,7 @@
 //! They do so for a `SELECT` that reads the row of a sequence, which looks like any other table from here.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_uint};
+use std::ffi::{c_char, c_int, c_uint, c_ulong};
 use std::mem::{transmute, zeroed};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -24,7 +24,7 @@ use crate::abi::{Opaque, StorageEngine};
 use crate::changes::{self, Change};
 use crate::symbols::{address, symbols};
 use crate::thread::Isolation;
-use crate::{Sql, Thread, guarded, skip_locked};
+use crate::{Sql, Thread, cascades, guarded, skip_locked};
 
 const INNODB: c_int = 12;
 
@@ -80,6 +80,15 @@ methods! {
     fetch_row = "_ZN8ha_maria7rnd_posEPhS0_": fn(*mut u8, Opaque) -> c_int,
     start_index_read = "_ZN8ha_maria10index_initEjb": fn(c_uint, bool) -> c_int,
     start_scan = "_ZN8ha_maria8rnd_initEb": fn(bool) -> c_int,
+    scan_next = "_ZN8ha_maria8rnd_nextEPh": fn(Opaque) -> c_int,
+    seek = "_ZN8ha_maria14index_read_mapEPhPKhm16ha_rkey_function": fn(Opaque, Opaque, c_ulong, c_int) -> c_int,
+    seek_last = "_ZN8ha_maria19index_read_last_mapEPhPKhm": fn(Opaque, Opaque, c_ulong) -> c_int,
+    read_first = "_ZN8ha_maria11index_firstEPh": fn(Opaque) -> c_int,
+    read_last = "_ZN8ha_maria10index_lastEPh": fn(Opaque) -> c_int,
+    read_next = "_ZN8ha_maria10index_nextEPh": fn(Opaque) -> c_int,
+    read_previous = "_ZN8ha_maria10index_prevEPh": fn(Opaque) -> c_int,
+    read_same = "_ZN8ha_maria15index_next_sameEPhPKhj": fn(Opaque, Opaque, c_uint) -> c_int,
+    read_match = "_ZN8ha_maria7ft_readEPh": fn(Opaque) -> c_int,
     insert_row = "_ZN8ha_maria9write_rowEPKh": fn(Opaque) -> c_int,
     update_row = "_ZN8ha_maria10update_rowEPKhS1_": fn(Opaque, Opaque) -> c_int,
     delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
@@ -365,11 +374,37 @@ unsafe extern "C" fn clone(table: Opaque, name: *const c_char, memory: Opaque) -
 unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) -> c_int {
     // SAFETY: see above. InnoDB has filled the record unless it gives an error.
     guarded(|| unsafe {
+        cascades::note_read(table);
         match (subclass().own.fetch_row)(table, record, place) {
             0 => crate::images::after_fetch(table, record),
             error => error,
         }
     })
+}
+
+/// Defines the other methods that read a row.
+macro_rules! readers {
+    ($($name:ident($($argument:ident: $kind:ty),*);)*) => {$(
+        unsafe extern "C" fn $name(table: Opaque, record: Opaque, $($argument: $kind),*) -> c_int {
+            // SAFETY: see above.
+            guarded(|| unsafe {
+                cascades::note_read(table);
+                (subclass().own.$name)(table, record, $($argument),*)
+            })
+        }
+    )*};
+}
+
+readers! {
+    scan_next();
+    seek(key: Opaque, parts: c_ulong, how: c_int);
+    seek_last(key: Opaque, parts: c_ulong);
+    read_first();
+    read_last();
+    read_next();
+    read_previous();
+    read_same(key: Opaque, length: c_uint);
+    read_match();
 }
 
 unsafe extern "C" fn insert_row(table: Opaque, new: Opaque) -> c_int {

@@ -90,3 +90,38 @@ async fn rows_that_are_the_same_pass_whatever_their_table_is_like() {
         assert_eq!(cluster.metric(store(member), "synod_store_damage_total").await, 0.0);
     }
 }
+
+#[tokio::test]
+async fn a_statement_changes_no_row_that_a_cascade_has_changed_since_it_was_read() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let tables = "CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE other (id INT PRIMARY KEY); \
+        CREATE TABLE `a.b` (id INT PRIMARY KEY, p INT, o INT, n INT, KEY (n), \
+            FOREIGN KEY (p) REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE, \
+            FOREIGN KEY (o) REFERENCES other (id) ON DELETE SET NULL); \
+        INSERT parent SELECT * FROM seq_1_to_9; INSERT other SELECT * FROM seq_1_to_9; \
+        INSERT `a.b` SELECT seq, seq, seq, seq FROM seq_1_to_9";
+    session.query(tables).await.unwrap();
+    for (event, action, statement) in [
+        ("DELETE", "DELETE FROM other WHERE id = OLD.o", "DELETE FROM `a.b` WHERE id = 1"),
+        ("DELETE", "DELETE FROM parent WHERE id = OLD.p", "DELETE FROM `a.b` WHERE id IN (2, 3)"),
+        ("UPDATE", "UPDATE parent SET id = id + 10 WHERE id = OLD.p", "UPDATE `a.b` SET n = 0 WHERE n > 7"),
+        ("UPDATE", "DELETE FROM other WHERE id = OLD.o", "UPDATE `a.b` SET n = n + 1"),
+        (
+            "UPDATE",
+            "UPDATE parent SET id = id + 10 WHERE id = OLD.p",
+            "UPDATE `a.b` SET n = 7 ORDER BY id DESC",
+        ),
+    ] {
+        // After the change, the same cascade is harmless: the statement reads its next row afresh.
+        for (time, error) in [("BEFORE", Some(1442)), ("AFTER", None)] {
+            let trigger = format!("CREATE TRIGGER t {time} {event} ON `a.b` FOR EACH ROW {action}");
+            session.query(trigger).await.unwrap();
+            let got = session.query(statement).await.err().map(|error| error.code().unwrap());
+            assert_eq!(got, error, "{time}: {action}: {statement}");
+            session.query("DROP TRIGGER t").await.unwrap();
+        }
+    }
+    cluster.wait_until_settled().await;
+    cluster.synod("verify").await.ok();
+}
