@@ -965,6 +965,19 @@ an empty piece where it had a missing one. Two cluster tests follow the new word
 without. The test of `prune` now also demands that no file is deleted. A backup with a missing piece takes the same path there as one with an
 empty piece, and `backup::damage` removes each file in turn.
 
+### `mariadb::commits::a_member_that_cannot_apply_a_row_sets_its_rows_aside_and_starts_over`
+
+A store now [restarts and tries again](disputes.md#finding-the-record) before it gives its rows up. The deletion that the test plants was not
+durable by then, so the restart mended it. The test now waits until InnoDB has flushed it, and demands the same.
+
+*Check: pending*
+
+### `backup::voids`, which voids a record while no store runs
+
+It now passes `--without-dispute`, and demands the same. `runbook::disputes` demands that the order is refused without that.
+
+*Check: pending*
+
 ### Two expectations of MariaDB's schema changes
 
 `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` let `AUTO_INCREMENT` move to a new column if the statement said

@@ -3,6 +3,7 @@
 use synod_types::Position;
 
 use super::{as_owner, ask, error_of, mariadb};
+use crate::runbook::disputes::plant;
 use crate::support::{log, store, wait_until};
 
 #[tokio::test]
@@ -151,7 +152,7 @@ async fn a_member_that_cannot_apply_a_row_sets_its_rows_aside_and_starts_over() 
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)").await;
     let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
     let pid = cluster.pid(store(replica));
-    as_owner(&cluster, replica, "SET wsrep_on = OFF, sql_log_bin = OFF; DELETE FROM t").await.ok();
+    plant(&cluster, replica, "DELETE FROM t").await;
     cluster.write("UPDATE t SET v = 7").await;
     cluster.wait_for_output(store(replica), "have diverged").await;
     cluster.wait_until_settled().await;
