@@ -2,10 +2,13 @@
 
 use synod_mariadb_server::tokens;
 
-/// Operators, constants, types and units. A session's variables may bear on these, but those are the same everywhere.
-const WORDS: &str = "and as b between binary case char charset collate date datetime day decimal div double else end \
-    false hour in interval is like minute mod month not null or quarter second signed then time timestamp true unsigned \
-    week when x xor year day_hour day_minute day_second hour_minute hour_second minute_second year_month";
+/// Operators, constants and types. A session's variables may bear on these, but those are the same everywhere.
+const WORDS: &str = "and as b between binary case char charset collate date datetime decimal div double else end \
+    false in interval is like mod not null or signed then time timestamp true unsigned using when x xor";
+
+/// The units of an `INTERVAL`.
+pub const UNITS: &str = "day hour minute month quarter second week year day_hour day_minute day_second hour_minute \
+    hour_second minute_second year_month";
 
 /// Functions of their arguments, and of the statement's time, which is logged with it.
 const FUNCTIONS: &str = "abs cast ceiling char_length coalesce concat concat_ws convert curdate current_date \
@@ -31,7 +34,7 @@ pub fn are_repeatable(tokens: &[&[u8]]) -> bool {
             b'0'..=b'9' | b'_' => !is_called,
             b'.' => token[1..].first().is_none_or(u8::is_ascii_digit),
             first if first.is_ascii_punctuation() && first != b'$' => true,
-            _ => is_character_set || [WORDS, FUNCTIONS, "using"].iter().any(|list| is_listed(list, token)),
+            _ => is_character_set || [WORDS, UNITS, FUNCTIONS].iter().any(|list| is_listed(list, token)),
         }
     })
 }

@@ -5,7 +5,7 @@
 use synod_mariadb_server::tokens;
 use wsrep::{Subject, Thread};
 
-use crate::expressions::{are_repeatable, is_listed};
+use crate::expressions::{UNITS, are_repeatable, is_listed};
 use crate::failure::Failure;
 
 /// Checks the schema change that the thread is about to log as `events`.
@@ -19,7 +19,9 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     let is_view = thread.subject() == Some(Subject::ViewOrTrigger);
     // The server's own words are in UTF-8, and replicas read them in the client's character set.
     let is_misread = |token: &&[u8]| !token.is_ascii() && !typed.contains(token);
-    let why = if logged.contains(&&b"?"[..]) {
+    let why = if let Some(why) = statements.iter().find_map(|(_, text)| ambiguity(thread, text)) {
+        why
+    } else if logged.contains(&&b"?"[..]) {
         "replicas would not get the parameters; put their values in the statement"
     } else if is_view && logged.first() == Some(&&b"alter"[..]) {
         "replicas would not keep the view's options; use CREATE OR REPLACE VIEW"
@@ -31,10 +33,48 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         "replicas would misread what is not ASCII; first SET NAMES utf8mb4"
     } else if thread.is_defining_event() && !is_schedule_repeatable(&logged) {
         "replicas would work out the event's schedule anew; give it as constants"
+    } else if thread.subject() == Some(Subject::Tables) && !is_interval_constant(&logged) {
+        "replicas would work out the partitions' INTERVAL anew; give it as a constant"
+    } else if thread.is_altering_table() && thread.has_temporary_tables() && has(&logged, "convert table") {
+        "the server crashes if that table is a temporary one; drop this session's temporary tables first"
     } else {
         return Ok(());
     };
     Err(Failure::unrepeatable(why))
+}
+
+/// Why the session, a replica and [`tokens`] might not agree on where the quotes and comments of `text` end.
+fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
+    let [mode, character_set] = thread.dialect();
+    let has_plain_backslashes = |quote: u8| match quote {
+        b'\'' => mode.contains("NO_BACKSLASH_ESCAPES"),
+        b'"' => mode.contains("NO_BACKSLASH_ESCAPES") || mode.contains("ANSI_QUOTES"),
+        _ => false,
+    };
+    let runs_past_its_end = |token: &[u8]| match token {
+        [quote, inside @ .., _] => has_plain_backslashes(*quote) && inside.contains(quote),
+        _ => false,
+    };
+    // In these character sets, a character's second byte can look like a backslash or a backquote.
+    let has_false_marks = is_listed("big5 cp932 gbk sjis", character_set.as_bytes())
+        && text.windows(2).any(|pair| !pair[0].is_ascii() && b"\\`".contains(&pair[1]));
+    if text.windows(6).any(|window| window == b"!99997") {
+        Some("only the primary would run a comment of version 99997")
+    } else if tokens(text).any(runs_past_its_end) {
+        Some("this sql_mode changes the meaning of a backslash before a quote; use the default one")
+    } else if has_false_marks {
+        Some("this character set hides where quotes end; first SET NAMES utf8mb4")
+    } else {
+        None
+    }
+}
+
+/// The server evaluates the expression as it parses it, and keeps only the value.
+fn is_interval_constant(tokens: &[&[u8]]) -> bool {
+    tokens.windows(4).filter(|window| has(&window[..2], "system_time interval")).all(|window| {
+        let is_literal = matches!(window[2][0], b'0'..=b'9' | b'\'');
+        is_literal && is_listed(UNITS, window[3])
+    })
 }
 
 fn is_schedule_repeatable(tokens: &[&[u8]]) -> bool {

@@ -11,6 +11,8 @@ const TABLES: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT, u UUID DEFAULT 
     CREATE TABLE child (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE);
     CREATE TABLE history (id INT PRIMARY KEY) WITH SYSTEM VERSIONING; INSERT INTO history VALUES (1); DELETE FROM history;
     CREATE TABLE dice (id INT PRIMARY KEY, r DOUBLE AS (RAND())); INSERT INTO dice (id) VALUES (1);
+    CREATE TABLE ranges (id INT PRIMARY KEY) PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN (9));
+    CREATE FUNCTION spoil() RETURNS INT SQL SECURITY INVOKER BEGIN DELETE FROM t; RETURN 1; END;
     CREATE TABLE vacant (id INT PRIMARY KEY)";
 
 /// The tables, their columns and their triggers.
@@ -94,6 +96,22 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ),
         ("CREATE TABLE w (id INT KEY) PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1235),
         ("ALTER TABLE t PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1497),
+        ("CREATE TABLE w (id INT KEY /*!99997 , only_here INT */)", 1235),
+        // The rehearsal would read this as a `SELECT`, and run it with every privilege.
+        (
+            "CREATE TABLE w (id INT KEY) /*!99997 COMMENT '*/ ENGINE = MyISAM SELECT synod.spoil() AS id #' */",
+            1235,
+        ),
+        (
+            r"SET sql_mode = NO_BACKSLASH_ESCAPES;
+              SET STATEMENT default_master_connection = '\' FOR CREATE OR REPLACE TABLE t (id INT COMMENT ' FOR TABLE x (')",
+            1235,
+        ),
+        ("ALTER TABLE history PARTITION BY SYSTEM_TIME INTERVAL 1 DIV RAND() DAY", 1235),
+        (
+            "CREATE TEMPORARY TABLE x (id INT KEY); ALTER TABLE ranges CONVERT TABLE x TO PARTITION q VALUES LESS THAN (20)",
+            1235,
+        ),
     ] {
         let answer = cluster.connect_primary().await.query(request).await;
         if answer.as_ref().err().and_then(|it| it.code()) != Some(error) {
@@ -107,6 +125,7 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         "ALTER TABLE t RENAME COLUMN u TO token, ADD INDEX (token), ALGORITHM = COPY",
         "ALTER TABLE t ADD w UUID, ADD note TEXT DEFAULT 'uuid()', ADD day DATE DEFAULT CURDATE()",
         "ALTER TABLE t ALTER w SET DEFAULT UUID()",
+        "CREATE TABLE weeks (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 WEEK",
         "ALTER TABLE vacant ADD w UUID DEFAULT UUID(), MODIFY id INT AUTO_INCREMENT",
         "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (v, id)",
         "ALTER TABLE parts ADD PARTITION PARTITIONS 1; OPTIMIZE TABLE parts, t",
