@@ -46,8 +46,9 @@ pub fn check(thread: &Thread) -> Result<(), Failure> {
         return Err(Failure::unrepeatable("Synod does not know this kind of statement"));
     }
     let text = thread.with_query(<[u8]>::to_vec);
-    let own_settings = own_settings(&text)?;
-    let sets = |name: &str| own_settings.iter().any(|it| it.eq_ignore_ascii_case(name.as_bytes()));
+    let all = Vec::from_iter(tokens(&text));
+    let (settings, _) = split_settings(&all)?;
+    let sets = |name: &str| settings.iter().any(|[it, _]| it.eq_ignore_ascii_case(name.as_bytes()));
     // `old_alter_table` is another name for `alter_algorithm`.
     for name in thread.overridden_variables().into_iter().filter(|name| name != "old_alter_table") {
         if !is_among(LOGGED, &name) && !is_among(HARMLESS, &name) && !sets(&name) {
@@ -86,18 +87,19 @@ fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|it| it == name || (it.ends_with('_') && name.starts_with(it)))
 }
 
-/// The variables that a `SET STATEMENT` at the start of `text` sets. It must give each a plain name and a constant.
-fn own_settings(text: &[u8]) -> Result<Vec<&[u8]>, Failure> {
-    let all: Vec<&[u8]> = tokens(text).collect();
-    let mut rest = &all[..];
-    let mut names = Vec::new();
+/// A variable's name and its value.
+pub type Setting<'a> = [&'a [u8]; 2];
+
+/// Splits a statement's tokens into what its `SET STATEMENT` sets, and the rest. Each setting must be a constant.
+pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>, &'a [&'a [u8]]), Failure> {
+    let mut settings = Vec::new();
     let mut is_in_list = false;
     loop {
         match rest {
             [name, b"=", value, end, after @ ..]
                 if is_in_list && is_plain(name, value) && is_listed(", for", end) =>
             {
-                names.push(*name);
+                settings.push([*name, *value]);
                 is_in_list = *end == b",";
                 rest = after;
             }
@@ -110,13 +112,14 @@ fn own_settings(text: &[u8]) -> Result<Vec<&[u8]>, Failure> {
                 is_in_list = true;
                 rest = after;
             }
-            _ => return Ok(names),
+            _ => return Ok((settings, rest)),
         }
     }
 }
 
 fn is_plain(name: &[u8], value: &[u8]) -> bool {
-    name[0].is_ascii_alphabetic() && (value[0].is_ascii_alphanumeric() || value[0] == b'\'')
+    let is_constant = value[0].is_ascii_alphanumeric() || value[0] == b'\'';
+    name[0].is_ascii_alphabetic() && is_constant && name.is_ascii() && value.is_ascii()
 }
 
 /// How a session read the statements that it has prepared, by sums of their texts. The server parses one when it is

@@ -1,11 +1,16 @@
-//! Tries a `CREATE TABLE` out under another name before it is logged, up to the point at which InnoDB would make it.
+//! Tries a `CREATE TABLE` or a `CREATE SEQUENCE` out under another name before it is logged, up to the point at which
+//! InnoDB would make it.
 //!
-//! Judging the real statement comes too late in two cases. With `OR REPLACE` the old table is gone by then. And InnoDB
-//! never hears of a table that has another engine by way of `LIKE` or of its partitions, which the server lets pass.
+//! Judging the real statement comes too late in two cases. With `OR REPLACE` the old table is gone by then, so that is
+//! logged only if its rehearsal has passed. And InnoDB never hears of a table that has another engine by way of `LIKE` or
+//! of its partitions, which the server lets pass.
+//!
+//! The rehearsal has every privilege, and is not replicated. So it begins with words of our own, and can name no other table.
 
 use synod_mariadb_server::{REHEARSAL, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
 
+use crate::context::split_settings;
 use crate::expressions::is_listed;
 use crate::failure::{self, Failure};
 use crate::member::Member;
@@ -15,40 +20,46 @@ use crate::table_rules;
 const PATIENCE: u32 = 60;
 const PATIENCE_UNDER_LOCKS: u32 = 1;
 
-const NO_SUCH_TABLE: u32 = 1146;
+/// The server's error for a system-versioned table in `mysql`.
+const NO_VERSIONING_HERE: u32 = 4132;
 
-/// Checks the `CREATE TABLE` that the thread is about to log as `events`.
+/// Checks the statement that the thread is about to log as `events`.
 pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     // For a copy of a temporary table, the server logs the definition of that table first.
     let mut statements = synod_mariadb_record::statements(events);
     let (database, statement) = statements.pop().unwrap_or_default();
-    let name = format!("mysql.{REHEARSAL}{}", thread.connection());
-    let Some(Renamed { statement, replaces }) = rename(&statement, &name) else {
+    let all = Vec::from_iter(tokens(&statement));
+    let (settings, rest) = split_settings(&all)?;
+    let Some(creation) = Creation::parse(&statement, rest) else {
         return Err(Failure::unrepeatable("Synod cannot find the table's name in the statement"));
     };
-    if replaces && thread.has_time_limit() {
+    if creation.replaces && thread.has_time_limit() {
         return Err(Failure::time_limit());
     }
-    let patience = if thread.has_locked_tables() { PATIENCE_UNDER_LOCKS } else { PATIENCE };
-    let mut preparation = vec![b"SET NAMES utf8mb4".to_vec()];
+
+    let mut preparation = vec![b"SET NAMES utf8mb4, sql_mode = ''".to_vec()];
     if !database.is_empty() {
         preparation.push(format!("USE `{}`", String::from_utf8_lossy(&database).replace('`', "``")).into());
     }
+    for [name, value] in settings {
+        preparation.push([b"SET SESSION ", name, b" = ", value].concat());
+    }
+    let patience = if thread.has_locked_tables() { PATIENCE_UNDER_LOCKS } else { PATIENCE };
     let [mode, character_set] = thread.dialect();
     let settings = format!("lock_wait_timeout = {patience}, foreign_key_checks = 0, sql_mode = '{mode}'");
     preparation.push(format!("SET NAMES {character_set}, {settings}").into());
     preparation.extend(statements.into_iter().map(|(_, text)| text));
 
+    let replaces = creation.replaces;
+    let name = format!("{REHEARSAL}{}", thread.connection());
     let rehearsing =
-        Sql::spawn(&member.server, "synod-rehearsal", move |sql| run(sql, &preparation, &statement, &name));
+        Sql::spawn(&member.server, "synod-rehearsal", move |sql| run(sql, &preparation, &creation, &name));
     let rehearsing = rehearsing.map_err(|error| Failure::new(failure::UNAVAILABLE, error.to_string()))?;
     match rehearsing.join().expect("a panic ends the process") {
         Ok(Some(table)) => table_rules::check(member, thread, &table),
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
-        Err(error) if error.code == failure::TIMED_OUT => Err(Failure::new(error.code, error.message)),
-        // It may name a temporary sequence. The real statement would drop the old table, and then fail otherwise on replicas.
-        Err(error) if error.code == NO_SUCH_TABLE && replaces && thread.has_temporary_tables() => {
-            Err(Failure::temporary_tables())
+        Err(error) if replaces || error.code == failure::TIMED_OUT => {
+            Err(Failure::new(error.code, format!("a trial under another name has failed: {}", error.message)))
         }
         // The real statement will say what is wrong, and under the right name.
         Err(_) => Ok(()),
@@ -58,56 +69,112 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
 fn run(
     sql: &mut Sql,
     preparation: &[Vec<u8>],
-    statement: &[u8],
+    creation: &Creation,
     name: &str,
 ) -> Result<Option<NewTable>, SqlError> {
     for step in preparation {
         // The default database may have been dropped, which matters only if the statement needs it.
         let _ = sql.query_bytes(step);
     }
-    let table = sql.rehearse(statement)?;
-    if table.is_none() {
-        sql.query(&format!("DROP TABLE IF EXISTS {name}"))?;
+    let mut rehearse_in = |prefix: &[u8]| -> Result<_, SqlError> {
+        let name = [prefix, name.as_bytes()].concat();
+        let table = sql.rehearse(&creation.under(&name))?;
+        if table.is_none() {
+            sql.query_bytes(&[b"DROP TABLE IF EXISTS ", &name[..]].concat())?;
+        }
+        Ok(table)
+    };
+    // In the table's own database, another session's `SHOW TABLES` may catch sight of it.
+    match rehearse_in(b"mysql.") {
+        Err(error) if error.code == NO_VERSIONING_HERE => rehearse_in(&creation.database),
+        result => result,
     }
-    Ok(table)
 }
 
-#[derive(Debug, PartialEq)]
-struct Renamed {
-    statement: Vec<u8>,
+/// A statement of the form `CREATE [OR REPLACE] {TABLE | SEQUENCE} [IF NOT EXISTS] name definition`.
+struct Creation {
     replaces: bool,
+    kind: Vec<u8>,
+    /// The name's database with its dot, or nothing.
+    database: Vec<u8>,
+    definition: Vec<u8>,
 }
 
-/// Puts `name` in place of the tokens between `TABLE` and the definition, and keeps the comments among them.
-fn rename(statement: &[u8], name: &str) -> Option<Renamed> {
-    let all: Vec<&[u8]> = tokens(statement).collect();
-    let table = all.iter().position(|token| is_listed("table", token))?;
-    let length = all[table + 1..].iter().position(|token| is_listed("( like", token))?;
-    let end_of = |token: &[u8]| token.as_ptr_range().end.addr() - statement.as_ptr().addr();
-    let mut renamed = statement.to_vec();
-    for token in &all[table + 1..][..length] {
-        renamed[end_of(token) - token.len()..end_of(token)].fill(b' ');
+impl Creation {
+    /// `rest` must be the tokens of `statement` from its `CREATE` on.
+    fn parse(statement: &[u8], mut rest: &[&[u8]]) -> Option<Self> {
+        if !skip(&mut rest, "create") {
+            return None;
+        }
+        let replaces = skip(&mut rest, "or replace");
+        let kind = rest.split_off_first().filter(|kind| is_listed("table sequence", kind))?;
+        skip(&mut rest, "if not exists");
+
+        let start_of = |token: &[u8]| token.as_ptr().addr() - statement.as_ptr().addr();
+        let mut last: &[u8] = rest.split_off_first()?;
+        let mut name = last.to_vec();
+        let mut database = Vec::new();
+        for &token in rest {
+            // A doubled quote within a name splits it into two tokens.
+            let is_same_quote = b"`\"".contains(&token[0]) && token[0] == last[0];
+            if token[0] != b'.' && last != b"." && !is_same_quote {
+                break;
+            }
+            if token[0] == b'.' {
+                database = [&name[..], b"."].concat();
+            }
+            name.extend(token);
+            last = token;
+        }
+        if last[0].is_ascii_punctuation() && !b"`\"._$".contains(&last[0]) {
+            return None;
+        }
+        let (head, tail) = statement.split_at(start_of(last) + last.len());
+        let find_last = |mark: &[u8]| head.windows(mark.len()).rposition(|window| window == mark);
+        let is_in_executable_comment = find_last(b"/*!").max(find_last(b"/*M!")) > find_last(b"*/");
+        let opening: &[u8] = if is_in_executable_comment { b"/*! " } else { b"" };
+        Some(Self { replaces, kind: kind.to_vec(), database, definition: [opening, tail].concat() })
     }
-    let at = end_of(all[table]);
-    renamed.splice(at..at, format!(" {name} ").into_bytes());
-    Some(Renamed { statement: renamed, replaces: is_listed("replace", all[table.checked_sub(1)?]) })
+
+    fn under(&self, name: &[u8]) -> Vec<u8> {
+        [b"CREATE ", &self.kind[..], b" ", name, b" ", &self.definition].concat()
+    }
+}
+
+/// Takes the words of `phrase` off the start of `rest`, if they are there.
+fn skip(rest: &mut &[&[u8]], phrase: &str) -> bool {
+    let words = Vec::from_iter(phrase.split(' '));
+    let Some((start, after)) = rest.split_at_checked(words.len()) else { return false };
+    let is_there = words.iter().zip(start).all(|(word, token)| is_listed(word, token));
+    if is_there {
+        *rest = after;
+    }
+    is_there
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn parse(statement: &str) -> Option<Creation> {
+        Creation::parse(statement.as_bytes(), &Vec::from_iter(tokens(statement.as_bytes())))
+    }
+
     #[test]
-    fn only_the_name_is_replaced() {
+    fn only_what_follows_the_name_is_kept() {
         for (statement, expected, replaces) in [
             ("CREATE TABLE d.like(a INT)", "CREATE TABLE n (a INT)", false),
-            ("create or replace table `t(``` like u", "create or replace table n like u", true),
-            ("CREATE TABLE /*!32312 IF NOT EXISTS*/ t (a INT)", "CREATE TABLE n /*!32312 */ (a INT)", false),
+            ("create or replace table `t(``` like u", "CREATE table n  like u", true),
+            ("CREATE TABLE /*!32312 IF NOT EXISTS*/ `d` . `t`(a INT)", "CREATE TABLE n (a INT)", false),
+            ("/*M! CREATE TABLE t(a INT) */", "CREATE TABLE n /*! (a INT) */", false),
+            ("CREATE OR REPLACE SEQUENCE d.s NOCACHE", "CREATE SEQUENCE n  NOCACHE", true),
         ] {
-            let renamed = rename(statement.as_bytes(), "n").unwrap();
-            let text = String::from_utf8(renamed.statement).unwrap();
-            assert_eq!(Vec::from_iter(text.split_whitespace()).join(" "), expected);
-            assert_eq!(renamed.replaces, replaces);
+            let creation = parse(statement).unwrap();
+            assert_eq!(String::from_utf8_lossy(&creation.under(b"n")), expected);
+            assert_eq!(creation.replaces, replaces);
         }
+        assert_eq!(parse("CREATE TABLE `d``` . t (a INT)").unwrap().database, b"`d```.");
+        assert!(parse("CREATE --\u{7f} TABLE x (a INT) SELECT f()\n TABLE t (a INT)").is_none());
+        assert!(parse("CREATE TABLE [t(a INT) SELECT f() #] (a INT)").is_none());
     }
 }

@@ -134,7 +134,7 @@ pub fn begin(
 ) -> Result<Tip, Failure> {
     context::check(thread)?;
     wording::check(thread, events)?;
-    if thread.is_creating_table() {
+    if thread.is_creating_table() || thread.is_creating_sequence() {
         rehearsal::check(member, thread, events)?;
     }
     let _turn =

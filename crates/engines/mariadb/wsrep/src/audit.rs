@@ -95,6 +95,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (CONNECTION, DISCONNECT) => Event::Disconnected,
             (CONNECTION, CHANGE_USER) => Event::Reset,
             (TABLE, LOCK) => Event::UsingTable,
+            (TABLE, CREATE) if definition::is_rehearsing() => return thread.interrupt(),
             (TABLE, CREATE) => Event::CreatedTable,
             (TABLE, ALTER) => Event::AlteringTable,
             (TABLE, DROP) => dropped_table(),

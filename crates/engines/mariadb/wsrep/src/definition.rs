@@ -105,9 +105,14 @@ pub(crate) fn allows(step: Step) -> bool {
     JUDGE.get().is_none_or(|judge| judge(&Thread::current(), step).is_ok())
 }
 
+pub(crate) fn is_rehearsing() -> bool {
+    REHEARSED.with_borrow(Option::is_some)
+}
+
 impl Sql {
     /// Runs a statement up to the point at which it would give InnoDB a new table, and stops it there. `None` means
-    /// that it has succeeded without coming to that.
+    /// that it has succeeded without coming to that. It is interrupted once it has made another engine's table, so that
+    /// no `SELECT` could fill that.
     pub fn rehearse(&mut self, statement: &[u8]) -> Result<Option<NewTable>, SqlError> {
         REHEARSED.set(Some(None));
         let result = self.query_bytes(statement);
@@ -206,7 +211,7 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, is_instant: bool) -> bo
     // SAFETY: the server passes these objects, and they have the fields that are named above.
     let (path, alter_info) =
         unsafe { (path_of(table), field::<Opaque>(create_info, CREATE_INFO_ALTER_INFO)) };
-    let is_rehearsal = REHEARSED.with_borrow(Option::is_some);
+    let is_rehearsal = is_rehearsing();
     // A temporary table's path is absolute. Without an `Alter_info` the server makes a table again as it was.
     if alter_info.is_null() || (path.is_absolute() && !is_rehearsal) {
         return true;

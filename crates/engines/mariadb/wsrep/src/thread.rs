@@ -29,6 +29,7 @@ const TRIGGER_CHANGES: [i32; 2] = [101, 102];
 const CREATE_EVENT: i32 = 120;
 const ALTER_EVENT: i32 = 121;
 const DROP_EVENT: i32 = 122;
+const CREATE_SEQUENCE: i32 = 147;
 const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const TEXT_REQUEST: i32 = 3;
@@ -116,6 +117,11 @@ impl Thread {
     /// Whether the current statement is a `CREATE TABLE`.
     pub fn is_creating_table(&self) -> bool {
         ask!(self, thd_sql_command) == CREATE_TABLE
+    }
+
+    /// Whether the current statement is a `CREATE SEQUENCE`.
+    pub fn is_creating_sequence(&self) -> bool {
+        ask!(self, thd_sql_command) == CREATE_SEQUENCE
     }
 
     /// Whether the current statement is an `ALTER TABLE` or a `CREATE INDEX`. Those take effect wholly or not at all.

@@ -96,6 +96,13 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ),
         ("CREATE TABLE w (id INT KEY) PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1235),
         ("ALTER TABLE t PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1497),
+        ("CREATE OR REPLACE TABLE t (id INT) WITH SYSTEM VERSIONING", 1173),
+        ("CREATE OR REPLACE TABLE t (id INT KEY, id INT)", 1060),
+        ("CREATE OR REPLACE SEQUENCE t NOCACHE DATA DIRECTORY '/nowhere'", 1235),
+        (
+            "CREATE TABLE w (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY KEY () (PARTITION p ENGINE = MyISAM)",
+            1235,
+        ),
         ("CREATE TABLE w (id INT KEY /*!99997 , only_here INT */)", 1235),
         // The rehearsal would read this as a `SELECT`, and run it with every privilege.
         (
@@ -125,7 +132,9 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         "ALTER TABLE t RENAME COLUMN u TO token, ADD INDEX (token), ALGORITHM = COPY",
         "ALTER TABLE t ADD w UUID, ADD note TEXT DEFAULT 'uuid()', ADD day DATE DEFAULT CURDATE()",
         "ALTER TABLE t ALTER w SET DEFAULT UUID()",
-        "CREATE TABLE weeks (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 WEEK",
+        "CREATE SEQUENCE s NOCACHE; CREATE OR REPLACE SEQUENCE s NOCACHE; CREATE TABLE fed (id INT KEY)",
+        "/*M! CREATE OR REPLACE TABLE fed (id INT DEFAULT NEXTVAL(s) KEY) */; CREATE OR REPLACE TABLE fed LIKE t",
+        "CREATE OR REPLACE TABLE weeks (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 WEEK",
         "ALTER TABLE vacant ADD w UUID DEFAULT UUID(), MODIFY id INT AUTO_INCREMENT",
         "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (v, id)",
         "ALTER TABLE parts ADD PARTITION PARTITIONS 1; OPTIMIZE TABLE parts, t",
