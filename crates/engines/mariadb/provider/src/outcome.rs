@@ -104,8 +104,8 @@ impl Observer {
     /// Finds out what the change has done, and makes that durable.
     pub fn end(&self, member: &Member, errors: Vec<u32>) -> Outcome {
         let before = self.0.lock();
-        let changes = look_again(member, &before.files).changes_since(&before.files);
-        if let Err(error) = changes.sync(data_directory()) {
+        let files = look_again(member, &before.files);
+        if let Err(error) = files.changes_since(&before.files).sync(data_directory()) {
             member.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
         }
         let has_kept_system_tables = || match &before.system_tables {
@@ -113,8 +113,12 @@ impl Observer {
             SystemTables::Summed(sums) => sum_system_tables(member).as_ref() == Some(sums),
             SystemTables::Unknown => false,
         };
+        let changes = files.sure_changes_since(&before.files);
+        // An adopted table may have no file of InnoDB's, so its loss would not be among the changes.
+        let has_kept_tables =
+            changes.is_empty() && member.schema.dropped_by(member.schema.last_begun()).is_empty();
         // A success may have changed rows alone, as `TRUNCATE` does.
-        let is_without_effect = !errors.is_empty() && changes.is_empty() && has_kept_system_tables();
+        let is_without_effect = !errors.is_empty() && has_kept_tables && has_kept_system_tables();
         Outcome { errors, is_without_effect, digest: Some(digest(member, &changes)) }
     }
 }

@@ -110,8 +110,13 @@ fn named(dir: &Path, words: &BTreeSet<String>) -> io::Result<Vec<PathBuf>> {
 fn sum(dir: &Path, words: &BTreeSet<String>) -> io::Result<u64> {
     let mut sum = Xxh3::new();
     for path in named(dir, words)? {
+        let bytes = match fs::read(&path) {
+            // It was the draft of another session's statement, which has been refused.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            bytes => bytes?,
+        };
         sum.update(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
-        sum.update(&xxh3_64(&fs::read(&path)?).to_le_bytes());
+        sum.update(&xxh3_64(&bytes).to_le_bytes());
     }
     Ok(sum.digest())
 }

@@ -3,7 +3,7 @@
 //! Every file counts that does not belong to a storage engine, whatever its kind. The server syncs only some of them:
 //! not a partitioned table's `.par`, nor a database's `db.opt`. The engines make their own files durable with their logs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -50,6 +50,10 @@ struct Entry {
     version: u64,
     /// A sum of those that are the same on all members.
     meaning: u64,
+    defines_table: bool,
+    /// It defines a table, and InnoDB has no file for that. The server writes such a file before it turns to InnoDB, so
+    /// it comes and goes on the primary alone for a `CREATE TABLE ... SELECT`, which is refused there.
+    is_draft: bool,
 }
 
 impl SchemaFiles {
@@ -62,13 +66,20 @@ impl SchemaFiles {
                 continue;
             }
             let folder = PathBuf::from(database.file_name());
-            for file in fs::read_dir(database.path())? {
-                let file = file?;
-                let path = folder.join(file.file_name());
-                if is_part_of_schema(&path) && file.file_type()?.is_file() {
-                    let entry = self.entry(dir, &path, &file.metadata()?)?;
-                    found.insert(path, entry);
+            let files = fs::read_dir(database.path())?.collect::<io::Result<Vec<_>>>()?;
+            let paths = Vec::from_iter(files.iter().map(|file| folder.join(file.file_name())));
+            let tablespaces = paths.iter().filter(|path| has_extension(path, &["ibd"]));
+            let tables = HashSet::<&[u8]>::from_iter(tablespaces.map(|path| table_of(path)));
+            for (file, path) in files.iter().zip(&paths) {
+                if !is_part_of_schema(path) || !file.file_type().is_ok_and(|kind| kind.is_file()) {
+                    continue;
                 }
+                let mut entry = match file.metadata().and_then(|metadata| self.entry(dir, path, &metadata)) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    entry => entry?,
+                };
+                entry.is_draft = entry.defines_table && !tables.contains(table_of(path));
+                found.insert(path.clone(), entry);
             }
             found.insert(folder, Entry::default());
         }
@@ -86,20 +97,33 @@ impl SchemaFiles {
         Ok(Entry {
             identity: is_settled.then_some(identity),
             version: xxh3_64(&bytes),
+            defines_table: has_extension(path, &["frm", "par"]) && !bytes.starts_with(b"TYPE="),
+            is_draft: false,
             meaning: meaning(bytes),
         })
     }
 
     /// What has come, gone or changed since `before`.
     pub fn changes_since(&self, before: &Self) -> Changes {
+        self.differences(before, |_| true)
+    }
+
+    /// The same, without the tables that InnoDB lacks. Only these changes are sure to be the schema change's own.
+    pub fn sure_changes_since(&self, before: &Self) -> Changes {
+        self.differences(before, |entry| !entry.is_draft)
+    }
+
+    fn differences(&self, before: &Self, counts: fn(&Entry) -> bool) -> Changes {
         let mut changes = BTreeMap::new();
-        for (path, entry) in &self.0 {
+        for (path, entry) in self.0.iter().filter(|(_, entry)| counts(entry)) {
             if before.0.get(path).is_none_or(|old| old.version != entry.version) {
                 changes.insert(path.clone(), Some(entry.meaning));
             }
         }
-        for path in before.0.keys().filter(|path| !self.0.contains_key(*path)) {
-            changes.insert(path.clone(), None);
+        for (path, entry) in &before.0 {
+            if counts(entry) && !self.0.contains_key(path) {
+                changes.insert(path.clone(), None);
+            }
         }
         Changes(changes)
     }
@@ -129,7 +153,10 @@ impl Changes {
         let mut folders = BTreeSet::new();
         for (path, meaning) in &self.0 {
             if meaning.is_some() {
-                File::open(dir.join(path))?.sync_all()?;
+                match File::open(dir.join(path)) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    file => file?.sync_all()?,
+                }
             }
             folders.insert(dir.join(path.parent().expect("it lies within the data directory")));
         }
@@ -141,8 +168,17 @@ impl Changes {
 fn is_part_of_schema(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_scratch = name.starts_with('#') || (path.starts_with("mysql") && name.starts_with(REHEARSAL));
-    let holds_rows = path.extension().is_some_and(|extension| ROWS.iter().any(|it| extension == *it));
-    !is_scratch && !holds_rows
+    !is_scratch && !has_extension(path, &ROWS)
+}
+
+fn has_extension(path: &Path, extensions: &[&str]) -> bool {
+    path.extension().is_some_and(|extension| extensions.iter().any(|it| extension == *it))
+}
+
+/// The start of a file's name that is its table's. A partition's name follows after a `#`.
+fn table_of(path: &Path) -> &[u8] {
+    let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
+    stem.split(|&byte| byte == b'#').next().unwrap_or_default()
 }
 
 fn meaning(mut bytes: Vec<u8>) -> u64 {
@@ -170,13 +206,15 @@ mod tests {
         for (name, text) in files {
             fs::write(dir.path().join("bank").join(name), text).unwrap();
         }
-        before.look_again(dir.path()).unwrap().changes_since(&before)
+        before.look_again(dir.path()).unwrap().sure_changes_since(&before)
     }
 
     #[test]
     fn rows_and_times_do_not_count_and_a_file_of_an_unknown_kind_does() {
         assert!(changes_by(&[("t.ibd", "rows"), ("#sql-alter-1.frm", "draft")]).is_empty());
         assert!(!changes_by(&[("t.new", "")]).is_empty());
+        assert!(changes_by(&[("t.frm", ""), ("t.par", ""), ("u.ibd", "")]).is_empty());
+        assert!(!changes_by(&[("t.frm", ""), ("t#P#p0.ibd", "")]).is_empty());
         let view = |lines: &str| changes_by(&[("v.frm", &format!("TYPE=VIEW\n{lines}\n"))]).sum();
         assert_eq!(view("query=select 1\ntimestamp=1"), view("query=select 1\ntimestamp=2"));
         assert_ne!(view("query=select 1\ntimestamp=1"), view("query=select 2\ntimestamp=1"));

@@ -29,7 +29,7 @@ const fn required(name: &'static str, value: &'static str, why: &'static str) ->
 }
 
 /// The server starts with these, and the provider puts back any that changes.
-pub const REQUIRED: [Required; 18] = [
+pub const REQUIRED: [Required; 19] = [
     required("wsrep_on", "1", BYPASS),
     required("wsrep_mode", "STRICT_REPLICATION,DISALLOW_LOCAL_GTID", BYPASS),
     required("wsrep_osu_method", "TOI", BYPASS),
@@ -53,6 +53,11 @@ pub const REQUIRED: [Required; 18] = [
     required("binlog_checksum", "CRC32", "binlog readers take it for a description of their stream"),
     required("slave_exec_mode", "STRICT", DIVERGE),
     required("slave_run_triggers_for_rbr", "NO", DIVERGE),
+    required(
+        "innodb_file_per_table",
+        "1",
+        "members compare a new table's definition only if it has a file of rows",
+    ),
     required("innodb_undo_log_truncate", "0", "InnoDB keeps the position in its undo logs"),
 ];
 

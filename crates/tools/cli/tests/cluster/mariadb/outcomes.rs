@@ -116,3 +116,30 @@ async fn every_kind_of_schema_change_survives_a_power_cut_to_all() {
         assert!(as_owner(&cluster, member, "SHOW GRANTS FOR clerk").await.ok().contains("`ledger`"));
     }
 }
+
+/// The server writes a definition for the `CREATE TABLE ... SELECT`, and deletes it after the refusal.
+#[tokio::test]
+async fn another_sessions_refused_table_is_no_part_of_an_outcome() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let mut other = cluster.connect_primary().await;
+    let changes = async {
+        for _ in 0..30 {
+            session.query("CREATE TABLE t (id INT PRIMARY KEY); DROP TABLE t").await.unwrap();
+        }
+    };
+    let refusals = async {
+        loop {
+            assert_eq!(
+                error_of(&mut other, "CREATE TABLE u (PRIMARY KEY (id)) SELECT 1 AS id").await,
+                Some(1235)
+            );
+        }
+    };
+    tokio::select! {
+        () = changes => {}
+        () = refusals => {}
+    }
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}
