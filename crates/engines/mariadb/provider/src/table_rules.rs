@@ -28,6 +28,11 @@ pub fn check(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), F
     if table.has_data_directory {
         return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
     }
+    if definition.has_hashed_key && !definition.partitioning.is_empty() {
+        return Err(Failure::unrepeatable(
+            "the server checks a hashed UNIQUE key in only some of the partitions; use an ordinary key",
+        ));
+    }
     let names_sequence = |(_, default): &(usize, Vec<u8>)| {
         tokens(default).any(|token| is_listed("lastval nextval setval", token))
     };

@@ -13,6 +13,8 @@ const EXPRESSIONS_GAP: usize = 16;
 /// The tag of the extension that names the columns of `SYSTEM_TIME`.
 const SYSTEM_TIME: usize = 4;
 const BIGINT: usize = 8;
+/// The server's `HA_KEY_ALG_LONG_HASH`.
+const LONG_HASH: usize = 5;
 /// The kind of an expression that is a column's default.
 const DEFAULT: usize = 2;
 
@@ -21,6 +23,8 @@ const DEFAULT: usize = 2;
 pub struct Definition {
     /// Whether it has a key that is declared as `PRIMARY`.
     pub has_primary_key: bool,
+    /// Whether it has a unique key that the server checks by a hash, as for `USING HASH` or on a `BLOB`.
+    pub has_hashed_key: bool,
     /// Whether it is a sequence, which has one row and no key.
     pub is_sequence: bool,
     /// How it keeps past rows, if it does.
@@ -60,9 +64,10 @@ impl Definition {
             }
             Some(_) => Some(Versioning::Timestamps),
         };
-        let keys = part(file, number(file, 6, 2)?, number(file, 28, 2)?)?;
+        let (algorithms, key_names) = keys(part(file, number(file, 6, 2)?, number(file, 28, 2)?)?)?;
         Some(Self {
-            has_primary_key: key_names(keys)?.starts_with(b"\xffPRIMARY\xff"),
+            has_primary_key: key_names.starts_with(b"\xffPRIMARY\xff"),
+            has_hashed_key: algorithms.contains(&LONG_HASH),
             is_sequence: number(file, 39, 1)? >> 4 & 3 == 2,
             versioning,
             partitioning: partitioning(file)?.to_vec(),
@@ -93,16 +98,18 @@ fn extension(mut extensions: &[u8], wanted: usize) -> Option<&[u8]> {
     }
 }
 
-/// The keys' names, each after a byte of 255. The primary key sorts first.
-fn key_names(keys: &[u8]) -> Option<&[u8]> {
+/// The keys' algorithms, and their names, each after a byte of 255. The primary key sorts first.
+fn keys(keys: &[u8]) -> Option<(Vec<usize>, &[u8])> {
     let first = number(keys, 0, 1)?;
     let count = if first < 128 { first } else { number(keys, 1, 1)? << 7 | (first - 128) };
     let mut rest = keys.get(6..)?;
+    let mut algorithms = Vec::new();
     for _ in 0..count {
+        algorithms.push(number(rest, 5, 1)?);
         let columns = number(rest, 4, 1)?;
         rest = rest.get(8 + 9 * columns..)?;
     }
-    Some(rest)
+    Some((algorithms, rest))
 }
 
 fn partitioning(file: &[u8]) -> Option<&[u8]> {

@@ -96,6 +96,11 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ),
         ("CREATE TABLE w (id INT KEY) PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1235),
         ("ALTER TABLE t PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1497),
+        (
+            "CREATE TABLE w (id INT KEY, v INT, UNIQUE (v) USING HASH) PARTITION BY HASH (id) PARTITIONS 3",
+            1235,
+        ),
+        ("CREATE OR REPLACE TABLE t (id INT KEY, v TEXT, UNIQUE (id, v)) PARTITION BY HASH (id)", 1235),
         ("CREATE OR REPLACE TABLE t (id INT) WITH SYSTEM VERSIONING", 1173),
         ("CREATE OR REPLACE TABLE t (id INT KEY, id INT)", 1060),
         ("CREATE OR REPLACE SEQUENCE t NOCACHE DATA DIRECTORY '/nowhere'", 1235),
