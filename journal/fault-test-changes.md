@@ -991,3 +991,11 @@ expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... 
 A trigger that sets a savepoint was refused, and is now accepted. `mariadb::write_sets` checks what such savepoints do.
 
 *Check: pending*
+
+### A time limit on `DROP TABLE`, and a failing `CREATE OR REPLACE`
+
+`mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing` expected a refusal of `DROP TABLE` under `max_statement_time`. That limit now
+ends once a change is logged, so the test demands that the statement succeeds, and that members agree. In `mariadb::binlog::statements`, a
+`CREATE OR REPLACE` with a duplicate column now fails in its rehearsal and drops nothing. To keep a failure that has dropped the table, it has a bad foreign key instead.
+
+*Check: pending*

@@ -63,9 +63,10 @@ pub fn check(thread: &Thread) -> Result<(), Failure> {
     if session::with(thread, |local| local.prepared.was_read_otherwise(thread, &text)) {
         return Err(Failure::unrepeatable("sql_mode or the character set has changed; prepare it again"));
     }
-    // A limit in the text would hold on the replicas too. And a statement that drops tables may be stopped halfway.
-    if thread.has_time_limit() && (sets("max_statement_time") || thread.is_dropping_tables()) {
-        return Err(Failure::time_limit());
+    if thread.time_limit().is_some() && sets("max_statement_time") {
+        return Err(Failure::unrepeatable(
+            "the limit would hold on replicas too; SET max_statement_time in the session",
+        ));
     }
     // `NOWAIT` and `WAIT` set this variable too. The server ignores it here from now on, and a replica would not.
     if thread.lock_wait_seconds() < SHORTEST_WAIT && says_how_long_to_wait(&text) {

@@ -73,10 +73,6 @@ impl Failure {
         Self::unrepeatable("replicas lack this session's temporary tables; drop them first")
     }
 
-    pub fn time_limit() -> Self {
-        Self::unrepeatable("it might time out on some members only; first SET max_statement_time = 0")
-    }
-
     pub fn too_large() -> Self {
         Self::new(
             TOO_LARGE,

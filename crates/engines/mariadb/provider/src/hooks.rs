@@ -173,6 +173,11 @@ impl Provider for Hooks {
                 schema::check_table(self.member, thread, table)
             }
             Step::Defining(_) => unlogged::before_creation(thread),
+            Step::Dropping if self.member.schema.connection() == Some(thread.connection()) => {
+                // A `KILL` gets through while the server deletes the table's statistics, with `wsrep_on` turned off.
+                thread.ignore_interruptions();
+                Ok(())
+            }
             Step::Dropping => unlogged::before_drop(thread),
         };
         verdict.map_err(|failure| refuse(thread, failure))

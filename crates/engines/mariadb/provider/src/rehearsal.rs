@@ -33,9 +33,6 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
     let Some(creation) = Creation::parse(&statement, rest) else {
         return Err(Failure::unrepeatable("Synod cannot find the table's name in the statement"));
     };
-    if creation.replaces && thread.has_time_limit() {
-        return Err(Failure::time_limit());
-    }
 
     let mut preparation = vec![b"SET NAMES utf8mb4, sql_mode = ''".to_vec()];
     if !database.is_empty() {

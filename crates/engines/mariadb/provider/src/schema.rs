@@ -20,7 +20,7 @@ use synod_types::{Epoch, Position, Tip};
 use wsrep::{Applier, Flags, NewTable, Subject, Thread};
 
 use crate::awaited::Awaited;
-use crate::failure::Failure;
+use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::outcome::{Ending, Observer, Outcome};
 use crate::park::block_on;
@@ -148,6 +148,8 @@ pub fn begin(
     start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     member.schema.connection.store(thread.connection(), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
+    // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
+    thread.ignore_interruptions();
     Ok(tip)
 }
 
@@ -168,7 +170,10 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let error = thread.error();
     let outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
     let ending = outcome.ending();
-    if error != 0 && !ending.is_void && thread.is_interrupted() {
+    // The server has forgotten a timeout by now.
+    let is_stopped =
+        thread.is_interrupted() || [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&error);
+    if error != 0 && !ending.is_void && is_stopped {
         // No replica would stop at the same point, and it is better to lose one copy than all the others.
         member
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));

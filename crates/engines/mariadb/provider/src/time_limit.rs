@@ -23,11 +23,14 @@ thread_local! {
     static MEASURED: Cell<u64> = const { Cell::new(0) };
 }
 
-/// The thread's schema change is about to make `table`. A session that has set a limit of its own keeps that.
+/// The thread's schema change is about to make `table`. A session's own limit counts from now, for any table.
 pub fn start(member: &Member, thread: &Thread, table: &NewTable) {
     let Some(path) = &table.original else { return };
-    if !thread.is_altering_table() || table.is_instant || thread.has_time_limit() {
+    if !thread.is_altering_table() || table.is_instant {
         return;
+    }
+    if let Some(limit) = thread.time_limit() {
+        return thread.limit_schema_change(limit);
     }
     if MEASURED.replace(thread.statement()) == thread.statement() {
         return;
@@ -51,7 +54,8 @@ pub fn explain(thread: &Thread, code: u32) -> Option<Failure> {
     let advice = "this held up all writes for a second, and was undone. Use ALGORITHM=INSTANT or pt-online-schema-change, \
                   or allow it longer with SET max_statement_time = SECONDS";
     let is_interruption = [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&code);
-    (is_interruption && thread.has_overrun_limit()).then(|| Failure::new(failure::STATEMENT_TIMEOUT, advice))
+    let is_ours = thread.has_overrun_limit() && thread.time_limit().is_none();
+    (is_interruption && is_ours).then(|| Failure::new(failure::STATEMENT_TIMEOUT, advice))
 }
 
 /// The size of the files of the table at `path`, which has no extension, and of its partitions.

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use crate::abi::Opaque;
 use crate::symbols::symbols;
-use crate::{Sql, Thread, snapshot};
+use crate::{Sql, Thread, alarm, snapshot};
 
 const DATABASE: &str = "mysql";
 const TABLE: &str = "synod_fields";
@@ -56,6 +56,7 @@ struct Search {
     arena: Vec<usize>,
     user: Vec<usize>,
     names: Vec<usize>,
+    timer: Option<usize>,
 }
 
 thread_local! {
@@ -77,6 +78,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         arena: (0..SESSION_WORDS).collect(),
         user: (0..TABLE_WORDS).collect(),
         names: (BITMAP_WORDS..SHARE_WORDS).collect(),
+        timer: None,
     }));
     run("BEGIN")?;
     run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (21), (22), (23), (24), (25), (26), (27)"))?;
@@ -89,6 +91,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         &[place] => Ok(place),
         _ => Err(format!("{} words behave as its field `{name}` should", places.len())),
     };
+    only("query_timer", search.timer.as_slice())?;
     let fields = Fields {
         undo: only("undo_no", &search.undo)?,
         statement_start: only("last_stmt_start", &search.statement_start)?,
@@ -108,6 +111,7 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
     SEARCH.with_borrow_mut(|search| {
         let Some(search) = search else { return };
         search.rows += 1;
+        search.timer = alarm::find_timer(thread);
         let rows = search.rows;
         let start = [PLAIN_ROWS, FIRST_ROWS].into_iter().find(|&start| start < rows).unwrap_or(0);
         // SAFETY: the objects are alive and large enough, and a `TABLE` begins with its share. No word is followed as a

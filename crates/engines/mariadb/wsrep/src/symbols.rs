@@ -1,5 +1,5 @@
 //! The functions and variables of the server that this library uses. All belong to its interface for plugins,
-//! but for `_current_thd`, `thd_kill_timeout`, those with C++ names, and the variables.
+//! but for `_current_thd`, `thd_kill_timeout`, `thr_timer_end`, those with C++ names, and the variables.
 //!
 //! They are looked up at run time, so that a missing one gives a clear message, and so that tests can link this
 //! crate without a server.
@@ -47,6 +47,12 @@ symbols! {
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_client_ip: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_kill_timeout: unsafe extern "C" fn(Opaque),
+    thr_timer_end: unsafe extern "C" fn(Opaque),
+    set_killed = "_ZN3THD10set_killedE12killed_stateiPKc": unsafe extern "C" fn(Opaque, c_int, c_int, *const c_char),
+    put_kill_aside = "_Z28wsrep_backup_kill_for_commitP3THD": unsafe extern "C" fn(Opaque),
+    wsrep_thd_kill_lock = "wsrep_thd_kill_LOCK": unsafe extern "C" fn(Opaque),
+    wsrep_thd_kill_unlock = "wsrep_thd_kill_UNLOCK": unsafe extern "C" fn(Opaque),
+    reset_killed = "_ZN3THD12reset_killedEv": unsafe extern "C" fn(Opaque),
     wsrep_thd_is_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_client_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,

@@ -3,6 +3,7 @@
 use std::ffi::CStr;
 use std::ptr::null;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use crate::Thread;
 use crate::abi::{Buffer, Opaque};
@@ -91,8 +92,9 @@ impl Thread {
         Variable::CHARACTER_SET.read(self, SESSION).starts_with(b"utf8")
     }
 
-    /// Whether the current statement has a `max_statement_time`.
-    pub fn has_time_limit(&self) -> bool {
-        Variable::TIME_LIMIT.read(self, SESSION) != 0f64.to_ne_bytes()
+    /// The current statement's `max_statement_time`, if it has one.
+    pub fn time_limit(&self) -> Option<Duration> {
+        let seconds = Variable::TIME_LIMIT.read(self, SESSION).try_into().map_or(0.0, f64::from_ne_bytes);
+        Duration::try_from_secs_f64(seconds).ok().filter(|limit| !limit.is_zero())
     }
 }

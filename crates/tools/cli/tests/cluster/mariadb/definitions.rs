@@ -192,3 +192,18 @@ async fn a_change_that_holds_up_writes_for_a_second_is_undone_unless_the_session
     assert!(began.elapsed().as_secs() >= 2, "the session's own limit does not count");
     assert_members_are_unharmed(&cluster).await;
 }
+
+/// The limit runs out while the statement, which has been logged, waits for a lock. It would then fail halfway.
+#[tokio::test]
+async fn a_sessions_time_limit_does_not_stop_a_logged_change() {
+    let cluster = start().await;
+    let mut holder = cluster.connect_primary().await;
+    holder.query("LOCK TABLES vacant WRITE").await.unwrap();
+    let mut session = cluster.connect_primary().await;
+    session.query("SET max_statement_time = 0.5").await.unwrap();
+    // A busy machine may need that long to log it.
+    while let Err(error) = session.query("CREATE OR REPLACE DATABASE synod").await {
+        assert_eq!(error.code(), Some(1317), "{error}");
+    }
+    assert_members_are_unharmed(&cluster).await;
+}

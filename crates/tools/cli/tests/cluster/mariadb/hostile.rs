@@ -92,7 +92,7 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("SET STATEMENT system_versioning_alter_history = KEEP FOR ALTER TABLE t ADD u INT", None),
         ("LOCK TABLES t READ; CREATE TABLE w (id INT PRIMARY KEY)", Some(1100)),
         ("LOCK TABLES t READ; CREATE VIEW w AS SELECT 1", Some(1192)),
-        ("SET max_statement_time = 60; DROP TABLE t", Some(1235)),
+        ("SET max_statement_time = 60; CREATE TABLE gone LIKE t; DROP TABLE gone", None),
         ("SET STATEMENT max_statement_time = 60 FOR ALTER TABLE t FORCE", Some(1235)),
     ] {
         let answer = cluster.connect_primary().await.query(request).await;
