@@ -13,7 +13,7 @@ use synod_runtime::PeerStore;
 use synod_types::Position;
 use wsrep::Thread;
 
-use crate::failure::Failure;
+use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::park::{PATIENCE, block_on_unless};
 use crate::session;
@@ -24,6 +24,7 @@ const GAP: Duration = Duration::from_secs(5);
 const BURST: u32 = 250;
 /// A member is silent while it starts on a checkpoint. After this long it counts as dead.
 const LONGEST_START: Duration = Duration::from_secs(120);
+const LONGEST_WAIT_WITH_LOCKS: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(5);
 
 /// Its lock is held until a schema change has begun, so they pass one at a time.
@@ -54,17 +55,27 @@ impl Pace {
 }
 
 impl Spacing {
-    /// Waits until the thread's statement may be logged. No other may until the result is dropped.
+    /// Waits until the thread's statement may be logged. No other that waits may until the result is dropped.
     pub fn wait_for_turn(
         &self,
         member: &Member,
         thread: &Thread,
         is_atomic: bool,
-    ) -> Result<MutexGuard<'_, Pace>, Failure> {
+    ) -> Result<Option<MutexGuard<'_, Pace>>, Failure> {
+        // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
+        let holds_locks = session::with(thread, |local| local.session.holds_locks());
+        if holds_locks && is_atomic {
+            return Ok(None);
+        }
+        let began = Instant::now();
+        let has_waited_too_long = || holds_locks && began.elapsed() > LONGEST_WAIT_WITH_LOCKS;
+        let timed_out =
+            || Failure::new(failure::TIMED_OUT, "replicas are behind; UNLOCK TABLES, and try again");
         let give_up = || {
             (member.sequencer_for(thread).err())
                 .or_else(|| session::with(thread, |local| local.session.is_evicted()).then(Failure::aborted))
                 .or_else(|| thread.is_interrupted().then(Failure::interrupted))
+                .or_else(|| has_waited_too_long().then(timed_out))
         };
         let mut pace = loop {
             match self.0.try_lock_for(PATIENCE) {
@@ -82,8 +93,9 @@ impl Spacing {
             let is_early = pace.is_too_fast(Instant::now(), &stores, member.schema.last_begun());
             if !is_early && (is_atomic || !are_all_before(&stores, member.schema.last_non_atomic())) {
                 pace.pass(Instant::now());
-                return Ok(pace);
+                return Ok(Some(pace));
             }
+            give_up().map_or(Ok(()), Err)?;
             std::thread::sleep(POLL);
         }
     }

@@ -171,3 +171,26 @@ async fn one_blow_never_finds_every_member_inside_a_change_that_it_would_split()
     assert_no_rows_were_replaced(&cluster, &[primary]).await;
     assert_eq!(cluster.write("SELECT id FROM u FOR UPDATE").await.text(), [["1"], ["2"]]);
 }
+
+/// The replicas are stuck inside a `RENAME`, so a change that a crash could split waits for them, ahead of all others.
+#[tokio::test]
+async fn a_session_that_holds_table_locks_does_not_wait_long_for_the_replicas() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    for replica in cluster.others(primary) {
+        cluster.connect(replica).await.query("SELECT id FROM t").await.unwrap();
+        let pipe = cluster.data(store(replica)).join("engine/synod/t.TRG");
+        run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    }
+    let mut waiter = cluster.connect(primary).await;
+    waiter.query(format!("{DISGUISE} RENAME TABLE t TO u")).await.unwrap();
+    waiter.send("CREATE VIEW v AS SELECT 1");
+    waiter.flush().await.unwrap();
+
+    let mut holder = cluster.connect(primary).await;
+    holder.query("LOCK TABLES u WRITE").await.unwrap();
+    assert_eq!(error_of(&mut holder, &format!("{DISGUISE} ALTER TABLE u FORCE")).await, Some(1205));
+    holder.query("ALTER TABLE u FORCE").await.unwrap();
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+}
