@@ -3,11 +3,8 @@
 //! Replicas run it from its text, with only the few variables that the server logs. So it must be of a known kind, and
 //! any other variable must have its global value, unless it is known to be harmless or the text itself sets it.
 
-use std::collections::HashMap;
-
 use synod_mariadb_server::tokens;
-use wsrep::Thread;
-use xxhash_rust::xxh3::xxh3_64;
+use wsrep::{Dialect, Thread};
 
 use crate::expressions::is_listed;
 use crate::failure::Failure;
@@ -37,9 +34,6 @@ const HARMLESS: &str = "analyze_ aria_ big_tables binlog_annotate_row_events bin
 /// The fewest seconds for which a statement's text may have it wait for a lock. A replica frees any well within that.
 const SHORTEST_WAIT: u64 = 60;
 
-/// How many prepared statements a session remembers. It forgets all of them when it has more.
-const MAX_PREPARED: usize = 1024;
-
 /// Checks the schema change that the thread is about to log.
 pub fn check(thread: &Thread) -> Result<(), Failure> {
     if thread.subject().is_none() {
@@ -60,8 +54,10 @@ pub fn check(thread: &Thread) -> Result<(), Failure> {
     if sets("sql_mode") {
         return Err(Failure::unrepeatable("replicas would parse it otherwise; SET sql_mode in the session"));
     }
-    if session::with(thread, |local| local.prepared.was_read_otherwise(thread, &text)) {
-        return Err(Failure::unrepeatable("sql_mode or the character set has changed; prepare it again"));
+    if was_read_otherwise(thread) {
+        return Err(Failure::unrepeatable(
+            "sql_mode or the character set has changed since it was parsed; use EXECUTE IMMEDIATE",
+        ));
     }
     if thread.time_limit().is_some() && sets("max_statement_time") {
         return Err(Failure::unrepeatable(
@@ -123,23 +119,35 @@ fn is_plain(name: &[u8], value: &[u8]) -> bool {
     name[0].is_ascii_alphabetic() && is_constant && name.is_ascii() && value.is_ascii()
 }
 
-/// How a session read the statements that it has prepared, by sums of their texts. The server parses one when it is
-/// prepared, and logs it with the `sql_mode` and the character set under which it is executed.
+/// Notices a stored program that changes its own dialect. The server has parsed all of its statements by then, and logs
+/// each with the dialect under which it runs.
 #[derive(Default)]
-pub struct Prepared(HashMap<u64, [String; 2]>);
+pub struct Program {
+    /// The dialect in which its current statement has begun.
+    current: Option<Dialect>,
+    /// The one that it has first left.
+    original: Option<Dialect>,
+}
 
-impl Prepared {
-    pub fn note(&mut self, thread: &Thread, text: &[u8]) {
-        if tokens(text).next().is_some_and(|first| is_listed("select insert update delete replace", first)) {
-            return;
-        }
-        if self.0.len() >= MAX_PREPARED {
-            self.0.clear();
-        }
-        self.0.insert(xxh3_64(text), thread.dialect());
+impl Program {
+    pub fn begin_statement(&mut self, thread: &Thread) {
+        self.current = thread.nested_dialect();
     }
 
-    fn was_read_otherwise(&self, thread: &Thread, text: &[u8]) -> bool {
-        self.0.get(&xxh3_64(text)).is_some_and(|dialect| *dialect != thread.dialect())
+    pub fn end_statement(&mut self, thread: &Thread) {
+        let before = self.current.take();
+        match thread.nested_dialect() {
+            None => self.original = None,
+            now if now != before => self.original = self.original.or(before),
+            Some(_) => {}
+        }
     }
+}
+
+/// Whether the server has parsed the current statement in another dialect than the one that it logs with it.
+fn was_read_otherwise(thread: &Thread) -> bool {
+    let Some(now) = thread.nested_dialect() else { return false };
+    let parsed_in =
+        thread.prepared_dialect().or_else(|| session::with(thread, |local| local.program.original));
+    parsed_in.is_some_and(|dialect| dialect != now)
 }

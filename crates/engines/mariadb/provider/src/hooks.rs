@@ -165,10 +165,6 @@ impl Provider for Hooks {
 
     fn check_step(&self, thread: &Thread, step: Step) -> Result<(), Refusal> {
         let verdict = match step {
-            Step::Preparing(text) => {
-                session::with(thread, |local| local.prepared.note(thread, text));
-                Ok(())
-            }
             Step::Defining(table) if thread.is_changing_schema() => {
                 schema::check_table(self.member, thread, table)
             }

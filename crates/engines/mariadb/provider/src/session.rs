@@ -12,7 +12,7 @@ use synod_runtime::Admission;
 use synod_types::{Position, Tip, TxnId};
 use wsrep::{Cork, Event, Refusal, Thread};
 
-use crate::context::Prepared;
+use crate::context::Program;
 use crate::engine::MariaDb;
 use crate::failure::{self, Failure};
 use crate::freshness::{self, Freshness};
@@ -121,7 +121,7 @@ pub struct Local {
     pub id: HeldId,
     pub last_commit: Position,
     pub freshness: Freshness,
-    pub prepared: Prepared,
+    pub program: Program,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
     /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
@@ -192,7 +192,7 @@ impl Local {
             id: HeldId::default(),
             last_commit: Position(0),
             freshness: Freshness::default(),
-            prepared: Prepared::default(),
+            program: Program::default(),
             has_pinned_table: false,
             has_copied_table: false,
             is_owed_abort: false,
@@ -226,6 +226,7 @@ impl Local {
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool, ends_transaction: bool) {
         self.is_owed_abort &= !failed;
+        self.program.end_statement(thread);
         self.has_pinned_table |= !failed && thread.is_pinning_table();
         self.has_copied_table |= thread.is_creating_table() && thread.has_temporary_tables();
         if thread.is_autocommitting() || (thread.is_ending_transaction() && !failed) {
@@ -364,6 +365,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 if !thread.is_before_first_statement() {
                     local.id.begin_inner_statement();
                 }
+                local.program.begin_statement(thread);
                 local.request.is_open_text = thread.is_in_text_request();
                 local.session.is_busy.store(true, SeqCst);
                 local.request.is_one_shot = is_one_shot;

@@ -5,10 +5,9 @@ use std::ffi::{CStr, c_int};
 use std::ptr::null;
 use std::sync::OnceLock;
 
-use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent, slice};
-use crate::definition::{self, Step};
+use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
 use crate::snapshot::{self, Guard};
-use crate::{Event, Thread, exit, guarded};
+use crate::{Event, Thread, definition, exit, guarded};
 
 const GENERAL: u32 = 0;
 const LOG: u32 = 0;
@@ -65,16 +64,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         // SAFETY: the server passes an event, and a thread that lives until this returns.
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         let event = match (class, event.kind) {
-            (GENERAL, LOG) => {
-                // SAFETY: these events name their command with a C string, and have a text of that length.
-                let (command, text) = unsafe {
-                    (CStr::from_ptr(event.command), slice(event.query, event.query_length as usize))
-                };
-                if command == c"Prepare" {
-                    definition::allows(Step::Preparing(text));
-                }
-                Event::Began
-            }
+            (GENERAL, LOG) => Event::Began,
             (GENERAL, ERROR) => Event::Failing(event.error as u32),
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {

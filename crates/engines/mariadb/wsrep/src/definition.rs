@@ -44,8 +44,6 @@ const ALTER_INSTANT: c_int = 5;
 /// Something that a statement is about to do.
 #[derive(Clone, Copy)]
 pub enum Step<'a> {
-    /// Become a prepared statement with this text. That cannot be refused, and is not reported in a stored program.
-    Preparing(&'a [u8]),
     /// Make or alter a table of InnoDB's that is not temporary. This may come again, as for each partition.
     Defining(&'a NewTable),
     /// Drop such a table, or any partitioned one.

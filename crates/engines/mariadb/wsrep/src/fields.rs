@@ -16,10 +16,15 @@ const COLUMNS: u32 = 3;
 /// The rows that the search has inserted after its first statement, and after its second. The third is a stored program.
 const FIRST_ROWS: u64 = 7;
 const PLAIN_ROWS: u64 = 10;
+/// The last row is inserted by a statement that was prepared in this `sql_mode`, which has these bits.
+const PREPARED_ROW: u64 = 12;
+const MODE: &str = "PIPES_AS_CONCAT,NO_DIR_IN_CREATE,HIGH_NOT_PRECEDENCE";
+const MODE_BITS: usize = 1 << 1 | 1 << 7 | 1 << 29;
 
 /// How many words are searched. Transactions lie in a pool of several MiB, and the others are larger than this.
 const TRANSACTION_WORDS: usize = 1024;
 const SESSION_WORDS: usize = 2048;
+const STATEMENT_WORDS: usize = 256;
 const TABLE_WORDS: usize = 16;
 const SHARE_WORDS: usize = 160;
 
@@ -28,6 +33,15 @@ const BITMAP_WORDS: usize = 4;
 
 /// The option that `unique_checks = 0` sets.
 pub(crate) const NO_UNIQUE_CHECKS: i64 = 1 << 27;
+
+/// `sql_mode` and `old_behavior` come before a session's options.
+const MODE_BEFORE_OPTIONS: usize = 2;
+/// The word of an arena that points to its `MEM_ROOT`.
+const ARENA_MEMORY: usize = 2;
+
+/// What decides how a statement is parsed: the bits of `sql_mode`, and the address of the client's character set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Dialect([usize; 2]);
 
 /// Each is a number of words from the object's start.
 pub(crate) struct Fields {
@@ -43,6 +57,8 @@ pub(crate) struct Fields {
     user: usize,
     /// `TABLE_SHARE::table_cache_key`, which has `all_set` before it, and `db` and `table_name` after it.
     names: usize,
+    /// `Prepared_statement::m_sql_mode` and the character set of its `query_string`, from the start of its arena.
+    prepared: [usize; 2],
 }
 
 static FIELDS: OnceLock<Fields> = OnceLock::new();
@@ -57,6 +73,9 @@ struct Search {
     user: Vec<usize>,
     names: Vec<usize>,
     timer: Option<usize>,
+    /// The session's dialect, while it is the one in which the last statement will be prepared.
+    dialect: [usize; 2],
+    prepared: [Option<usize>; 2],
 }
 
 thread_local! {
@@ -79,11 +98,18 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         user: (0..TABLE_WORDS).collect(),
         names: (BITMAP_WORDS..SHARE_WORDS).collect(),
         timer: None,
+        dialect: [0; 2],
+        prepared: [None; 2],
     }));
+    run(&format!("SET NAMES koi8r, sql_mode = '{MODE}'"))?;
     run("BEGIN")?;
     run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (21), (22), (23), (24), (25), (26), (27)"))?;
     run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES (31), (32), (33)"))?;
     run(&format!("BEGIN NOT ATOMIC INSERT INTO {DATABASE}.{TABLE} (i) VALUES (41); END"))?;
+    run(&format!("PREPARE probe FROM 'INSERT INTO {DATABASE}.{TABLE} (i) VALUES (51)'"))?;
+    run("SET NAMES DEFAULT, sql_mode = DEFAULT")?;
+    run("EXECUTE probe")?;
+    run("DEALLOCATE PREPARE probe")?;
     let search = SEARCH.take().expect("it was set above");
     run("ROLLBACK")?;
     run(&format!("DROP TEMPORARY TABLE {DATABASE}.{TABLE}"))?;
@@ -99,6 +125,10 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         arena: only("stmt_arena", &search.arena)?,
         user: only("in_use", &search.user)?,
         names: only("table_cache_key", &search.names)?,
+        prepared: [
+            only("m_sql_mode", search.prepared[0].as_slice())?,
+            only("query_string", search.prepared[1].as_slice())?,
+        ],
     };
     FIELDS.set(fields).map_err(|_| "its fields were found already".into())
 }
@@ -113,7 +143,8 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
         search.rows += 1;
         search.timer = alarm::find_timer(thread);
         let rows = search.rows;
-        let start = [PLAIN_ROWS, FIRST_ROWS].into_iter().find(|&start| start < rows).unwrap_or(0);
+        let start =
+            [PREPARED_ROW - 1, PLAIN_ROWS, FIRST_ROWS].into_iter().find(|&start| start < rows).unwrap_or(0);
         // SAFETY: the objects are alive and large enough, and a `TABLE` begins with its share. No word is followed as a
         // pointer. One is changed only if it equals the options, and it is put back at once.
         unsafe {
@@ -143,8 +174,70 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
                 word.write_volatile(options);
                 has_changed
             });
+            search_dialect(search, thread);
         }
     });
+}
+
+/// # Safety
+/// The search must have looked for the session's options and its arena in the current statement.
+unsafe fn search_dialect(search: &mut Search, thread: &Thread) {
+    let (&[options], &[arena]) = (&search.options[..], &search.arena[..]) else { return };
+    // SAFETY: the search has shown where those are. A prepared statement has both words, and each search ends at its own.
+    unsafe {
+        if search.rows < PREPARED_ROW {
+            search.dialect = dialect(thread, options);
+        } else if let Some(statement) = prepared_statement(thread, arena)
+            && search.dialect[0] == MODE_BITS
+        {
+            let find = |start, word| (start..STATEMENT_WORDS).find(|&place| *statement.add(place) == word);
+            // The mode follows the statement's `MEM_ROOT`. Before that lie buffers, which may hold anything.
+            let memory = (*statement.add(ARENA_MEMORY)).wrapping_sub(statement.addr()) / size_of::<usize>();
+            search.prepared = [find(memory, MODE_BITS), find(0, search.dialect[1])];
+        }
+    }
+}
+
+/// # Safety
+/// The session must have its options at that place.
+unsafe fn dialect(thread: &Thread, options: usize) -> [usize; 2] {
+    // SAFETY: the caller vouches for the place.
+    unsafe {
+        let mode = *thread.0.cast::<usize>().add(options - MODE_BEFORE_OPTIONS);
+        [mode, (symbols().thd_charset)(thread.0) as usize]
+    }
+}
+
+/// The session's current arena, if that is a part of a `Prepared_statement`.
+///
+/// # Safety
+/// The session must point to its arena at that place.
+unsafe fn prepared_statement(thread: &Thread, arena: usize) -> Option<*const usize> {
+    // SAFETY: an arena begins with its table of methods, before which lies the address of its class's description.
+    unsafe {
+        let arena = *thread.0.cast::<*const *const usize>().add(arena);
+        let class = *(*arena).sub(1);
+        (class == symbols().prepared_statement_class.as_ptr() as usize).then_some(arena.cast())
+    }
+}
+
+impl Thread {
+    /// The session's present dialect, if it is inside a stored program or a prepared statement.
+    pub fn nested_dialect(&self) -> Option<Dialect> {
+        let fields = Fields::get().filter(|fields| fields.is_nested(self))?;
+        // SAFETY: the search has shown where the options are.
+        Some(Dialect(unsafe { dialect(self, fields.options) }))
+    }
+
+    /// The dialect in which the current statement was prepared, if it was.
+    pub fn prepared_dialect(&self) -> Option<Dialect> {
+        let fields = Fields::get()?;
+        // SAFETY: the search has shown where the arena is, and where a prepared statement has these words.
+        unsafe {
+            let statement = prepared_statement(self, fields.arena)?;
+            Some(Dialect(fields.prepared.map(|place| *statement.add(place))))
+        }
+    }
 }
 
 /// Whether the session's word at `place` points into the session's own beginning, where its arena is.

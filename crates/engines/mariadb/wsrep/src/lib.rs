@@ -72,7 +72,7 @@ pub use cork::Cork;
 pub use definition::{ColumnChange, NewTable, Step, prove_definitions};
 #[doc(hidden)]
 pub use entry::load;
-pub use fields::find_fields;
+pub use fields::{Dialect, find_fields};
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};

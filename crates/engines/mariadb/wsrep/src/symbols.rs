@@ -42,6 +42,7 @@ symbols! {
     thd_tx_isolation: unsafe extern "C" fn(Opaque) -> c_int,
     thd_test_options: unsafe extern "C" fn(Opaque, i64) -> i64,
     thd_in_lock_tables: unsafe extern "C" fn(Opaque) -> c_int,
+    thd_charset: unsafe extern "C" fn(Opaque) -> Opaque,
     thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,
     thd_current_status: unsafe extern "C" fn(Opaque) -> c_int,
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
@@ -89,7 +90,8 @@ symbols! {
     cast_to_text = "_ZNK22Type_handler_long_blob20create_typecast_itemEP3THDP4ItemRK20Type_cast_attributes":
         unsafe extern "C" fn(Opaque, Opaque, Opaque, &Cast) -> Opaque,
     get_charset_by_name: unsafe extern "C" fn(*const c_char, c_ulong) -> Opaque,
-    // Only the addresses of these four C++ objects are used.
+    // Only the addresses of these five C++ objects are used.
+    prepared_statement_class = "_ZTI18Prepared_statement": &'static AtomicU8,
     native_functions = "native_functions_hash": &'static AtomicU8,
     native_functions_of_oracle = "native_functions_hash_oracle": &'static AtomicU8,
     loaded_function_builder = "_ZN15Create_udf_func11s_singletonE": &'static AtomicU8,

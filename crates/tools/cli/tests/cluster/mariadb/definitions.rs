@@ -97,6 +97,16 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ("CREATE TABLE w (id INT KEY) PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1235),
         ("ALTER TABLE t PARTITION BY HASH (id) (PARTITION p ENGINE = MyISAM)", 1497),
         (
+            "BEGIN NOT ATOMIC PREPARE s FROM 'ALTER TABLE t ADD w INT DEFAULT (1 || 0)'; END;
+             SET sql_mode = PIPES_AS_CONCAT; EXECUTE s",
+            1235,
+        ),
+        ("PREPARE s FROM 'ALTER TABLE t ADD w INT COMMENT \"é\"'; SET NAMES latin1; EXECUTE s", 1235),
+        (
+            "BEGIN NOT ATOMIC SET sql_mode = PIPES_AS_CONCAT; ALTER TABLE t ADD w INT DEFAULT (1 || 0); END",
+            1235,
+        ),
+        (
             "CREATE TABLE w (id INT KEY, v INT, UNIQUE (v) USING HASH) PARTITION BY HASH (id) PARTITIONS 3",
             1235,
         ),
@@ -139,6 +149,9 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         "ALTER TABLE t ALTER w SET DEFAULT UUID()",
         "CREATE SEQUENCE s NOCACHE; CREATE OR REPLACE SEQUENCE s NOCACHE; CREATE TABLE fed (id INT KEY)",
         "/*M! CREATE OR REPLACE TABLE fed (id INT DEFAULT NEXTVAL(s) KEY) */; CREATE OR REPLACE TABLE fed LIKE t",
+        "BEGIN NOT ATOMIC SET sql_mode = ''; PREPARE s FROM 'ALTER TABLE t FORCE'; EXECUTE s;
+         SET sql_mode = DEFAULT; ALTER TABLE t FORCE; END",
+        "PREPARE s FROM 'ALTER TABLE t FORCE'; EXECUTE s; EXECUTE IMMEDIATE 'ALTER TABLE t FORCE'",
         "CREATE OR REPLACE TABLE weeks (id INT KEY) WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME INTERVAL 1 WEEK",
         "ALTER TABLE vacant ADD w UUID DEFAULT UUID(), MODIFY id INT AUTO_INCREMENT",
         "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (v, id)",
