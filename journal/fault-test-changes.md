@@ -984,7 +984,7 @@ It now passes `--without-dispute`, and demands the same. `runbook::disputes` dem
 where to start. That is [now refused](judging-schema-changes.md) on a table with rows. `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same`
 expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... SELECT`. It now demands error 1235.
 
-*Check: pending*
+*Check: as strict. Each case still demands one exact answer and members that agree, and `mariadb::definitions` keeps the allowed case, on a table without rows.*
 
 ### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`, for savepoints
 

@@ -27,8 +27,27 @@ TABLE` is also rehearsed under another name before it is logged, and stopped as 
 The server runs some statements without offering them. Instead of finding those, we refuse to make or drop a table outside a logged change. We
 first meant to stop the drop in InnoDB's `delete_table`, but the partition engine deletes its `.par` before that. So the engines' `drop_table` is wrapped.
 
-Variables are not carried to the replicas: that would change the text that binlog readers get, and `SET STATEMENT` does it already. What is still
-read from the text is only what the server logs wrongly or does not keep: `?`, `NOWAIT`, an event's schedule, and its rewording of views.
+Variables are not carried to the replicas: that would change the text that binlog readers get, and `SET STATEMENT` does it already.
+
+The first rehearsal put another name into the user's text. That was a mistake, since it has every privilege and is not replicated. With `NO_BACKSLASH_ESCAPES`
+we found the wrong `TABLE`, and it dropped the real table on the primary alone. A comment of version 99997, which only a replicated session runs, hid a
+`SELECT` of a user's function from the real statement and not from the rehearsal. Now it begins with our own `CREATE TABLE name`, and is stopped as soon as any engine is given a table.
+
+Whether a prepared statement was parsed under another `sql_mode` is read from the server's `Prepared_statement`. A map of texts missed those that stored programs prepare.
+
+## What is still read from the text
+
+| what | why no parsed state serves |
+|---|---|
+| `?`, `ALTER VIEW`, a lost `IF [NOT] EXISTS`, names that are not ASCII | The fault is in the text that the server logs, and not in the statement that it runs |
+| an event's schedule, the `INTERVAL` of partitions | The server keeps only the expression's value |
+| `NOWAIT`, `WAIT`, the names in `SET STATEMENT` | They only set variables, which then look like the session's own |
+| `OR REPLACE`, and where a new table's name ends | The rehearsal needs a place in the text |
+| `CONVERT TABLE` beside temporary tables | `LEX` has it, but no function gives it, and we would not pin a field of that class for one crash |
+| backslashes before quotes, four character sets, version 99997 | These would mislead the rules above, so they are refused |
+| whether a crash can split the statement (`Footprint`) | A replica must know before the server has parsed it. What is not recognised counts as splittable |
+
+Defaults and partitioning are matched against lists too, but as the server prints them, and not as they were typed.
 
 ## The outcome
 
@@ -39,8 +58,15 @@ no file and no system table is void. `SHOW CREATE` of the touched tables would n
 We guessed that a view's file is the same on all members but for its times. It is not: the primary stores `SQL SECURITY` as a default, and replicas as
 spelled out. A false mismatch stops members, so digests of different releases are not compared, since those may print an expression otherwise.
 
+We also guessed that only the logged change writes definitions. But the server writes a `.frm` for `CREATE TABLE ... SELECT` before InnoDB refuses it, and
+nothing calls us earlier. Another session's change then got a false digest, or took the vanished file for a broken disk. So a table counts only if it has an `.ibd`.
+
 ## The time limit
 
 A clock over the whole statement would fail a `CREATE TABLE` on a disk that takes 200 ms for an fsync. So it starts when InnoDB is about to go through
 the rows, and only for a table of 32 MiB or 200,000 rows. The size of the file alone failed our first test: after 40 MB of inserts it had 64 KiB.
 A session lifts it with its own `max_statement_time`, which needs no new setting.
+
+Nothing else may interrupt a logged change, since replicas would not stop at the same point. Refusing `max_statement_time` on statements that drop
+tables missed the others that have several steps, and a `KILL` that came while the change was being logged. So the session's timer is stopped, and a `KILL` is put aside.
+The server also takes a `KILL` whenever it turns `wsrep_on` off to use its own tables, as it does before each drop. So we forget that one at the drop.
