@@ -44,19 +44,20 @@ case, so a script spells it out.
 
 ## What the model covers
 
-Message by message, three members with one rollback take 11.6 million states, and a change of voters is out of reach. So `--in-pairs`
+Message by message, three members with one rollback take 11.7 million states, and a change of voters is out of reach. So `--in-pairs`
 takes larger steps: two members talk until they are done. That keeps every split and every lag, and loses the races within one exchange.
 It allows a rollback only under the page's assumptions. All of these passed, on a busy machine.
 
 | `--led --rollbacks 1` and | states |
 |---|--:|
-| `--in-order --elections 1 --appends 1` | 11,621,533 |
-| `--in-pairs --elections 1 --appends 1 --outages 1 --vouches 1`, with the vouch allowed before the outage too | 2,148,033 |
-| `--in-pairs --members 1 --spares 2 --changes 2 --elections 2 --appends 1` | 4,420,172 |
-| `--in-pairs --members 2 --spares 1 --changes 2 --elections 2` | 277,043 |
-| `--in-pairs --members 3 --changes 1 --elections 2` | 189,918 |
-| `--in-pairs --members 3 --spares 1 --changes 2 --elections 1`, which takes in three to four to three | 12,916,257 |
-| `--in-pairs --members 4 --changes 1 --elections 1` | 4,732,474 |
+| `--in-order --elections 1 --appends 1` | 11,675,111 |
+| `--in-pairs --elections 1 --appends 1 --outages 1 --vouches 1` | 2,147,331 |
+| `--in-pairs --members 1 --spares 2 --changes 2 --elections 2 --appends 1` | 5,000,042 |
+| `--in-pairs --members 2 --spares 1 --changes 2 --elections 2` | 570,906 |
+| `--in-pairs --members 3 --changes 1 --elections 2` | 252,197 |
+| `--in-pairs --members 3 --changes 2 --elections 1`, which shrinks to one voter | 109,547 |
+| `--in-pairs --members 3 --spares 1 --changes 2 --elections 1`, which takes in three to four to three | 13,310,913 |
+| `--in-pairs --members 4 --changes 1 --elections 1` | 4,742,597 |
 
 Two rollbacks among five voters across a change are left to the simulator.
 
