@@ -16,6 +16,7 @@ use synod_types::Position;
 use wsrep::{Sql, SqlError};
 
 use crate::member::Member;
+use crate::session::Session;
 
 /// InnoDB flushes its redo log once a second, so looking more often would show nothing new.
 const ROUND: Duration = Duration::from_secs(1);
@@ -23,6 +24,10 @@ const ROUND: Duration = Duration::from_secs(1);
 const CLOSE_RETRY: Duration = Duration::from_millis(5);
 /// A request that runs when its session's role ends may finish for this long. A commit is always answered.
 const GRACE: Duration = Duration::from_secs(1);
+
+/// A `LOCK TABLES` that waits for one of its tables holds the earlier ones already.
+const WAITING_LOCKERS: &str = "SELECT ID FROM information_schema.PROCESSLIST \
+    WHERE STATE = 'Waiting for table metadata lock' AND INFO RLIKE '(?i)[[:<:]]LOCK[[:space:]]+TABLE'";
 
 pub struct Keeper {
     flushed: AtomicU64,
@@ -158,8 +163,14 @@ impl Rounds {
     /// `LOCK TABLES` and the like. It does not say whose lock it waits for, so all who may hold one are closed.
     fn evict_lock_holders(&mut self, sql: &mut Sql) -> Result<(), SqlError> {
         let (member, changer) = (self.member, self.member.schema.connection());
-        let holders =
-            member.sessions.matching(|it| it.is_remote && it.holds_locks() && Some(it.connection) != changer);
+        let is_other = |session: &Session| session.is_remote && Some(session.connection) != changer;
+        let mut lockers = Vec::new();
+        if !member.sessions.matching(|it| is_other(it) && it.is_busy()).is_empty() {
+            lockers = sql.query(WAITING_LOCKERS)?.concat();
+        }
+        let is_locker =
+            |session: &Session| lockers.contains(&Some(session.connection.to_string().into_bytes()));
+        let holders = member.sessions.matching(|it| is_other(it) && (it.holds_locks() || is_locker(it)));
         let waiters = format!(
             "SELECT ID FROM information_schema.PROCESSLIST \
              WHERE STATE LIKE 'Waiting%' AND STATE NOT LIKE '%backup%' AND (USER = 'system user' OR ID = {})",

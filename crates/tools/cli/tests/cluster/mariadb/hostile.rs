@@ -246,6 +246,32 @@ async fn a_session_whose_table_lock_holds_up_the_log_is_closed() {
     assert_members_agree(&cluster).await;
 }
 
+#[tokio::test]
+async fn a_session_that_has_only_some_of_its_table_locks_is_closed_too() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(&format!("{TABLE}; CREATE TABLE u LIKE t")).await;
+    let replica = cluster.others(cluster.wait_until_settled().await.primary.unwrap().get())[0];
+    let mut locker = cluster.connect(replica).await;
+    // The owner stands in for an applier that has `u`, and waits for its turn to commit.
+    let owner = as_owner(
+        &cluster,
+        replica,
+        "SET wsrep_on = OFF, sql_log_bin = OFF; BEGIN; DELETE FROM u; DO SLEEP(600)",
+    );
+    let scene = async {
+        let is_locked = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO = 'DO SLEEP(600)'";
+        wait_until("the lock", async || as_owner(&cluster, replica, is_locked).await.ok().trim() == "1")
+            .await;
+        locker.send("LOCK TABLES t READ, u READ");
+        locker.flush().await.unwrap();
+        wait_until("the locker to wait", async || waiters(&cluster, replica).await == "1").await;
+        cluster.write("UPDATE t SET v = 7").await;
+        cluster.wait_for_output(store(replica), "a table lock holds up the log").await;
+        assert_eq!(ask(&mut cluster.connect(replica).await, "SELECT MIN(v) FROM t").await, "7");
+    };
+    tokio::select! { () = scene => {}, ended = owner => panic!("{ended:?}") }
+}
+
 /// How many of the member's threads wait for a table.
 async fn waiters(cluster: &Cluster, member: u8) -> String {
     let count = "SET wsrep_sync_wait = 0; \
