@@ -854,7 +854,30 @@ chosen entry from it. The set-up now waits until member 5 knows of a commit, and
 
 *Check: pending.*
 
+### `filling_disks::log_that_is_kept_for_a_dead_replica_leaves_room_for_the_row_stores_compaction`
+
+It failed on a fast machine. The system was wrong: the test's own burst of writes made the log [trim itself to nothing](filling-disks.md#log-that-is-kept-as-a-courtesy),
+so no quarter of it was left to wait for. The test now demands that the burst costs no log, and failed there without the fix. It also sized the disk from one reading of
+what the store had pending, which a flush changes, and now follows that reading. Its limit of a quarter is the same.
+
+*Check: pending*
+
+### The recipes for lost answers, and errors that quote no value
+
+The test of mishaps ends with balances of 95 and 105, not 96 and 104. `commands::every_server_names_a_bad_configuration_file_and_its_fault`
+expects a line's number and its fault, where it expected the line's text.
+
+*Check:* As strict, or stricter. The four mishaps and their count of payments are as they were. A fifth payment must be made exactly once and then
+be left unknown, and all of it runs on both engines. Each server must still refuse each bad file, and name it.
+
 ## Cluster tests on MariaDB
+
+### Seeding the binlog's replicas, and the unit test of failed statements
+
+The tests take `CHANGE MASTER` from the page. The unit test of `has_failed_cleanly` went with that function.
+
+*Check:* As strict. The page's statement has the same TLS and retry options, and the tests add the same heartbeat period. A real replica is now compared after
+failed statements of each kind that the unit test had, except a `RENAME USER` that fails halfway, for which `CREATE USER` and `DROP USER` stand.
 
 ### `mariadb::schema::a_long_change_keeps_the_lease_and_a_crash_in_it_costs_only_the_primarys_rows`
 

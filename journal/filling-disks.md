@@ -107,3 +107,7 @@ dead replica a 512 MiB disk refused writes to rows that did not grow. A smaller 
 disk. Now the store reports what it needs free, and the log leaves that, and twice the headroom at which its present rate would be slowed.
 The factor matters: a slowed log grows by exactly a thirtieth of the headroom a second, so with a factor of one it would never yield.
 A lagging member pays with a rebuild. An archive cannot be rebuilt, so its entries keep the old limit.
+
+At first the rate was that of the last second, and `retention_minimum` yielded to it too. On a fast machine a burst of 48 MiB then asked for more
+than a disk of 1 GiB, and the log was trimmed to nothing, which would strand every binlog reader. The rate is now the lower of the last second's and
+an average over 30 s, so a burst asks for twice its size. The minimum yields only to the store.

@@ -2,8 +2,9 @@
 //! neither undoes the other's work.
 //!
 //! Entries that the stores have not flushed are always kept. Those that an archive lacks are kept up to the budget,
-//! even if that slows writes, since they cannot be made again. Older ones are kept as a courtesy: for a member that
-//! lags, which could be rebuilt instead, or because they are within the minimum. They give way to writes.
+//! even if that slows writes, since they cannot be made again. Those within the minimum are kept for binlog readers,
+//! and give way only to a store that needs the room. The rest are kept as a courtesy for a member that lags, which
+//! could be rebuilt instead. They give way to writes too.
 
 use synod_paxos::Retention;
 use synod_segments::{Point, SegmentInfo};
@@ -59,12 +60,13 @@ impl Policy {
         // left still asks for more room than there is, and the courtesy goes on yielding.
         let room = space.saturating_sub(reserve.max(demands.store_reserve));
         let for_writes = Throttle::headroom_for(demands.bytes_per_second).saturating_mul(2);
-        let courtesy = budget.min(room / 2).min(room.saturating_sub(for_writes));
+        let beside_store = budget.min(room / 2);
+        let courtesy = beside_store.min(room.saturating_sub(for_writes));
         Self {
             retention,
             disk,
             archived: demands.archived,
-            minimum: settings.retention_minimum,
+            minimum: settings.retention_minimum.min(beside_store),
             budget,
             courtesy,
             ends,
@@ -104,11 +106,12 @@ impl Policy {
     /// Whether to hold a file, or fill a hole, that ends at `end`.
     pub fn keeps(&self, end: Point) -> bool {
         let newer_bytes = self.bytes_after(end);
-        let is_useful = end.key > self.retention.needed.0 || newer_bytes < self.minimum;
+        let is_needed = end.key > self.retention.needed.0;
         let is_unarchived = self.archived.is_some_and(|archived| end.key > archived.0);
         end.key > self.retention.flushed.0
             || (is_unarchived && newer_bytes < self.budget)
-            || (is_useful && newer_bytes < self.courtesy)
+            || (is_needed && newer_bytes < self.courtesy)
+            || newer_bytes < self.minimum
     }
 
     /// The size of the files that end after `end`.
@@ -190,7 +193,10 @@ mod tests {
         let spent = |demands| policy_with(demands, 100, 0, 0).spent().map(|end| end.index);
         let store = Demands { store_reserve: 600, ..Demands::default() };
         let writes = Demands { bytes_per_second: 15, ..Demands::default() };
-        assert_eq!([spent(store), spent(writes)], [Some(8), Some(9)]);
+        assert_eq!([spent(store), spent(writes)], [Some(8), Some(8)]);
+        // The minimum yields to the store, and never to writes.
+        assert_eq!(spent(Demands { bytes_per_second: u64::MAX, ..writes }), Some(8));
+        assert_eq!(spent(Demands { store_reserve: 800, ..store }), Some(9));
         for (archived, last_spent) in [(0, 5), (70, 7)] {
             assert_eq!(spent(Demands { archived: Some(Position(archived)), ..writes }), Some(last_spent));
         }

@@ -23,15 +23,35 @@ const ZERO_FOR: Duration = crate::TICK;
 /// The rate at which the log grows is taken over this long.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 
+/// A rate counts in full only once it has lasted about this long.
+const SUSTAINED: Duration = Duration::from_secs(30);
+
+/// How fast the log goes on growing. What is trimmed cannot be brought back, so a short burst must count for little.
+#[derive(Default)]
+struct Growth {
+    average_bytes_per_second: f64,
+}
+
+impl Growth {
+    /// Takes note of the `bytes` that were chosen during `period`, and returns the bytes a second to leave room for.
+    fn measure(&mut self, bytes: u64, period: Duration) -> u64 {
+        let rate = bytes as f64 / period.as_secs_f64();
+        let weight = period.div_duration_f64(SUSTAINED).min(1.0);
+        self.average_bytes_per_second += weight * (rate - self.average_bytes_per_second);
+        rate.min(self.average_bytes_per_second) as u64
+    }
+}
+
 pub async fn run(shared: &Arc<Shared<impl Host>>) -> io::Result<Infallible> {
     let mut consensus = shared.consensus.subscribe();
     let mut trimmed_at = shared.host.now();
     let mut measured_at = shared.host.now();
+    let mut growth = Growth::default();
     loop {
         let period = shared.host.now().saturating_sub(measured_at);
         if period >= RATE_PERIOD {
-            let rate = shared.new_bytes.swap(0, Relaxed) as f64 / period.as_secs_f64();
-            shared.bytes_per_second.store(rate as u64, Relaxed);
+            let rate = growth.measure(shared.new_bytes.swap(0, Relaxed), period);
+            shared.bytes_per_second.store(rate, Relaxed);
             measured_at += period;
         }
         let (policy, moved) = (shared.policy(), shared.clone());
@@ -79,4 +99,20 @@ fn trim(shared: &Shared<impl Host>, spent: Point, is_over_budget: bool) -> io::R
     let through = spent.min(shared.outcomes.saved().with(&passed).unbroken_through());
     shared.trimmed.fetch_max(through.index, Relaxed);
     shared.files.trim(Slot(through.index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_growth_that_lasts_asks_for_room() {
+        let mut growth = Growth::default();
+        assert!(growth.measure(3000, RATE_PERIOD) <= 100);
+        for _ in 0..100 {
+            growth.measure(3000, RATE_PERIOD);
+        }
+        assert!(growth.measure(3000, RATE_PERIOD) > 2800);
+        assert_eq!(growth.measure(0, RATE_PERIOD), 0);
+    }
 }

@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rand::distr::{Alphanumeric, SampleString};
 use synod_types::MemberId;
@@ -42,7 +43,12 @@ impl SmallDisk {
     }
 
     pub async fn resize(&self, bytes: u64) {
-        run("mount", &["-o", &format!("remount,size={bytes}"), self.0.to_str().unwrap()]).await.ok();
+        self.try_resize(bytes).await.ok();
+    }
+
+    /// Fails if the files take more than `bytes`.
+    async fn try_resize(&self, bytes: u64) -> Run {
+        run("mount", &["-o", &format!("remount,size={bytes}"), self.0.to_str().unwrap()]).await
     }
 
     /// Takes up room, until writes may use only `bytes` more.
@@ -395,10 +401,17 @@ async fn log_that_is_kept_for_a_dead_replica_leaves_room_for_the_row_stores_comp
     for id in 0..48 {
         write_memo(&cluster, id).await;
     }
-    let pending = cluster.metric(store(1), "synod_store_disk_pending_bytes").await as u64;
+    // By then the log leaves no room for writes any more, so only the store can make it yield.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     let kept = bytes_in(&cluster.data(log(1)));
-    // The store is then short of most of what the log holds, and no writes ask for room.
-    disk.leave(pending.saturating_sub(kept * 7 / 8));
-    wait_until("the log to yield", async || bytes_in(&cluster.data(log(1))) < kept / 4).await;
+    assert!(kept >= 48 * MIB, "a burst on a roomy disk has left only {kept} bytes of log");
+    wait_until("the log to yield", async || {
+        // Flushes and compactions change what the store takes and needs, so the disk follows those. It always leaves
+        // the store short of most of what the log holds.
+        let pending = cluster.metric(store(1), "synod_store_disk_pending_bytes").await as u64;
+        disk.try_resize(RESERVE + bytes_in(&cluster.data(store(1))) + pending + kept / 8).await;
+        bytes_in(&cluster.data(log(1))) < kept / 4
+    })
+    .await;
     write_memo(&cluster, 0).await;
 }
