@@ -145,3 +145,6 @@ some other effect is sent as its text. When nobody knows, nothing is sent: a tab
 `mariadb-binlog` compares `--stop-position` with the bytes that it has counted, and never tells the server of it. So the server can neither stop there nor
 refuse. We could have documented that offsets do not work, but the mistake replays the very `DROP` that somebody is recovering from. The holes are filled
 instead, at 100 kB a position. A reader that follows, or starts at a GTID, does not pay that.
+
+The filler is a heartbeat that is marked as ignorable, because `--raw` writes every other kind of event to its file. With another kind, 3,005 positions made a
+file of 300 MB. They take 0.5 to 0.9 s over loopback, on a busy machine.

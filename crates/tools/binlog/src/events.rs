@@ -23,7 +23,6 @@ const ROTATE: u8 = 4;
 const FORMAT_DESCRIPTION: u8 = 15;
 const XID: u8 = 16;
 const HEARTBEAT: u8 = 27;
-const IGNORABLE: u8 = 28;
 const ANNOTATE_ROWS: u8 = 160;
 const GTID: u8 = 162;
 const GTID_LIST: u8 = 163;
@@ -294,7 +293,8 @@ impl Encoder {
     /// Brings the reader's count up to `offset`, or nearer to it. False if there is no hole to fill.
     fn fill(&mut self, offset: u64, time: u32, out: &mut Outbox) -> bool {
         let Some(counted) = self.counted.filter(|&counted| counted < offset) else { return false };
-        let empty = Event { time, kind: IGNORABLE, flags: ARTIFICIAL | MAY_IGNORE, body: &[] };
+        // `mariadb-binlog` counts a heartbeat like any event, and `--raw` does not write it to its file.
+        let empty = Event { time, kind: HEARTBEAT, flags: ARTIFICIAL | MAY_IGNORE, body: &[] };
         let body = vec![0; (offset - counted).min(FILLER_BYTES).saturating_sub(sent_size(&empty)) as usize];
         let filler = Event { body: &body, ..empty };
         write(filler, SERVER_ID, 0, out);

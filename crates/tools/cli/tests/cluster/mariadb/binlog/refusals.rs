@@ -158,3 +158,19 @@ async fn mariadb_binlog_stops_at_its_stop_position() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_raw_copy_has_the_transactions_and_none_of_the_padding() {
+    let (cluster, folder) = (mariadb(1).start().await, tempfile::tempdir().unwrap());
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (101)").await;
+    let file = ask(&mut connect(&cluster).await, "SHOW MASTER STATUS").await;
+    let port = cluster.ports.binlog().port();
+    let copy =
+        format!("mariadb-binlog --no-defaults -R --raw -h127.0.0.1 -P{port} -u{USER} -p{PASSWORD} {file}");
+    run("sh", &["-c", &format!("cd {} && {copy}", folder.path().display())]).await.ok();
+
+    let copy = folder.path().join(file);
+    assert!(copy.metadata().unwrap().len() < 100_000);
+    let printed = run("mariadb-binlog", &["--no-defaults", "-v", copy.to_str().unwrap()]).await.ok();
+    assert!(printed.contains("@1=101"), "{printed}");
+}
