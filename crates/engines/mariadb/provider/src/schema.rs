@@ -54,10 +54,10 @@ pub struct Schema {
 
 impl Schema {
     pub fn new(marker: Option<Marker>) -> Self {
+        let mut dropped = Vec::new();
         let last = match marker {
-            Some(Marker::Finished(position, errors, digest)) => {
-                // Binlog readers take a failure's digest to mean that somebody knows whether it had an effect.
-                let digest = digest.filter(|_| errors.is_empty());
+            Some(Marker::Finished(position, errors, digest, tables)) => {
+                dropped = tables;
                 Some((position, Outcome { errors, is_without_effect: false, digest }))
             }
             Some(Marker::Started(_)) | None => None,
@@ -70,7 +70,7 @@ impl Schema {
             running: Mutex::default(),
             footprint: Mutex::default(),
             connection: 0.into(),
-            dropped: Mutex::default(),
+            dropped: Mutex::new(dropped),
             observer: Observer::default(),
             is_known_to_succeed: false.into(),
             unacknowledged: Mutex::default(),
@@ -97,9 +97,9 @@ impl Schema {
         }
     }
 
-    /// The tables that the change at `position` has dropped, if it was the last to run in this process.
+    /// The tables that the change at `position` has dropped, if it is the last.
     pub fn dropped_by(&self, position: Position) -> Vec<[String; 2]> {
-        if self.last_begun() == position { self.dropped.lock().clone() } else { Vec::new() }
+        if self.outcome_at(position).is_some() { self.dropped.lock().clone() } else { Vec::new() }
     }
 
     pub fn set_unacknowledged(&self, change: Option<(Position, Epoch)>) {
@@ -274,7 +274,10 @@ fn statement_of(events: &[u8]) -> Vec<u8> {
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
 fn finish(member: &Member, position: Position, outcome: Outcome) {
-    mark(member, &Marker::Finished(position, outcome.errors.clone(), outcome.digest));
+    // This member may have to log the result after a restart. Binlog readers are then sent a failure only if it has a digest.
+    let digest = outcome.digest.filter(|_| !outcome.is_without_effect);
+    let dropped = if outcome.errors.is_empty() { Vec::new() } else { member.schema.dropped.lock().clone() };
+    mark(member, &Marker::Finished(position, outcome.errors.clone(), digest, dropped));
     if let Err(why) = member.keeper.flush_now(member, position) {
         member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
     }

@@ -21,7 +21,8 @@ pub enum Marker {
     /// It may have begun, and may have finished.
     Started(Position),
     /// It has finished, with these errors or with none, and with this digest of what it changed if that is known.
-    Finished(Position, Vec<u32>, Option<u64>),
+    /// The last field has the database and the name of each table that it dropped before it failed.
+    Finished(Position, Vec<u32>, Option<u64>, Vec<[String; 2]>),
 }
 
 impl Marker {
@@ -38,6 +39,8 @@ impl Marker {
         let (line, rest) = text.split_once('\n').unwrap_or_default();
         let footprint = rest.lines().find_map(Footprint::parse);
         let digest = rest.lines().find_map(|line| line.strip_prefix("digest ")?.parse().ok());
+        let names = rest.split('\n').filter_map(|line| line.strip_prefix("dropped "));
+        let names = Vec::from_iter(names.map(|name| name.replace('\0', "\n")));
         let parse = || {
             let mut words = line.split(' ');
             match (words.next()?, Position(words.next()?.parse().ok()?)) {
@@ -46,6 +49,7 @@ impl Marker {
                     position,
                     words.map(|word| word.parse().ok()).collect::<Option<_>>()?,
                     digest,
+                    names.as_chunks().0.to_vec(),
                 )),
                 _ => None,
             }
@@ -59,17 +63,21 @@ impl Marker {
     pub fn write(&self, dir: &Path, footprint: Option<&Footprint>) -> io::Result<()> {
         let text = match self {
             Self::Started(position) => format!("started {}", position.0),
-            Self::Finished(position, errors, _) => errors
+            Self::Finished(position, errors, ..) => errors
                 .iter()
                 .fold(format!("finished {}", position.0), |text, error| format!("{text} {error}")),
         };
         let footprint = footprint.map(|it| format!("{it}\n")).unwrap_or_default();
-        let digest = match self {
-            Self::Finished(_, _, Some(digest)) => format!("digest {digest}\n"),
-            _ => String::new(),
-        };
+        let mut effect = String::new();
+        if let Self::Finished(_, _, Some(digest), dropped) = self {
+            effect += &format!("digest {digest}\n");
+            // A name may hold a line break, but never a NUL.
+            for name in dropped.as_flattened() {
+                effect += &format!("dropped {}\n", name.replace('\n', "\0"));
+            }
+        }
         // The footprint comes last, since its checksum shows that a draft is whole.
-        replace_file(dir, FILE, &format!("{text}\n{digest}{footprint}"))
+        replace_file(dir, FILE, &format!("{text}\n{effect}{footprint}"))
     }
 
     /// Removes the marker, if there is one, because the rows are to follow another log.
@@ -107,7 +115,7 @@ impl Marker {
             {
                 Founding(footprint.stamp).write(dir)?;
                 if matches!(marker, Self::Started(_)) {
-                    Self::Finished(change, Vec::new(), None).write(dir, None)?;
+                    Self::Finished(change, Vec::new(), None, Vec::new()).write(dir, None)?;
                 }
                 Ok(Some(footprint.stamp))
             }
@@ -130,7 +138,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (dir, stamp) = (dir.path(), Stamp { position: Position(7), ..Stamp::default() });
         let footprint = Footprint::take(dir, stamp, b"DROP TABLE missing").unwrap();
-        let finished = Marker::Finished(Position(7), vec![1051], Some(9));
+        let finished = Marker::Finished(Position(7), vec![1051], Some(9), vec![["a".into(), "b\nc".into()]]);
         finished.write(dir, footprint.as_ref()).unwrap();
         let draft = fs::read(dir.join(FILE)).unwrap();
         Marker::Started(Position(7)).write(dir, footprint.as_ref()).unwrap();
@@ -148,9 +156,9 @@ mod tests {
         assert_eq!(Marker::read(dir.path()).unwrap(), None);
         for (marker, is_usable) in [
             (Marker::Started(Position(7)), false),
-            (Marker::Finished(Position(7), vec![], Some(9)), true),
-            (Marker::Finished(Position(6), vec![1051, 1050], None), true),
-            (Marker::Finished(Position(8), vec![], None), false),
+            (Marker::Finished(Position(7), vec![], Some(9), vec![]), true),
+            (Marker::Finished(Position(6), vec![1051, 1050], None, vec![]), true),
+            (Marker::Finished(Position(8), vec![], None, vec![]), false),
         ] {
             marker.write(dir.path(), None).unwrap();
             assert_eq!(marker.vouches_for(Position(7)), is_usable);

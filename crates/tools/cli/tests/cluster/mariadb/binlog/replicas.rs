@@ -69,3 +69,33 @@ async fn a_server_that_cannot_confirm_that_it_is_current_sends_no_heartbeats() {
     cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)").await;
     replica.catch_up(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_replica_gets_what_a_failed_statement_dropped_though_its_result_is_logged_after_a_restart() {
+    let cluster = mariadb(1).start().await;
+    let names = Vec::from_iter((0..100).map(|number| format!("`t\n{number}`")));
+    for name in &names {
+        cluster.write(&format!("CREATE TABLE {name} (id INT PRIMARY KEY)")).await;
+    }
+    let mut replica = Replica::seed(&cluster, true).await;
+    let mut session = cluster.connect_primary().await;
+
+    // The log freezes once the statement has begun. If it freezes too late, the test only proves less.
+    let marker = || std::fs::read(cluster.data(store(1)).join("engine/synod-schema-change")).unwrap();
+    let before = marker();
+    let freeze = async {
+        while marker() == before {
+            tokio::task::yield_now().await;
+        }
+        cluster.freeze(log(1));
+    };
+    let drop = format!("DROP TABLE {}, missing", names.join(", "));
+    let both = async { tokio::join!(session.query(&drop), freeze) };
+    let (answer, ()) = tokio::time::timeout(PATIENCE, both).await.unwrap();
+    println!("the statement ended in {}", answer.unwrap_err());
+    cluster.restart_member(1).await;
+
+    cluster.write("CREATE TABLE IF NOT EXISTS later (id INT PRIMARY KEY)").await;
+    replica.catch_up(&cluster).await;
+    assert_eq!(replica.session.query("SHOW TABLES").await.unwrap().text(), [["later"]]);
+}
