@@ -12,6 +12,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use self::browser::Browser;
+use crate::runbook::document::Section;
 use crate::support::*;
 
 struct Dashboard {
@@ -217,4 +218,27 @@ async fn neither_the_dashboard_nor_a_command_quotes_a_mistyped_password() {
     for said in [page.await, status.stderr] {
         assert!(!said.contains(&password), "{said}");
     }
+}
+
+#[tokio::test]
+async fn the_documented_commands_serve_the_page() {
+    let home = Home::new(1);
+    synod(&format!("init --dir {home} --hosts 127.0.0.1 --port {}", home.port())).await.ok();
+    let [local, shared] = Section::on_the_dashboard().blocks();
+    let options = |command: &str| command.strip_prefix("synod dashboard").unwrap().to_owned();
+
+    let local = options(&local[0]).replace("run/cluster", &format!("{home} --listen 127.0.0.1:0"));
+    assert_eq!(Dashboard::start(&local).await.status_of("api/fleet", &[]).await, "200");
+
+    run("sh", &["-c", &format!("cd {home} && {}", shared[0])]).await.ok();
+    let (secret, tls) = (format!("{home}/dashboard-password"), format!("{home}/m1/tls"));
+    let shared = options(&shared[1])
+        .replace(":4399", ":0")
+        .replace("fleet", &home.to_string())
+        .replace("dashboard-password", &secret)
+        .replace("cert.pem", &format!("{tls}/cert.pem"))
+        .replace("key.pem", &format!("{tls}/key.pem"));
+    let login = format!("ops:{}", fs::read_to_string(secret).unwrap().trim());
+    let curl = ["--cacert", &format!("{tls}/ca.pem"), "--user", &login];
+    assert_eq!(Dashboard::start(&shared).await.status_of("api/fleet", &curl).await, "200");
 }

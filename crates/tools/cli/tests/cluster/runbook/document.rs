@@ -1,7 +1,8 @@
-//! The commands in docs/runbook.md, docs/mariadb.md and docs/binlog.md, as they are written there.
+//! The commands in docs/runbook.md, docs/mariadb.md, docs/binlog.md and docs/dashboard.md, as they are written there.
 
 const RUNBOOK: &str = include_str!("../../../../../../docs/runbook.md");
 const BINLOG: &str = include_str!("../../../../../../docs/binlog.md");
+const DASHBOARD: &str = include_str!("../../../../../../docs/dashboard.md");
 const MARIADB: &str = include_str!("../../../../../../docs/mariadb.md");
 
 /// The text under one heading.
@@ -18,6 +19,11 @@ impl Section {
 
     pub fn on_the_binlog(heading: &str) -> Self {
         Self::within(BINLOG, heading)
+    }
+
+    /// The whole page.
+    pub fn on_the_dashboard() -> Self {
+        Self(DASHBOARD)
     }
 
     fn within(document: &'static str, heading: &str) -> Self {
