@@ -80,7 +80,7 @@ pub unsafe fn prepare_call(arguments: &Arguments, message: *mut u8, wanted: &[Ar
     true
 }
 
-unsafe fn call<T>(
+unsafe fn call<T: Default>(
     arguments: &Arguments,
     failed: &mut u8,
     function: fn(&Thread, &[Value]) -> Result<T, Refusal>,
@@ -96,7 +96,16 @@ unsafe fn call<T>(
         }
     };
     let values = || (0..arguments.count as usize).map(value).collect::<Vec<_>>();
-    guarded(|| function(&Thread::current(), &values())).inspect_err(|_| *failed = 1).ok()
+    let answer = || {
+        let thread = Thread::current();
+        // Every member runs a schema change for itself, and `mysql_alter_table` evaluates the defaults of all columns. An
+        // answer or a refusal that depends on the member would make the change end differently on each.
+        if thread.is_changing_schema() {
+            return Ok(T::default());
+        }
+        function(&thread, &values())
+    };
+    guarded(answer).inspect_err(|_| *failed = 1).ok()
 }
 
 /// # Safety

@@ -143,3 +143,20 @@ async fn another_sessions_refused_table_is_no_part_of_an_outcome() {
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
     cluster.synod("verify").await.ok();
 }
+
+#[tokio::test]
+async fn a_table_whose_defaults_call_synods_functions_can_be_altered() {
+    let cluster = mariadb(3).start().await;
+    let table =
+        "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY, txn VARCHAR(50) NOT NULL DEFAULT (synod_txn_id()),
+        role VARCHAR(9) DEFAULT (synod_role()), position BIGINT DEFAULT (synod_position()))";
+    cluster.write(table).await;
+    let changes = "INSERT INTO t (id) VALUES (1); ALTER TABLE t COMMENT 'in place'; ALTER TABLE t ADD n INT;
+        ALTER TABLE t FORCE, ALGORITHM = COPY; INSERT INTO t (id) VALUES (2)";
+    cluster.connect_primary().await.query(changes).await.unwrap();
+    for member in cluster.members() {
+        let filled = "SELECT COUNT(*) FROM t WHERE txn <> '' AND role = 'primary' AND position > 0";
+        assert_eq!(ask(&mut cluster.connect(member).await, filled).await, "2");
+    }
+    cluster.synod("verify").await.ok();
+}
