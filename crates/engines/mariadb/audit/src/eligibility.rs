@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use crate::session::{NOT_THE_SERVERS, Session, quote, texts};
+use crate::session::{CASCADES, NOT_THE_SERVERS, Session, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
 const TABLE_PROBLEMS: [(&str, &str); 5] = [
@@ -77,6 +77,16 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     }
     for (source, problem) in TABLE_PROBLEMS {
         tables(sql, source)?.iter().for_each(|table| note(table.join("."), problem));
+    }
+    let versioned = tables(sql, "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'")?;
+    let keys = "SELECT constraint_schema AS table_schema, table_name FROM information_schema.referential_constraints";
+    for table in tables(sql, &format!("FROM ({keys} WHERE {CASCADES}) AS cascading WHERE TRUE"))? {
+        if versioned.binary_search(&table).is_ok() {
+            note(
+                table.join("."),
+                "each member would keep another history of it; version it without cascades",
+            );
+        }
     }
     for (setting, wanted) in FIXED_SETTINGS {
         if texts(sql, &format!("SELECT @@{setting}"))? != [[wanted]] {

@@ -6,6 +6,10 @@ use std::io;
 pub(crate) const NOT_THE_SERVERS: &str =
     "NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
 
+/// A condition on `information_schema.referential_constraints`: InnoDB itself changes the rows of the key's table.
+pub(crate) const CASCADES: &str =
+    "(update_rule IN ('CASCADE', 'SET NULL') OR delete_rule IN ('CASCADE', 'SET NULL'))";
+
 /// The values of one row, as the text protocol gives them. `None` is NULL.
 pub type Row = Vec<Option<Vec<u8>>>;
 

@@ -65,12 +65,14 @@ async fn a_comparison_meets_each_row_once_whatever_the_type_of_its_key() {
     script += "CREATE TABLE unique_key (a INT NOT NULL, b INT, KEY (b), UNIQUE (a)) SELECT seq AS a, 0 AS b FROM seq_1_to_6;
         CREATE TABLE versioned (a INT PRIMARY KEY, b INT) WITH SYSTEM VERSIONING SELECT seq AS a FROM seq_1_to_6;
         UPDATE versioned SET b = 1;
+        CREATE TABLE with_cascade (a INT PRIMARY KEY, b INT REFERENCES unique_key (a) ON DELETE SET NULL) WITH SYSTEM VERSIONING;
+        INSERT INTO with_cascade (a) SELECT seq FROM seq_1_to_6; SET timestamp = 2e9; UPDATE with_cascade SET b = 1;
         CREATE TABLE prefix (a TEXT, PRIMARY KEY (a(2))) SELECT CONCAT(seq, 'long') AS a FROM seq_1_to_6;";
     let server = OrdinaryServer::start(&script).await;
     let check = move || {
         let rows = snapshot(&server);
         let tables = rows.tables().unwrap().tables;
-        assert_eq!(tables.len(), 1 + KEYS.len() + 3 + 3, "{tables:?}");
+        assert_eq!(tables.len(), 1 + KEYS.len() + 3 + 4, "{tables:?}");
         for table in &tables[1..] {
             let seen = walk(&rows, table);
             let distinct = seen.iter().map(|(_, hash)| hash).collect::<BTreeSet<_>>().len();
@@ -168,16 +170,21 @@ async fn a_check_names_each_table_that_cannot_be_replicated() {
         CREATE TABLE Good (id INT UNIQUE); CREATE TABLE myisam (id INT PRIMARY KEY) ENGINE = MyISAM;
         CREATE TABLE by_ids (id INT PRIMARY KEY, a BIGINT UNSIGNED AS ROW START, z BIGINT UNSIGNED AS ROW END,
             PERIOD FOR SYSTEM_TIME (a, z)) WITH SYSTEM VERSIONING;
+        CREATE TABLE child (id INT PRIMARY KEY REFERENCES good (id) ON DELETE CASCADE) WITH SYSTEM VERSIONING;
         SET GLOBAL mysql56_temporal_format = OFF; CREATE TABLE old_times (at DATETIME(3) PRIMARY KEY)";
     let server = OrdinaryServer::start(script).await;
     let check = async || synod(&format!("check --server {} --user root", server.options().address)).await;
     let said = check().await.fails(1, "cannot be adopted").stdout;
     let named: Vec<_> = said.lines().map(|line| line.split_once(':').unwrap().0).collect();
-    assert_eq!(named, ["shop.Good", "shop.by_ids", "shop.cached", "shop.myisam", "shop.old_times"], "{said}");
+    assert_eq!(
+        named,
+        ["shop.Good", "shop.by_ids", "shop.cached", "shop.child", "shop.myisam", "shop.old_times"],
+        "{said}"
+    );
 
     let mend = "USE shop; ALTER TABLE Good ADD k SERIAL INVISIBLE PRIMARY KEY; DROP TABLE by_ids;
-        ALTER SEQUENCE cached NOCACHE; ALTER TABLE myisam ENGINE = InnoDB;
+        ALTER SEQUENCE cached NOCACHE; ALTER TABLE myisam ENGINE = InnoDB; ALTER TABLE child DROP SYSTEM VERSIONING;
         SET GLOBAL mysql56_temporal_format = ON; ALTER TABLE old_times FORCE";
     server.connect().await.query(mend).await.unwrap();
-    assert!(check().await.ok().starts_with("All 7 tables"));
+    assert!(check().await.ok().starts_with("All 8 tables"));
 }

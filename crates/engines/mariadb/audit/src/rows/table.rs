@@ -11,7 +11,7 @@ use synod_types::codec;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::sum::RowSum;
-use crate::session::{Row, Session, is_table, literal, quote, text, texts};
+use crate::session::{CASCADES, Row, Session, is_table, literal, quote, text, texts};
 
 /// The most rows in one range of a table whose rows may be megabytes each.
 const MAX_LARGE_ROWS: usize = 256;
@@ -61,10 +61,12 @@ impl Table {
              FROM information_schema.columns WHERE {this} AND extra NOT LIKE '%VIRTUAL%' ORDER BY ordinal_position"
         );
         let (mut all, mut keyed) = (Vec::new(), Vec::new());
-        let mut lists_row_end = false;
+        let mut row_start = None;
         for [name, data_type, column_type, character_set, key, expression] in texts(sql, &columns)? {
             keyed.extend((key == "PRI").then(|| name.clone()));
-            lists_row_end |= expression == "ROW END";
+            if expression == "ROW START" {
+                row_start = Some(name.clone());
+            }
             let choices = column_type.split("','").count();
             all.push(Column { name, data_type, character_set, choices, prefix: None });
         }
@@ -80,14 +82,25 @@ impl Table {
             let prefix = prefix.parse().ok().filter(|_| scope == Scope::Whole);
             key.push((Column { prefix, ..column.clone() }, order == "D"));
         }
+        let [schema, child] = [database, table].map(|name| literal("utf8mb3", name.as_bytes()));
+        let cascades = format!(
+            "SELECT 1 FROM information_schema.referential_constraints
+             WHERE constraint_schema = {schema} AND table_name = {child} AND {CASCADES}"
+        );
         let name = format!("{}.{}", quote(database), quote(table));
         let mut table = Self { source: name.clone(), name, key, columns: all };
         let kind = texts(sql, &format!("SELECT table_type FROM information_schema.tables WHERE {this}"))?;
-        if scope == Scope::Whole && kind == [["SYSTEM VERSIONED"]] {
-            table.source += " FOR SYSTEM_TIME ALL";
-            if !lists_row_end {
-                table.add_hidden_period();
-            }
+        if scope == Scope::AsEarlierBuilds || kind != [["SYSTEM VERSIONED"]] {
+            return Ok(table);
+        }
+        // Earlier builds allowed a cascade into such a table, which each member dates by its own clock.
+        if !sql.query(&cascades)?.is_empty() {
+            table.columns.retain(|column| Some(&column.name) != row_start.as_ref());
+            return Ok(table);
+        }
+        table.source += " FOR SYSTEM_TIME ALL";
+        if row_start.is_none() {
+            table.add_hidden_period();
         }
         Ok(table)
     }
