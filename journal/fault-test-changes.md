@@ -998,6 +998,7 @@ durable by then, so the restart mended it. The test now waits until InnoDB has f
 ### `backup::voids`, which voids a record while no store runs
 
 It now passes `--without-dispute`, and demands the same. `runbook::disputes` demands that the order is refused without that.
+It also waits until each store has tried the record a second time: it could give its order while all three were restarting for that.
 
 *Check: pending*
 

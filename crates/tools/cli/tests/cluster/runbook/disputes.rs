@@ -69,6 +69,10 @@ async fn void_what_nobody_can_apply(setup: Setup, repeated: &str) {
     let (position, id) = append_again(&cluster, if repeated == ACCOUNTS { created } else { opened }).await;
     cluster.members().into_iter().for_each(|member| cluster.spawn(store(member)));
 
+    // Each reports the record, and then restarts to try it again, during which it does not answer.
+    for member in cluster.members() {
+        cluster.wait_for_output(store(member), "stopping there").await;
+    }
     let dispute = wait_for_dispute(&cluster, position, |it| it.stopped.len() == 3).await;
     assert_eq!((dispute.verdict, dispute.applied), (Verdict::Deadlocked, vec![]));
     assert_eq!(cluster.synod(&format!("txn {id}")).await.ok().trim(), "committed");
