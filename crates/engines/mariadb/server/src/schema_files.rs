@@ -103,12 +103,22 @@ impl SchemaFiles {
         })
     }
 
-    /// What has come, gone or changed since `before`.
+    /// What has come, gone or perhaps been written since `before`, and so must be synced.
     pub fn changes_since(&self, before: &Self) -> Changes {
-        self.differences(before, |_| true)
+        let mut changes = self.differences(before, |_| true);
+        // An `ALTER TABLE` replaces a `.par` even if its bytes stay the same. A new `.frm` always has other bytes.
+        for (path, entry) in &self.0 {
+            let is_folder = path.components().count() == 1;
+            let is_same_file = entry.identity.is_some()
+                && before.0.get(path).is_some_and(|old| old.identity == entry.identity);
+            if !is_folder && !is_same_file && !has_extension(path, &["frm"]) {
+                changes.0.insert(path.clone(), Some(entry.meaning));
+            }
+        }
+        changes
     }
 
-    /// The same, without the tables that InnoDB lacks. Only these changes are sure to be the schema change's own.
+    /// What has come, gone or changed, without the tables that InnoDB lacks. Only that is sure to be the schema change's own.
     pub fn sure_changes_since(&self, before: &Self) -> Changes {
         self.differences(before, |entry| !entry.is_draft)
     }

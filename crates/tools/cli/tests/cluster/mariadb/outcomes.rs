@@ -97,7 +97,9 @@ async fn every_kind_of_schema_change_survives_a_power_cut_to_all() {
             PARTITION BY RANGE (id) (PARTITION jan VALUES LESS THAN (1000));
         INSERT INTO ledger VALUES (1, 100);
         ALTER TABLE ledger ADD PARTITION (PARTITION feb VALUES LESS THAN (2000));
+        ALTER TABLE ledger FORCE; ALTER TABLE ledger FORCE;
         CREATE DATABASE shop COLLATE utf8mb4_bin;
+        CREATE OR REPLACE DATABASE shop COLLATE utf8mb4_bin;
         CREATE VIEW total AS SELECT SUM(amount) AS amount FROM ledger;
         CREATE TRIGGER twice BEFORE INSERT ON ledger FOR EACH ROW SET NEW.amount = 2 * NEW.amount;
         CREATE FUNCTION fee() RETURNS INT RETURN 7;
