@@ -25,6 +25,13 @@ pub fn check(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), F
     if !definition.has_primary_key && !definition.is_sequence {
         return Err(Failure::new(failure::NO_PRIMARY_KEY, "a table needs a primary key to be replicated"));
     }
+    // Sessions share an open table, whose default keeps a pointer to the variable of a session that may have ended.
+    if definition.defaults.iter().any(|(_, default)| names_user_variable(default)) {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a DEFAULT from a user variable can crash the server; name the variable in the INSERT or in a trigger",
+        ));
+    }
     if table.has_data_directory {
         return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
     }
@@ -44,6 +51,11 @@ pub fn check(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), F
         Some(why) if has_rows(member, table) => Err(Failure::unrepeatable(why)),
         _ => Ok(()),
     }
+}
+
+/// The server's own variables have two `@`.
+fn names_user_variable(printed: &[u8]) -> bool {
+    Vec::from_iter(tokens(printed)).split(|token| *token != b"@").any(|signs| signs.len() == 1)
 }
 
 fn check_versioning(member: &Member, table: &NewTable, definition: &Definition) -> Result<(), Failure> {

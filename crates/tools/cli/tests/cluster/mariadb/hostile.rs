@@ -28,6 +28,11 @@ async fn a_schema_change_does_the_same_on_every_member_or_nothing() {
         ("ALTER TABLE t ADD u UUID DEFAULT UUID()", Some(1235)),
         ("ALTER TABLE t ADD (u DOUBLE DEFAULT (2 * RAND()))", Some(1235)),
         ("ALTER TABLE t ADD u INT DEFAULT (@@port)", Some(1235)),
+        ("CREATE TABLE w (id INT PRIMARY KEY, u INT DEFAULT (@@port + @u))", Some(1235)),
+        (
+            "CREATE TABLE port (id INT PRIMARY KEY, u TEXT DEFAULT (CONCAT(@@port, '@'))); DROP TABLE port",
+            None,
+        ),
         ("ALTER TABLE t ADD after INT, ADD u DOUBLE DEFAULT (after + RAND())", Some(1235)),
         ("ALTER TABLE t ADD (a INT DEFAULT 0 CHECK (a = 0), u DOUBLE DEFAULT RAND())", Some(1235)),
         (
