@@ -168,7 +168,12 @@ pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result
 pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     let error = thread.error();
-    let outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
+    let mut outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
+    // `OPTIMIZE` and its like report a failure as a row, so nothing says whether they have written a definition again.
+    // The table means the same either way.
+    if thread.subject() == Some(Subject::Maintenance) {
+        outcome.digest = None;
+    }
     let ending = outcome.ending();
     // The server has forgotten a timeout by now.
     let is_stopped =

@@ -162,3 +162,15 @@ async fn a_table_whose_defaults_call_synods_functions_can_be_altered() {
     }
     cluster.synod("verify").await.ok();
 }
+
+/// Replicas rebuild the table, and the primary only answers with a row that says why it has not.
+#[tokio::test]
+async fn an_optimize_that_fails_on_the_primary_alone_stops_nobody() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u LIKE t").await;
+    let mut session = cluster.connect_primary().await;
+    session.query("CREATE TEMPORARY TABLE t (id INT); OPTIMIZE TABLE t, u").await.unwrap();
+    session.query("INSERT u VALUES (1)").await.unwrap();
+    cluster.synod("verify").await.ok();
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
