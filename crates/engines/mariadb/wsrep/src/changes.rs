@@ -225,7 +225,13 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         }
         return error;
     }
-    let error = session.with_logged_checks(|| cascades::watching(name, || own(change)));
+    let watched = || cascades::watching(name, || own(change));
+    let error = session.with_logged_checks(|| match change {
+        Change::Insert(_) => watched(),
+        // A session without `foreign_key_checks` takes no lock on a parent. Only a lock on the gap keeps it from
+        // committing a child first, to which replicas would then cascade, or for which they would refuse this change.
+        _ => session.fields.locking_gaps(&session.thread, watched),
+    });
     let after = session.undo();
     // SAFETY: the caller vouches for the records. The server packs the same ones next.
     unsafe {

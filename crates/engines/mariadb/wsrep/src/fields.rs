@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 
 use crate::abi::Opaque;
 use crate::symbols::symbols;
+use crate::thread::Isolation;
 use crate::{Sql, Thread, alarm, snapshot};
 
 const DATABASE: &str = "mysql";
@@ -20,6 +21,20 @@ const PLAIN_ROWS: u64 = 10;
 const PREPARED_ROW: u64 = 12;
 const MODE: &str = "PIPES_AS_CONCAT,NO_DIR_IN_CREATE,HIGH_NOT_PRECEDENCE";
 const MODE_BITS: usize = 1 << 1 | 1 << 7 | 1 << 29;
+
+/// The levels at which the search inserts one more row each, in an order that no counter follows.
+const LEVELS: [&str; 8] = [
+    "READ COMMITTED",
+    "SERIALIZABLE",
+    "SERIALIZABLE",
+    "READ UNCOMMITTED",
+    "READ COMMITTED",
+    "READ UNCOMMITTED",
+    "REPEATABLE READ",
+    "REPEATABLE READ",
+];
+/// The bits of its byte that `trx_t::isolation_level` takes.
+const LEVEL_BITS: u8 = 3;
 
 /// How many words are searched. Transactions lie in a pool of several MiB, and the others are larger than this.
 const TRANSACTION_WORDS: usize = 1024;
@@ -49,6 +64,8 @@ pub(crate) struct Fields {
     undo: usize,
     /// `trx_t::last_stmt_start`.
     statement_start: usize,
+    /// `trx_t::isolation_level`. This one is a number of bytes.
+    isolation: usize,
     /// `THD::variables.option_bits`.
     options: usize,
     /// `THD::stmt_arena`.
@@ -68,6 +85,7 @@ struct Search {
     rows: u64,
     undo: Vec<usize>,
     statement_start: Vec<usize>,
+    isolation: Vec<usize>,
     options: Vec<usize>,
     arena: Vec<usize>,
     user: Vec<usize>,
@@ -93,6 +111,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         rows: 0,
         undo: (0..TRANSACTION_WORDS).collect(),
         statement_start: (0..TRANSACTION_WORDS).collect(),
+        isolation: (0..TRANSACTION_WORDS * size_of::<u64>()).collect(),
         options: (0..SESSION_WORDS).collect(),
         arena: (0..SESSION_WORDS).collect(),
         user: (0..TABLE_WORDS).collect(),
@@ -110,8 +129,12 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
     run("SET NAMES DEFAULT, sql_mode = DEFAULT")?;
     run("EXECUTE probe")?;
     run("DEALLOCATE PREPARE probe")?;
-    let search = SEARCH.take().expect("it was set above");
     run("ROLLBACK")?;
+    for (row, level) in LEVELS.iter().enumerate() {
+        run(&format!("SET TRANSACTION ISOLATION LEVEL {level}"))?;
+        run(&format!("INSERT INTO {DATABASE}.{TABLE} (i) VALUES ({row})"))?;
+    }
+    let search = SEARCH.take().expect("it was set above");
     run(&format!("DROP TEMPORARY TABLE {DATABASE}.{TABLE}"))?;
     let only = |name: &str, places: &[usize]| match places {
         &[place] => Ok(place),
@@ -121,6 +144,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
     let fields = Fields {
         undo: only("undo_no", &search.undo)?,
         statement_start: only("last_stmt_start", &search.statement_start)?,
+        isolation: only("isolation_level", &search.isolation)?,
         options: only("option_bits", &search.options)?,
         arena: only("stmt_arena", &search.arena)?,
         user: only("in_use", &search.user)?,
@@ -149,6 +173,11 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
         // pointer. One is changed only if it equals the options, and it is put back at once.
         unsafe {
             let transaction = transaction(thread);
+            let level = |place| transaction.cast::<u8>().add(place).read_volatile() & LEVEL_BITS;
+            search.isolation.retain(|&place| level(place) == thread.isolation() as u8);
+            if rows > PREPARED_ROW {
+                return;
+            }
             search.undo.retain(|&place| transaction.add(place).read_volatile() == rows);
             search.statement_start.retain(|&place| transaction.add(place).read_volatile() == start);
             search.user.retain(|&place| *table.cast::<Opaque>().add(place) == thread.0);
@@ -285,6 +314,25 @@ impl Fields {
             let start = *transaction.add(self.statement_start);
             let result = savepoint();
             *transaction.add(self.statement_start) = start.min(self.undo(thread));
+            result
+        }
+    }
+
+    /// Runs `change` as at `REPEATABLE READ` or above, where InnoDB locks the gaps in which it has looked for children.
+    pub fn locking_gaps<T>(&self, thread: &Thread, change: impl FnOnce() -> T) -> T {
+        let transaction = transaction(thread);
+        if transaction.is_null() {
+            return change();
+        }
+        // SAFETY: the search has shown that these bits are the level. Only this thread changes their byte, and InnoDB's
+        // own `check` changes the level for a while too.
+        unsafe {
+            let byte = transaction.cast::<u8>().add(self.isolation);
+            let level = *byte & LEVEL_BITS;
+            let flipped = level ^ level.max(Isolation::RepeatableRead as u8);
+            *byte ^= flipped;
+            let result = change();
+            *byte ^= flipped;
             result
         }
     }

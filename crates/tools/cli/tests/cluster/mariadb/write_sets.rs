@@ -242,3 +242,28 @@ async fn checks_that_are_off_leave_the_same_rows_on_every_member() {
     cluster.wake(store(replica));
     assert_agreement(&cluster, 0).await;
 }
+
+/// Replicas cascade, or refuse, by the children that a row has at its place in the log. So none may arrive before that.
+#[tokio::test]
+async fn a_row_that_is_being_deleted_gains_no_child_from_a_session_without_checks() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE parent (id INT PRIMARY KEY); INSERT parent VALUES (1), (2), (3), (4);
+        CREATE TABLE t (id INT PRIMARY KEY, p INT REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE)";
+    cluster.write(schema).await;
+    let mut careless = cluster.connect_primary().await;
+    careless.query("SET foreign_key_checks = 0, innodb_lock_wait_timeout = 0").await.unwrap();
+    for (id, isolation, change) in [
+        (1, "READ COMMITTED", "DELETE FROM parent"),
+        (2, "READ COMMITTED", "UPDATE parent SET id = 9"),
+        (3, "READ UNCOMMITTED", "DELETE FROM parent"),
+        (4, "REPEATABLE READ", "DELETE FROM parent"),
+    ] {
+        let mut session = cluster.connect_primary().await;
+        let script = format!("SET TRANSACTION ISOLATION LEVEL {isolation} | BEGIN | {change} WHERE id = {id}");
+        play(&mut session, &script).await;
+        play(&mut careless, &format!("1205 INSERT t VALUES ({id}, {id})")).await;
+        play(&mut session, "COMMIT").await;
+        play(&mut careless, &format!("INSERT t VALUES ({id}, {id})")).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
