@@ -5,7 +5,7 @@ use std::{fmt, io};
 use crate::session::{CASCADES, NOT_THE_SERVERS, Session, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
-const TABLE_PROBLEMS: [(&str, &str); 5] = [
+const TABLE_PROBLEMS: [(&str, &str); 6] = [
     (
         "FROM information_schema.tables WHERE table_type <> 'VIEW' AND engine <> 'InnoDB'",
         "it is not an InnoDB table; convert it with ALTER TABLE ... ENGINE = InnoDB",
@@ -25,6 +25,10 @@ const TABLE_PROBLEMS: [(&str, &str); 5] = [
     (
         "FROM information_schema.columns WHERE column_type LIKE '%mariadb-5.3%'",
         "it stores times in a format that `synod tail` cannot read; rewrite it with ALTER TABLE ... FORCE",
+    ),
+    (
+        "FROM information_schema.columns WHERE column_default RLIKE '^[^'']*(next|last|set)val[(]'",
+        "a default from a sequence can corrupt the server's memory; drop it, and name NEXTVAL() in a trigger",
     ),
 ];
 

@@ -53,7 +53,7 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
         Sql::spawn(&member.server, "synod-rehearsal", move |sql| run(sql, &preparation, &creation, &name));
     let rehearsing = rehearsing.map_err(|error| Failure::new(failure::UNAVAILABLE, error.to_string()))?;
     match rehearsing.join().expect("a panic ends the process") {
-        Ok(Some(table)) => table_rules::check(member, thread, &table),
+        Ok(Some(table)) => table_rules::check(member, &table),
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
         Err(error) if replaces || error.code == failure::TIMED_OUT => {
             Err(Failure::new(error.code, format!("a trial under another name has failed: {}", error.message)))

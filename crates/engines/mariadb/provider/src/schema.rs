@@ -159,7 +159,7 @@ pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result
     if member.schema.is_known_to_succeed.load(SeqCst) || thread.subject() != Some(Subject::Tables) {
         return Ok(());
     }
-    table_rules::check(member, thread, table)?;
+    table_rules::check(member, table)?;
     time_limit::start(member, thread, table);
     Ok(())
 }

@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use synod_mariadb_server::{Definition, Versioning, tokens};
-use wsrep::{NewTable, Sql, Thread};
+use wsrep::{NewTable, Sql};
 
 use crate::expressions::{is_listed, is_repeatable};
 use crate::failure::{self, Failure};
@@ -15,7 +15,7 @@ use crate::member::Member;
 /// The bits of a foreign key's `TYPE` that stand for `CASCADE` and `SET NULL`.
 const CASCADES: u8 = 15;
 
-pub fn check(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
     let Some(definition) = Definition::parse(&table.definition) else {
         return Err(Failure::unrepeatable(
             "Synod cannot read the table's definition; try ALTER TABLE ... FORCE",
@@ -43,8 +43,12 @@ pub fn check(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), F
     let names_sequence = |(_, default): &(usize, Vec<u8>)| {
         tokens(default).any(|token| is_listed("lastval nextval setval", token))
     };
-    if thread.has_temporary_tables() && definition.defaults.iter().any(names_sequence) {
-        return Err(Failure::temporary_tables());
+    // When a statement is run again, `open_table` writes through a link to the `TABLE` that it had the last time.
+    if definition.defaults.iter().any(names_sequence) {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
+        ));
     }
     check_versioning(member, table, &definition)?;
     match unrepeatable_filling(table, &definition) {

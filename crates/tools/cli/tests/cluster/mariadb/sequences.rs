@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use super::write_sets::{assert_agreement, play};
 use super::{ask, error_of, mariadb};
-use crate::support::{PATIENCE, store};
+use crate::support::PATIENCE;
 
 #[tokio::test]
 async fn a_value_that_a_client_has_seen_is_not_given_again_by_the_next_primary() {
@@ -82,31 +82,27 @@ async fn sequences_and_schema_changes_do_not_wait_for_each_other_for_ever() {
     assert_agreement(&cluster, 0).await;
 }
 
-/// The server mixes up these sessions' sequences, and may crash. That may cost a failover, and nothing else.
+/// The server corrupts its memory when it runs a statement again that inserts into such a table.
 #[tokio::test]
-async fn a_default_from_a_sequence_in_prepared_statements_harms_no_member() {
+async fn a_default_from_a_sequence_is_refused_and_a_trigger_does_its_work() {
     let cluster = mariadb(3).start().await;
-    cluster
-        .write("CREATE SEQUENCE s NOCACHE; CREATE TABLE t (id INT PRIMARY KEY DEFAULT NEXTVAL(s), v INT)")
-        .await;
-    let primary = cluster.primary().await;
-    let sessions = join_all((0..8).map(|_| cluster.connect(primary))).await;
-    let insert = sessions.into_iter().map(async |mut session| {
-        let mut committed = 0;
-        let _ = session.query("PREPARE p FROM 'INSERT t (v) VALUES (?)'").await;
-        for _ in 0..200 {
-            committed += u64::from(session.query("EXECUTE p USING 1").await.is_ok());
+    let script = "CREATE SEQUENCE s NOCACHE
+        | 1235 CREATE TABLE t (id INT PRIMARY KEY DEFAULT NEXTVAL(s), v INT)
+        | 1235 CREATE TABLE t (id INT PRIMARY KEY, v INT DEFAULT (1 + PREVIOUS VALUE FOR s))
+        | CREATE TABLE t (id INT PRIMARY KEY DEFAULT 0, v INT, `nextval` INT, w INT DEFAULT (`nextval`))
+        | 1235 ALTER TABLE t ALTER id SET DEFAULT (NEXT VALUE FOR s)
+        | 1235 ALTER TABLE t ADD u INT DEFAULT NEXTVAL(s)
+        | CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW SET NEW.id = NEXTVAL(s)";
+    play(&mut cluster.connect_primary().await, script).await;
+    let insert = (0..8).map(async |_| {
+        let mut session = cluster.connect_primary().await;
+        session.query("PREPARE p FROM 'INSERT t (v) VALUES (?)'").await.unwrap();
+        for _ in 0..50 {
+            session.query("EXECUTE p USING 1").await.unwrap();
         }
-        committed
     });
-    let committed: u64 = join_all(insert).await.into_iter().sum();
-    cluster.kill(store(primary));
-    cluster.spawn(store(primary));
-    cluster.wait_until_settled().await;
-    cluster.write("INSERT t (v) VALUES (1)").await;
-    let rows: u64 =
-        ask(&mut cluster.connect_primary().await, "SELECT COUNT(*) FROM t").await.parse().unwrap();
-    assert!(committed > 0 && rows > committed, "{rows} rows after {committed} commits");
+    join_all(insert).await;
+    assert_eq!(ask(&mut cluster.connect_primary().await, "SELECT COUNT(*) FROM t").await, "400");
     assert_agreement(&cluster, 0).await;
 }
 
