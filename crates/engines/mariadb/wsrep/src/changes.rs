@@ -19,6 +19,7 @@ use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
+use crate::thread::BEGUN;
 use crate::{Event, Refusal, Thread, audit, cascades, guarded, skip_locked};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
@@ -183,6 +184,18 @@ impl Thread {
 /// The provider has let the current thread's transaction commit.
 pub(crate) fn note_certified() {
     TRANSACTION.with_borrow_mut(|it| it.is_certified = true);
+}
+
+/// Has InnoDB unlock a table, which is what `own` does. With `autocommit`, InnoDB commits when the last one is unlocked,
+/// and that does not lead through [`commit`]. So changes that wait for their commit are made to look like a `BEGIN`'s.
+pub(crate) fn unlock_table(thread: Thread, own: impl FnOnce() -> c_int) -> c_int {
+    let has_changed = TRANSACTION.with_borrow(|it| !it.tally.is_empty());
+    match has_changed.then(|| Session::of(thread)).flatten() {
+        Some(session) if session.undo() > 0 => {
+            session.fields.with_options(&session.thread, session.thread.options() | BEGUN, own)
+        }
+        _ => own(),
+    }
 }
 
 /// Has InnoDB make `change`, which is what `own` does, and notes it.

@@ -308,8 +308,10 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
 unsafe extern "C" fn external_lock(table: Opaque, thread: Opaque, lock: c_int) -> c_int {
     guarded(|| {
         // SAFETY: see above.
-        let (error, thread) =
-            unsafe { ((subclass().own.external_lock)(table, thread, lock), Thread::new(thread)) };
+        let own = || unsafe { (subclass().own.external_lock)(table, thread, lock) };
+        // SAFETY: see above.
+        let thread = unsafe { Thread::new(thread) };
+        let error = if lock == libc::F_UNLCK { changes::unlock_table(Thread(thread.0), own) } else { own() };
         HAS_SNAPSHOT.set(false);
         let is_reading = error == 0 && lock == libc::F_RDLCK;
         if is_reading && thread.is_reading_handler() {

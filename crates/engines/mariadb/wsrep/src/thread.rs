@@ -39,7 +39,7 @@ const INSPECTIONS: [i32; 2] = [51, 85];
 /// `CREATE TABLE`, `UPDATE`, `INSERT ... SELECT` and `REPLACE ... SELECT`.
 const COPIES: [i32; 4] = [CREATE_TABLE, 4, 6, 41];
 const AUTOCOMMIT_OFF: i64 = 1 << 19;
-const BEGUN: i64 = 1 << 20;
+pub(crate) const BEGUN: i64 = 1 << 20;
 const TABLES_LOCKED: i64 = 1 << 21;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]

@@ -267,3 +267,19 @@ async fn a_row_that_is_being_deleted_gains_no_child_from_a_session_without_check
     }
     assert_agreement(&cluster, 0).await;
 }
+
+const WRITING_FUNCTION: &str = "CREATE TABLE t (id SERIAL PRIMARY KEY);
+    CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN INSERT t VALUES (); RETURN 1; END";
+
+/// The server runs a function to learn the type of a column, and then unlocks the tables without a commit.
+#[tokio::test]
+async fn a_function_that_writes_while_a_statement_is_prepared_leaves_all_members_the_same() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(WRITING_FUNCTION).await;
+    assert_leaves(&cluster, "1213 PREPARE p FROM 'SELECT ROUND(1.1, f())'", "").await;
+    let mut session = cluster.connect_primary().await;
+    session.prepare("SELECT ROUND(1.1, f())").await.unwrap();
+    drop(session);
+    assert_leaves(&cluster, "DO 0", "").await;
+    assert_agreement(&cluster, 1).await;
+}
