@@ -6,6 +6,7 @@ use std::ptr::null;
 use std::sync::OnceLock;
 
 use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
+use crate::fields::Fields;
 use crate::snapshot::{self, Guard};
 use crate::{Event, Thread, definition, exit, guarded};
 
@@ -64,7 +65,17 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
         // SAFETY: the server passes an event, and a thread that lives until this returns.
         let (thread, event) = unsafe { (Thread::new(thread), &*event) };
         let event = match (class, event.kind) {
-            (GENERAL, LOG) => Event::Began,
+            (GENERAL, LOG) => {
+                // SAFETY: these events name their command with a C string.
+                let command = unsafe { CStr::from_ptr(event.command) };
+                // Under `LOCK TABLES`, no table is unlocked between a procedure's arguments and its first statement.
+                if command == c"Query"
+                    && let Some(fields) = Fields::get().filter(|it| it.is_nested(&thread))
+                {
+                    fields.close_committed(&thread);
+                }
+                Event::Began
+            }
             (GENERAL, ERROR) => Event::Failing(event.error as u32),
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {

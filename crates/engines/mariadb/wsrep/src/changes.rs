@@ -189,6 +189,11 @@ pub(crate) fn note_certified() {
 /// Has InnoDB unlock a table, which is what `own` does. With `autocommit`, InnoDB commits when the last one is unlocked,
 /// and that does not lead through [`commit`]. So changes that wait for their commit are made to look like a `BEGIN`'s.
 pub(crate) fn unlock_table(thread: Thread, own: impl FnOnce() -> c_int) -> c_int {
+    if thread.is_calling()
+        && let Some(fields) = Fields::get()
+    {
+        fields.close_committed(&thread);
+    }
     let has_changed = TRANSACTION.with_borrow(|it| !it.tally.is_empty());
     match has_changed.then(|| Session::of(thread)).flatten() {
         Some(session) if session.undo() > 0 => {

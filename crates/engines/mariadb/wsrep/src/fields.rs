@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
+use crate::snapshot::HEADER;
 use crate::symbols::symbols;
 use crate::thread::Isolation;
 use crate::{Sql, Thread, alarm, snapshot};
@@ -40,6 +41,8 @@ const LEVEL_BITS: u8 = 3;
 const TRANSACTION_WORDS: usize = 1024;
 const SESSION_WORDS: usize = 2048;
 const STATEMENT_WORDS: usize = 256;
+/// This search ends at its first match, which is near the session's end.
+const CLIENT_STATE_WORDS: usize = 8192;
 const TABLE_WORDS: usize = 16;
 const SHARE_WORDS: usize = 160;
 
@@ -70,6 +73,8 @@ pub(crate) struct Fields {
     options: usize,
     /// `THD::stmt_arena`.
     arena: usize,
+    /// `THD::m_wsrep_client_state`.
+    client_state: usize,
     /// `TABLE::in_use`.
     user: usize,
     /// `TABLE_SHARE::table_cache_key`, which has `all_set` before it, and `db` and `table_name` after it.
@@ -88,6 +93,7 @@ struct Search {
     isolation: Vec<usize>,
     options: Vec<usize>,
     arena: Vec<usize>,
+    client_state: Option<usize>,
     user: Vec<usize>,
     names: Vec<usize>,
     timer: Option<usize>,
@@ -114,6 +120,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         isolation: (0..TRANSACTION_WORDS * size_of::<u64>()).collect(),
         options: (0..SESSION_WORDS).collect(),
         arena: (0..SESSION_WORDS).collect(),
+        client_state: None,
         user: (0..TABLE_WORDS).collect(),
         names: (BITMAP_WORDS..SHARE_WORDS).collect(),
         timer: None,
@@ -147,6 +154,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         isolation: only("isolation_level", &search.isolation)?,
         options: only("option_bits", &search.options)?,
         arena: only("stmt_arena", &search.arena)?,
+        client_state: only("m_wsrep_client_state", search.client_state.as_slice())?,
         user: only("in_use", &search.user)?,
         names: only("table_cache_key", &search.names)?,
         prepared: [
@@ -192,6 +200,9 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
                     && name_bytes == TABLE.len()
             });
             search.arena.retain(|&place| is_own_arena(thread, place) == (rows <= PLAIN_ROWS));
+            let methods = std::ptr::from_ref(symbols().client_state_methods).wrapping_add(HEADER) as usize;
+            let begins_client_state = |&place: &usize| *thread.0.cast::<usize>().add(place) == methods;
+            search.client_state = (0..CLIENT_STATE_WORDS).find(begins_client_state);
             let options = thread.options();
             search.options.retain(|&place| {
                 let word = thread.0.cast::<i64>().add(place);
@@ -300,6 +311,16 @@ impl Fields {
     pub fn is_nested(&self, thread: &Thread) -> bool {
         // SAFETY: the search has shown that this word is in the session.
         unsafe { !is_own_arena(thread, self.arena) }
+    }
+
+    /// Lets the thread start another transaction, if it has committed one and the server has not told wsrep that this is
+    /// over. `execute_procedure` omits that after it has committed what a `CALL`'s arguments wrote. wsrep then takes the
+    /// procedure's first commit for that one, and wants to replay it.
+    pub fn close_committed(&self, thread: &Thread) {
+        if thread.is_replicated() && thread.has_committed() {
+            // SAFETY: the search has found the object by its class. The server calls this after every other commit.
+            unsafe { (symbols().after_statement)(thread.0.cast::<usize>().add(self.client_state).cast()) };
+        }
     }
 
     /// Runs `savepoint`, which InnoDB takes for the start of a statement even inside a trigger or a function. Puts the

@@ -35,7 +35,7 @@ const READ_HIGH_PRIORITY: c_int = 4;
 const READ_NO_INSERT: c_int = 5;
 
 /// The words before a method table's first method, which describe the class.
-const HEADER: usize = 2;
+pub(crate) const HEADER: usize = 2;
 
 /// How an open table is read.
 #[derive(Clone, Copy, PartialEq)]

@@ -64,6 +64,9 @@ symbols! {
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
     begin_snapshot = "_Z28ha_start_consistent_snapshotP3THD": unsafe extern "C" fn(Opaque) -> c_int,
+    after_statement = "_ZN5wsrep12client_state15after_statementEv": unsafe extern "C" fn(Opaque) -> c_int,
+    // The first word of a method table.
+    client_state_methods = "_ZTV18Wsrep_client_state": &'static usize,
     mark_statement_start = "_ZN3THD21binlog_set_stmt_beginEv": unsafe extern "C" fn(Opaque),
     find_cache = "_Z15wsrep_get_cacheP3THDb": unsafe extern "C" fn(Opaque, bool) -> Opaque,
     flush_pending_rows = "_ZN3THD31binlog_flush_pending_rows_eventEbb": unsafe extern "C" fn(Opaque, bool, bool) -> c_int,

@@ -22,6 +22,7 @@ const ROLLBACK_TO_SAVEPOINT: i32 = 53;
 const COMMIT: i32 = 54;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
+const CALL: i32 = 88;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
 const ROUTINE_CHANGES: [i32; 2] = [90, 91];
 /// `CREATE TRIGGER` and `DROP TRIGGER`.
@@ -283,6 +284,16 @@ impl Thread {
     /// Whether the transaction is on its way to a commit, and not to a rollback.
     pub fn is_committing(&self) -> bool {
         self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"committing")
+    }
+
+    /// Whether the transaction has committed, and wsrep has yet to hear that its statement is over.
+    pub(crate) fn has_committed(&self) -> bool {
+        self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"committed")
+    }
+
+    /// Whether the current statement is a `CALL`, and not one of its procedure's.
+    pub(crate) fn is_calling(&self) -> bool {
+        ask!(self, thd_sql_command) == CALL
     }
 
     /// Whether the server has finished running the request.

@@ -259,7 +259,8 @@ async fn a_row_that_is_being_deleted_gains_no_child_from_a_session_without_check
         (4, "REPEATABLE READ", "DELETE FROM parent"),
     ] {
         let mut session = cluster.connect_primary().await;
-        let script = format!("SET TRANSACTION ISOLATION LEVEL {isolation} | BEGIN | {change} WHERE id = {id}");
+        let script =
+            format!("SET TRANSACTION ISOLATION LEVEL {isolation} | BEGIN | {change} WHERE id = {id}");
         play(&mut session, &script).await;
         play(&mut careless, &format!("1205 INSERT t VALUES ({id}, {id})")).await;
         play(&mut session, "COMMIT").await;
@@ -282,4 +283,26 @@ async fn a_function_that_writes_while_a_statement_is_prepared_leaves_all_members
     drop(session);
     assert_leaves(&cluster, "DO 0", "").await;
     assert_agreement(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_function_that_writes_may_be_an_argument_of_a_procedure() {
+    let cluster = mariadb(3).start().await;
+    let procedures = "CREATE PROCEDURE put(n INT) INSERT t VALUES ();
+        CREATE PROCEDURE assign(n INT) SET n = f(); CREATE PROCEDURE pass_on() CALL put(f())";
+    cluster.write(&format!("{WRITING_FUNCTION}; {procedures}")).await;
+    for script in [
+        "CALL put(f())",
+        "CALL assign(f())",
+        "CALL pass_on()",
+        "EXECUTE IMMEDIATE 'CALL put(f())'",
+        "BEGIN | CALL put(f()) | COMMIT",
+        "LOCK TABLES t WRITE | CALL put(f()) | UNLOCK TABLES",
+    ] {
+        let mut session = cluster.connect_primary().await;
+        play(&mut session, script).await;
+        assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, "2", "{script}");
+        cluster.write("DELETE FROM t").await;
+    }
+    assert_agreement(&cluster, 0).await;
 }
