@@ -34,6 +34,8 @@ const TIMED_OUT: u32 = 1205;
 /// The server's error for a trigger or a function that changes the table of the statement which calls it.
 const TABLE_IN_USE: u32 = 1442;
 
+const NOT_SUPPORTED: u32 = 1235;
+
 /// The buffer for a row keeps no more than this between transactions.
 const KEPT_BYTES: usize = 64 << 10;
 
@@ -211,9 +213,17 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     // SAFETY: the caller vouches for the handler.
     let table = unsafe { Fields::table_of(handler) };
     let Some(session) = Session::of(Thread::current()) else {
+        let thread = Thread::current();
+        // `CREATE VIEW` may run a function to learn the type of a column. Its rows would be in no write set.
+        let is_nested = || Fields::get().is_some_and(|it| it.is_nested(&thread));
+        if thread.is_changing_schema() && thread.subject().is_none() && is_nested() {
+            thread
+                .raise(NOT_SUPPORTED, "this cannot be replicated: a function writes during a schema change");
+            return FAILED;
+        }
         let error = own(change);
         // SAFETY: the caller vouches for the table.
-        unsafe { fields::search(&Thread::current(), table) };
+        unsafe { fields::search(&thread, table) };
         return error;
     };
     let before = session.observe();

@@ -306,3 +306,11 @@ async fn a_function_that_writes_may_be_an_argument_of_a_procedure() {
     }
     assert_agreement(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn a_function_may_not_write_during_a_schema_change() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(WRITING_FUNCTION).await;
+    assert_leaves(&cluster, "1235 CREATE VIEW v AS SELECT ROUND(1.1, f()), LEFT('a', f())", "").await;
+    assert_agreement(&cluster, 0).await;
+}
