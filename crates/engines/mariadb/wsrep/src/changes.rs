@@ -367,12 +367,14 @@ pub(crate) fn install(innodb: &mut StorageEngine, binlog: &mut StorageEngine) {
 unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole: bool) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
-        let own = || innodb().commit.expect("it was checked")(engine, thread, is_whole);
-        let Some(session) = Session::of(Thread::new(thread)) else { return own() };
+        let own = |is_whole| innodb().commit.expect("it was checked")(engine, thread, is_whole);
+        let Some(session) = Session::of(Thread::new(thread)) else { return own(is_whole) };
         skip_locked::end_statement(&session.thread);
+        session.observe();
+        // What is in the log must be committed, even if its statement has turned `autocommit` off on the way.
+        let is_whole = is_whole || TRANSACTION.with_borrow(|it| it.is_certified);
         if !is_whole && !session.thread.is_autocommitting() {
-            session.observe();
-            let error = own();
+            let error = own(is_whole);
             session.mark(Tally::end_statement);
             return error;
         }
@@ -380,7 +382,7 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
             roll_back(engine, thread, true);
             return FAILED;
         }
-        own()
+        own(is_whole)
     })
 }
 

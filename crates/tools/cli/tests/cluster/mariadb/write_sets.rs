@@ -314,3 +314,15 @@ async fn a_function_may_not_write_during_a_schema_change() {
     assert_leaves(&cluster, "1235 CREATE VIEW v AS SELECT ROUND(1.1, f()), LEFT('a', f())", "").await;
     assert_agreement(&cluster, 0).await;
 }
+
+/// The server commits such a statement, and InnoDB would take it for the start of a transaction.
+#[tokio::test]
+async fn a_statement_that_writes_and_turns_autocommit_off_is_committed_on_every_member() {
+    let cluster = mariadb(3).start().await;
+    let functions = "CREATE FUNCTION f() RETURNS INT BEGIN INSERT t VALUES (1); RETURN 1; END;
+        CREATE FUNCTION g() RETURNS INT BEGIN DO f(); SAVEPOINT s; INSERT t VALUES (2); RETURN 1; END";
+    cluster.write(&format!("{TABLE}; {functions}")).await;
+    assert_leaves(&cluster, "SET @a = f(), autocommit = 0 | INSERT t VALUES (3) | ROLLBACK", "1").await;
+    assert_leaves(&cluster, "SET @a = g(), autocommit = 0 | ROLLBACK", "1,2").await;
+    assert_agreement(&cluster, 0).await;
+}
