@@ -26,7 +26,11 @@ arrive at the same sums. InnoDB's `prepare` and `commit` lead through us too, an
 An `UPDATE` of 100,000 rows of 50 bytes took 3.2 µs a row with the check and 2.6 without: medians of ten runs each, on a busy machine, and
 without the commit, whose parsing was not measured.
 
-Cascades are in neither account. They are the same on every member as long as the flag is, which is why it is hashed.
+Cascades are in neither account. They are the same on every member as long as the flag is, which is why it is hashed, and as long as
+a row has the same children at its place in the log as when it was changed. Below `REPEATABLE READ` InnoDB locks no gap for that, and a session without
+`foreign_key_checks` locks no parent. Its child was logged before the parent's deletion, and replicas cascaded to it or got 1451, as in one run of the fuzzer.
+So InnoDB's `update_row` and `delete_row` now always run at `REPEATABLE READ`. Aborting every such transaction that overlaps a write set without checks
+would have needed no further field, but loading a dump would then fail payments.
 
 Every rollback lowers InnoDB's `undo_no`. The tally keeps its sums for the start of the statement and for each savepoint, 56 bytes each, and
 nothing for a row. If `undo_no` falls when nobody has asked for a rollback, the transaction is refused whatever follows: cutting the write set
@@ -70,11 +74,17 @@ position afterwards, so a crash leaves the row ahead of the log at worst, which 
 
 `add_internal_tables` links a statement's entry for the sequence to the `TABLE` whose default names it. A prepared statement keeps that link, though its next
 run may get another `TABLE`. `open_table` then writes through it, so a session takes a step through another session's open sequence, or one that is closed.
-The step used to land in the other's write set. Now it fails with 1205 if it gets as far as InnoDB. Before that the server can crash, which we cannot prevent from outside.
+The step used to land in the other's write set. Now it fails with 1205 if it gets as far as InnoDB. Before that the server can crash: a stock one did after
+1,006 prepared inserts from eight sessions, with `table_open_cache = 10`.
+
+We first allowed such tables, since a crash costs only a failover. But a stray write need not crash, and the server has no hook between the start of a
+statement and `open_table`, nor a way to parse a stored program's statement anew. So such a default is refused. A trigger does the same work.
 
 ## Wrong guesses
 
 - We let a step wait out a schema change. The fuzzer stopped the cluster for good with that: the change waited for a session that waited for the sequence's lock.
 - We guarded only InnoDB's `commit`. After a savepoint there are two phases, and `commit_ordered` has committed by then.
+- We took `prepare` and `commit` for all of InnoDB's ways to commit, and the server's commit for InnoDB's. But `external_lock` commits by itself after a `PREPARE`
+  that ran a function, and `commit` only ends the statement after `SET @a = f(), autocommit = 0`. Each left the primary with other rows than the log.
 - We expected to need a note for each changed row. InnoDB only ever rolls back to a savepoint, to a statement's start, or to nothing.
 - We expected to refuse a change of `foreign_key_checks` within a statement. Ending the statement there is less code.

@@ -976,7 +976,7 @@ run. It is now off only where a test plants a difference or damage and looks for
 It expected 1213 for a commit after a duplicate key with both checks off. InnoDB [no longer undoes](checking-write-sets.md) the earlier
 insert, so the commit must now succeed, and that row must be there. The members are compared as before.
 
-*Check: pending*
+*Check:* As strict. It demands exactly rows 1 and 3, and that the members agree.
 
 ### The archive's tests of lost files, once the catalog is kept twice
 
@@ -1013,6 +1013,13 @@ expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... 
 ### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`, for savepoints
 
 A trigger that sets a savepoint was refused, and is now accepted. `mariadb::write_sets` checks what such savepoints do.
+
+*Check:* As strict. `savepoints_undo_the_same_rows_on_every_member` fires such a trigger, and demands the exact rows on every member.
+
+### `mariadb::sequences::a_default_from_a_sequence_in_prepared_statements_harms_no_member`
+
+It allowed errors and a crash of the primary. Such a default is [now refused](checking-write-sets.md#default-nextval). The test in its place demands that, and
+that the same prepared inserts all succeed through a trigger.
 
 *Check: pending*
 
