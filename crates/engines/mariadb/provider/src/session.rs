@@ -419,7 +419,11 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 local.end_statement(thread, failed, ends_request, thread.is_ending_transaction())
             });
         }
-        Event::RolledBack => with(thread, |local| local.id.abandon()),
+        Event::RolledBack => with(thread, |local| {
+            local.id.abandon();
+            // `mysql_do` clears every error, even that of a deadlock.
+            local.is_owed_abort |= thread.is_ignoring_errors() && !thread.is_autocommitting();
+        }),
         Event::StoppedCommit => {
             refuse(
                 thread,
