@@ -1019,7 +1019,7 @@ A trigger that sets a savepoint was refused, and is now accepted. `mariadb::writ
 ### `mariadb::sequences::a_default_from_a_sequence_in_prepared_statements_harms_no_member`
 
 It allowed errors and a crash of the primary. Such a default is [now refused](checking-write-sets.md#default-nextval). The test in its place demands that, and
-that the same prepared inserts all succeed through a trigger.
+that the same prepared inserts all succeed through a trigger. An accepted `CREATE OR REPLACE` in `mariadb::definitions` now has a constant for such a default.
 
 *Check: pending*
 
