@@ -169,9 +169,10 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     let error = thread.error();
     let mut outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
-    // `OPTIMIZE` and its like report a failure as a row, so nothing says whether they have written a definition again.
-    // The table means the same either way.
     if thread.subject() == Some(Subject::Maintenance) {
+        // `OPTIMIZE` writes the same definitions anew. It passes over a table that this session has hidden or not locked,
+        // and a `KILL` can stop it, so which of them it has written tells nothing.
+        outcome.is_without_effect = error != 0;
         outcome.digest = None;
     }
     let ending = outcome.ending();
