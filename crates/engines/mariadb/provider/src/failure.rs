@@ -25,6 +25,11 @@ pub fn means_not_committed(code: u32) -> bool {
         .contains(&code)
 }
 
+/// Whether the error tells a client that its open transaction is gone.
+pub fn tells_of_abort(code: u32) -> bool {
+    [ABORTED, UNKNOWN_OUTCOME, NOT_PRIMARY].contains(&code)
+}
+
 /// Whether it is one of the errors that the server puts in place of the provider's own, after a refusal.
 pub fn stands_for_refusal(code: u32) -> bool {
     [ABORTED, UNKNOWN_OUTCOME, TIMED_OUT, STATEMENT_TIMEOUT].contains(&code)

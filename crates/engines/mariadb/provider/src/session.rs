@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -127,8 +128,10 @@ pub struct Local {
     /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
     /// transaction but keeps its metadata locks, and `wsrep_handle_mdl_conflict` then finds nothing to roll back.
     has_copied_table: bool,
-    /// Its transaction was aborted, and no error has told the client. Until one has, every statement fails.
+    /// Its transaction was aborted, and no error has told the client so. Until one has, every statement fails.
     is_owed_abort: bool,
+    /// Whether its last statement left it where a `COMMIT` is needed.
+    is_in_transaction: bool,
     /// Its transaction began as a one-shot request, and nothing has shown yet that this member was the primary.
     /// This is the role in which it began, which a session on the socket file may outlive.
     unconfirmed: Option<Admission<MariaDb>>,
@@ -142,6 +145,8 @@ pub struct Local {
 struct Request {
     /// It came as text, and its end has not been reported.
     is_open_text: bool,
+    /// The addresses of its text, if it came as text.
+    text: Range<usize>,
     is_one_shot: bool,
     /// It has made a table that is not in the log, as `CREATE TABLE ... SELECT` does.
     has_made_table: bool,
@@ -196,6 +201,7 @@ impl Local {
             has_pinned_table: false,
             has_copied_table: false,
             is_owed_abort: false,
+            is_in_transaction: false,
             unconfirmed: None,
             slot: None,
             cork: None,
@@ -225,8 +231,9 @@ impl Local {
     }
 
     fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool, ends_transaction: bool) {
-        self.is_owed_abort &= !failed;
         self.program.end_statement(thread);
+        self.is_owed_abort &= !(failed && failure::tells_of_abort(thread.error()));
+        self.is_in_transaction = !thread.is_autocommitting();
         self.has_pinned_table |= !failed && thread.is_pinning_table();
         self.has_copied_table |= thread.is_creating_table() && thread.has_temporary_tables();
         if thread.is_autocommitting() || (thread.is_ending_transaction() && !failed) {
@@ -332,7 +339,30 @@ pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
 pub fn report_abort(thread: &Thread) {
     with(thread, |local| local.id.abandon());
     refuse(thread, Failure::aborted());
-    with(thread, |local| local.is_owed_abort = thread.error() == 0);
+    with(thread, |local| {
+        // Another error, such as 1317, is about one statement, and the client would go on to commit the rest.
+        let is_misled = local.is_in_transaction && !failure::tells_of_abort(thread.error());
+        local.is_owed_abort = thread.error() == 0 || is_misled;
+    });
+}
+
+/// `dispatch_command` stops at a kill that lands between two statements of a request. Its last answer has then told the
+/// client that more will follow, and the client would wait for ever, with its transaction's locks.
+fn close_if_cut_short(member: &Member, thread: &Thread) {
+    // The server's text for a statement is a part of that of its request.
+    let statement = thread.with_query(addresses);
+    with(thread, |local| {
+        if local.request.is_open_text && local.request.text.contains(&statement.end) {
+            tracing::info!("closing session {}, since a kill has cut its request short", thread.connection());
+            local.session.evict();
+            member.keeper.wake();
+        }
+    });
+}
+
+fn addresses(text: &[u8]) -> Range<usize> {
+    let Range { start, end } = text.as_ptr_range();
+    start.addr()..end.addr()
 }
 
 fn raise(thread: &Thread, failure: &Failure) {
@@ -367,6 +397,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                 }
                 local.program.begin_statement(thread);
                 local.request.is_open_text = thread.is_in_text_request();
+                if local.request.is_open_text && thread.is_before_first_statement() {
+                    local.request.text = thread.with_query(addresses);
+                }
                 local.session.is_busy.store(true, SeqCst);
                 local.request.is_one_shot = is_one_shot;
                 let has_many_answers = || thread.with_query(|query| query.contains(&b';'));
@@ -415,6 +448,9 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
         }
         Event::StatementEnded { failed, ends_request } => {
+            if ends_request && !failed {
+                close_if_cut_short(member, thread);
+            }
             with(thread, |local| {
                 local.end_statement(thread, failed, ends_request, thread.is_ending_transaction())
             });

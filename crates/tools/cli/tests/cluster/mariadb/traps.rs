@@ -132,3 +132,23 @@ async fn a_server_that_is_tied_to_its_parent_stays_so_when_it_starts_over() {
     rustix::process::kill_process(parent, rustix::process::Signal::KILL).unwrap();
     wait_until("the server to end", async || cluster.pid(store(1)).is_none()).await;
 }
+
+/// Some of these kills land between two statements, where the server stops without a last answer.
+#[tokio::test]
+async fn a_request_of_many_statements_ends_wherever_a_kill_lands() {
+    let cluster = mariadb(1).start().await;
+    let mut killer = cluster.connect(1).await;
+    let request = format!("{}DO 0 ; -- the end", "DO 0; ".repeat(2000));
+    let mut session = cluster.connect(1).await;
+    session.query(&request).await.unwrap();
+    session.query("DO 0; PREPARE p FROM 'DO 0'; EXECUTE p; BEGIN NOT ATOMIC DO 0; END;;").await.unwrap();
+    assert!(!cluster.output(store(1)).contains("cut its request short"));
+    for _ in 0..300 {
+        let kill = format!("KILL QUERY {}", session.greeting().connection_id);
+        let answer = tokio::time::timeout(crate::support::PATIENCE, session.query(&request));
+        let (answer, _) = tokio::join!(answer, killer.query(kill));
+        if answer.expect("the request has no end").is_err_and(|error| error.code().is_none()) {
+            session = cluster.connect(1).await;
+        }
+    }
+}
