@@ -11,7 +11,7 @@ for driver in (pymysql, MySQLdb):
     connection = driver.connect(host="127.0.0.1", port=int(port), user=user, passwd=password, db=database)
     cursor = connection.cursor()
 
-    def ask(sql, *values):
+    def ask(sql, *values, cursor=cursor):
         cursor.execute(sql, values)
         return cursor.fetchone()[0]
 
