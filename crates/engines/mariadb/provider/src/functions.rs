@@ -93,7 +93,7 @@ fn txn_id(thread: &Thread, _: &[Value]) -> Result<String, Refusal> {
         let sequencer = member.sequencer_for(thread)?;
         session::with(thread, |local| {
             let session = local.session.clone();
-            Ok(local.id.get_or_reserve(|| sequencer.reserve(session)).id.to_string())
+            Ok(local.id.get_or_reserve(thread.has_begun(), || sequencer.reserve(session)).id.to_string())
         })
     })
 }

@@ -33,8 +33,13 @@ pub struct Ending {
 }
 
 impl HeldId {
-    /// The ID for `synod_txn_id()`.
-    pub fn get_or_reserve(&mut self, reserve: impl FnOnce() -> Reservation) -> &Reservation {
+    /// The ID for `synod_txn_id()`, in a session where a `BEGIN` is in force or not.
+    pub fn get_or_reserve(&mut self, has_begun: bool, reserve: impl FnOnce() -> Reservation) -> &Reservation {
+        if self.reservation.is_none() {
+            // No statement ends when the server answers a request with an abort that came while the session was idle.
+            // The end of that transaction must not spend the ID of the next.
+            self.had_begun = has_begun;
+        }
         self.has_failed = false;
         self.reservation.get_or_insert_with(reserve)
     }

@@ -158,3 +158,16 @@ async fn no_strong_read_gives_a_position_below_an_earlier_one_while_the_schema_c
         () = read => {}
     }
 }
+
+#[tokio::test]
+async fn the_id_that_follows_an_abort_of_an_idle_transaction_is_the_one_that_commits() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let mut session = cluster.connect(1).await;
+    session.query("BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
+    cluster.write("ALTER TABLE t FORCE").await;
+    assert_eq!(error_of(&mut session, "COMMIT").await, Some(1213));
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
+    session.query("INSERT INTO t VALUES (1)").await.unwrap();
+    assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, "committed");
+}
