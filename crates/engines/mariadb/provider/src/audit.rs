@@ -11,13 +11,16 @@ use synod_mariadb_server::find_damaged_definition;
 use synod_runtime::Fault;
 use synod_types::Position;
 use tokio::sync::{Notify, oneshot};
-use wsrep::Sql;
+use wsrep::{Sql, SqlError};
 
 use crate::member::{Member, WAIT};
 use crate::park::block_on_unless;
 
 /// The errors that a statement gets for a damaged or missing file.
 const SIGNS_OF_DAMAGE: [u32; 6] = [1030, 1034, 1712, 1812, 1877, 1932];
+
+/// The server's `ER_WARN_I_S_SKIPPED_TABLE`.
+const TABLE_SKIPPED: &str = "1684";
 
 /// A scrub on suspicion pauses this long after each MiB, and the next waits this long after it. Any client can
 /// raise those errors at will.
@@ -56,7 +59,19 @@ struct Local<'a>(&'a mut Sql);
 
 impl Session for Local<'_> {
     fn query(&mut self, statement: &str) -> Result<Vec<Row>, QueryError> {
-        self.0.query(statement).map_err(|error| QueryError { code: error.code, message: error.message })
+        let failed = |error: SqlError| QueryError { code: error.code, message: error.message };
+        let rows = self.0.query(statement).map_err(failed)?;
+        // `information_schema` leaves out what another session has locked, with only a warning. That need not be for a
+        // logged change: `CREATE OR REPLACE VIEW` locks its view first.
+        if statement.contains("information_schema") {
+            let warnings = self.0.cells("SHOW WARNINGS").map_err(failed)?;
+            if let Some([.., message]) =
+                warnings.as_chunks::<3>().0.iter().find(|[_, code, _]| code == TABLE_SKIPPED)
+            {
+                return Err(QueryError { code: 0, message: message.clone() });
+            }
+        }
+        Ok(rows)
     }
 }
 
