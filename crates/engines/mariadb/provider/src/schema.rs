@@ -106,11 +106,12 @@ impl Schema {
         *self.unacknowledged.lock() = change;
     }
 
-    /// The position that a strong read must wait for, if the log ends at `confirmed` and the lease is that of `epoch`.
+    /// The position that a strong read must wait for, if the log ends at `confirmed`.
     /// It need not wait for a schema change that still runs on the primary, since no member shows that position until
     /// its result is chosen or its epoch is over. So reads go on meanwhile.
-    pub fn needed_for_reads(&self, confirmed: Position, epoch: Option<Epoch>) -> Position {
-        let is_running = epoch.is_some_and(|epoch| *self.unacknowledged.lock() == Some((confirmed, epoch)));
+    pub fn needed_for_reads(&self, confirmed: Position, is_in_force: impl Fn(Epoch) -> bool) -> Position {
+        let change = *self.unacknowledged.lock();
+        let is_running = change.is_some_and(|(position, epoch)| position == confirmed && is_in_force(epoch));
         if is_running { confirmed.previous() } else { confirmed }
     }
 
