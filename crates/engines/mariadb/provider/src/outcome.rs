@@ -115,8 +115,7 @@ impl Observer {
         };
         let changes = files.sure_changes_since(&before.files);
         // An adopted table may have no file of InnoDB's, so its loss would not be among the changes.
-        let has_kept_tables =
-            changes.is_empty() && member.schema.dropped_by(member.schema.last_begun()).is_empty();
+        let has_kept_tables = changes.is_empty() && !member.schema.has_dropped_tables();
         // A success may have changed rows alone, as `TRUNCATE` does.
         let is_without_effect = !errors.is_empty() && has_kept_tables && has_kept_system_tables();
         Outcome { errors, is_without_effect, digest: Some(digest(member, &changes)) }

@@ -97,6 +97,11 @@ impl Schema {
         }
     }
 
+    /// Whether the change that runs now has dropped any.
+    pub fn has_dropped_tables(&self) -> bool {
+        !self.dropped.lock().is_empty()
+    }
+
     /// The tables that the change at `position` has dropped, if it is the last.
     pub fn dropped_by(&self, position: Position) -> Vec<[String; 2]> {
         if self.outcome_at(position).is_some() { self.dropped.lock().clone() } else { Vec::new() }
