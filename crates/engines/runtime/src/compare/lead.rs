@@ -24,6 +24,9 @@ const AFTER_SCHEMA_CHANGE: Duration = Duration::from_millis(200);
 /// How often a known difference is looked at again, and how often stores that are missing are called.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 
+/// How long after a difference in the definitions they are compared again, before it counts.
+const SECOND_LOOK_AFTER: Duration = Duration::from_millis(250);
+
 /// How often the only voter looks for another store.
 const ALONE_EVERY: Duration = Duration::from_secs(15);
 
@@ -267,7 +270,16 @@ impl<E: Engine> Lead<'_, E> {
     /// Returns whether the table is done with. What follows a difference is compared once that is gone.
     async fn compare_table(&mut self, cursor: &mut Cursor, step: &mut Step<'_>) -> Result<bool, VerifyError> {
         cursor.check(&self.definitions);
-        match compare(step.participants, cursor, &mut step.budget).await? {
+        let mut outcome = compare(step.participants, cursor, &mut step.budget).await?;
+        if matches!(outcome, Outcome::Differs(_)) && cursor.table == TableList::catalog() {
+            // No snapshot covers definitions, so a table that a statement is making, and will not keep, can show on one
+            // store for a moment. Only what is still there at a second look counts.
+            step.participants.release_snapshots();
+            sleep(SECOND_LOOK_AFTER).await;
+            step.position = self.comparer.take_snapshots(step.participants).await?;
+            outcome = compare(step.participants, cursor, &mut step.budget).await?;
+        }
+        match outcome {
             Outcome::BudgetSpent => Ok(false),
             Outcome::TableDone => Ok(true),
             Outcome::Differs(found) => {
