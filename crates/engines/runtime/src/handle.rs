@@ -97,6 +97,11 @@ impl<E: Engine> Runtime<E> {
         self.state.view.borrow().as_ref().and_then(|view| Some((view.primary?, view.epoch)))
     }
 
+    /// The newest epoch that the local log node is known to have seen chosen. All before it are closed.
+    pub fn known_epoch(&self) -> Option<Epoch> {
+        self.state.view.borrow().as_ref().map(|view| view.epoch)
+    }
+
     /// The other members' stores, if the local log node leads and answers within `wait`. This too is only a hint.
     pub async fn peer_stores(&self, wait: Duration) -> Vec<PeerStore> {
         match &self.log {

@@ -1,12 +1,12 @@
 //! Tells a replica whether to wait for the result of a schema change, or to run the change without one.
 //!
 //! That the change's epoch is over is not enough. A replica that lags may have read the change and not yet its result,
-//! which may say that it is void. So the replica also asks a majority where the log ends.
+//! which may say that it is void. So the replica also asks a majority where the log ends, once it knows of a later epoch.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use synod_types::{Position, Tip};
+use synod_types::{Epoch, Position, Tip};
 
 use crate::member::Member;
 
@@ -17,6 +17,8 @@ pub struct Awaited(Arc<Mutex<LogEnd>>);
 struct LogEnd {
     /// The last answer.
     position: Position,
+    /// The newest epoch that was known when that was asked for. All before it were closed.
+    epoch: Epoch,
     is_being_asked: bool,
 }
 
@@ -29,19 +31,19 @@ impl Awaited {
             return true;
         }
         let Some(runtime) = member.runtime() else { return true };
-        if runtime.lease_holder().is_some_and(|(_, epoch)| epoch == change.id.epoch) {
-            return true;
-        }
+        // Not knowing of the change's primary shows nothing: the view may be missing, or older than the change.
+        let Some(epoch) = runtime.known_epoch().filter(|&epoch| epoch > change.id.epoch) else { return true };
         let mut end = self.0.lock();
-        if end.position < change.position && !end.is_being_asked {
+        let is_final = end.epoch > change.id.epoch;
+        if !is_final && !end.is_being_asked {
             end.is_being_asked = true;
             let shared = self.0.clone();
             let runtime = runtime.clone();
             member.tasks.spawn(async move {
                 let position = runtime.confirm().await;
-                *shared.lock() = LogEnd { position, is_being_asked: false };
+                *shared.lock() = LogEnd { position, epoch, is_being_asked: false };
             });
         }
-        end.position != change.position
+        !is_final || end.position != change.position
     }
 }
