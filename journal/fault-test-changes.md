@@ -23,6 +23,9 @@ Many changes were weaker as first made, and their entries say how that was put r
 - The simulator no longer overwrites a majority's files in place and then reboots, which the system cannot notice.
 - On MariaDB an abort is excused after InnoDB reports a failed write, and a binlog reader is believed when it is told
   that the log has been trimmed.
+- The SQL fuzzer makes no claim about a transaction that has a `DO`, and sends no function whose handler swallows a failed statement (5e427d5).
+- No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
+- The test of upgrades no longer lengthens the header of a schema change's result (bb8825f).
 
 ## The simulator and the scripted tests
 
@@ -297,6 +300,14 @@ reached the code under test. The test now takes the checksum out, and demands th
 
 *Check:* As strict. A slice need not have a checksum, so this one is still one that can arrive, and it reaches the same code.
 
+### The model's rollbacks, and the simulator's operator once two voters are drained to one (2c3895e)
+
+The model spared a disk that would go back from a time as the only voter, and one of two voters. It now spares neither. The simulator's
+operator vouches whenever a member waits only for itself, which now includes one of two voters while the other is drained.
+
+*Check:* The model is stricter. The operator does more than the entry on its vouching says, though its code is the same. It still never
+vouches for a disk that has been lost, and the wait that it ends is on purpose.
+
 ## The model checker
 
 ### `small_models_are_safe` (761b054)
@@ -547,6 +558,27 @@ enforce, is refused when it is asked for, where the relay had panicked.
 
 *Check:* Only additions: the stand-in still gets seeds 1 to 4 with 10 episodes. MariaDB gets less than that, and both
 its seeds are odd, so CI never runs a seed with five members there.
+
+### Cutting the power in one place (23f5d82)
+
+The fault runs and the SQL fuzzer share one function.
+
+*Check:* As strict: the same steps in the same order, and the same draw. The delay of syncs is lifted after the remount, while the victims are still down.
+
+### The SQL fuzzer's model, grammar and excuses (49b7c59, 5e427d5, 51578e8, 9921e45, c7a6940)
+
+These followed its first findings, and had no entry.
+
+- `DO f()` was a step like any other. It now ends what the model knows of its transaction.
+- A function no longer swallows a failed statement with a handler. Procedures and blocks still do.
+- The server's own error 1180 may end a transaction, and a failed savepoint statement outside one may spend its ID.
+- Three more warnings are excused: two about reading the tables' keys, and a scrub that stops because its store is closed.
+- A lock wait of zero is set by sessions, since it is refused for a whole server.
+
+*Check:* **The first was weaker, and hid a real bug:** a `DO` swallowed a deadlock, and the `COMMIT` of the lost transaction said OK. df58b3c
+mended the system and added a test of that case, but the fuzzer still makes no claim about a transaction with a `DO`. The second gives up
+comparing members after such a function, where only the claim about its marks was wrong. The rest is as strict: members are still compared, and
+none of those warnings tells of rows. The grammar still draws defaults that have since been refused, so some of its `CREATE TABLE`s now only fail.
 
 ## Storage and the simulated disk
 
@@ -852,7 +884,7 @@ is still covered in `force`.
 One test hung in two of six runs on tmpfs. It killed member 5 before that had first saved its chosen point, and then waited for the first
 chosen entry from it. The set-up now waits until member 5 knows of a commit, and has one more switchover, whose promise saves that.
 
-*Check: pending.*
+*Check:* As strict. Only the set-up gained steps, all before member 5 is killed, and member 1 is still the primary at its end.
 
 ### `filling_disks::log_that_is_kept_for_a_dead_replica_leaves_room_for_the_row_stores_compaction`
 
@@ -860,7 +892,8 @@ It failed on a fast machine. The system was wrong: the test's own burst of write
 so no quarter of it was left to wait for. The test now demands that the burst costs no log, and failed there without the fix. It also sized the disk from one reading of
 what the store had pending, which a flush changes, and now follows that reading. Its limit of a quarter is the same.
 
-*Check: pending*
+*Check:* As strict, and it demands more. The store is still left short of seven eighths of the log. The pause of 3 s lets the burst's rate lapse,
+so that the log cannot yield to writes in the store's place. A resize that fails is ignored, which can only keep the log from yielding.
 
 ### The recipes for lost answers, and errors that quote no value
 
@@ -869,6 +902,13 @@ expects a line's number and its fault, where it expected the line's text.
 
 *Check:* As strict, or stricter. The four mishaps and their count of payments are as they were. A fifth payment must be made exactly once and then
 be left unknown, and all of it runs on both engines. Each server must still refuse each bad file, and name it.
+
+### `runbook::upgrade`: what the next release adds (846cff8, bb8825f)
+
+The next release has format level 3, since this one has 2. Its longer header for MariaDB's records is left out of a schema change's result,
+which now has a digest in that place.
+
+*Check:* The levels are as strict. Slightly weaker for results: no test has an older build read one whose header goes on after the digest.
 
 ## Cluster tests on MariaDB
 
@@ -993,14 +1033,15 @@ empty piece, and `backup::damage` removes each file in turn.
 A store now [restarts and tries again](disputes.md#finding-the-record) before it gives its rows up. The deletion that the test plants was not
 durable by then, so the restart mended it. The test now waits until InnoDB has flushed it, and demands the same.
 
-*Check: pending*
+*Check:* As strict. The deletion and the assertions are the same. The comparison is off, so only the applier can find the missing row.
 
 ### `backup::voids`, which voids a record while no store runs
 
 It now passes `--without-dispute`, and demands the same. `runbook::disputes` demands that the order is refused without that.
 It also waits until each store has tried the record a second time: it could give its order while all three were restarting for that.
 
-*Check: pending*
+*Check:* As strict in what they assert, and the refusal is a new demand. The wait does step round one case: an order that is given while every
+store restarts may now be refused, and no test gives one then. Such a refusal changes nothing, and the order can be repeated.
 
 ### Two expectations of MariaDB's schema changes
 
@@ -1008,7 +1049,7 @@ It also waits until each store has tried the record a second time: it could give
 where to start. That is [now refused](judging-schema-changes.md) on a table with rows. `mariadb::schema::a_statement_that_fails_leaves_all_members_the_same`
 expected a lost connection, from a restart, for a hidden `CREATE OR REPLACE ... SELECT`. It now demands error 1235.
 
-*Check: as strict. Each case still demands one exact answer and members that agree, and `mariadb::definitions` keeps the allowed case, on a table without rows.*
+*Check:* As strict. Each case still demands one exact answer and members that agree, and `mariadb::definitions` keeps the allowed case, on a table without rows.
 
 ### `mariadb::hostile::a_schema_change_does_the_same_on_every_member_or_nothing`, for savepoints
 
@@ -1021,7 +1062,8 @@ A trigger that sets a savepoint was refused, and is now accepted. `mariadb::writ
 It allowed errors and a crash of the primary. Such a default is [now refused](checking-write-sets.md#default-nextval). The test in its place demands that, and
 that the same prepared inserts all succeed through a trigger. An accepted `CREATE OR REPLACE` in `mariadb::definitions` now has a constant for such a default.
 
-*Check: pending*
+*Check:* Stricter for new tables, which must take all 400 inserts. **Weaker for a table that already has such a default.** Those keep it, and
+this was the test of the guard that stops a step from landing in another session's write set. The restart of the primary went too.
 
 ### A time limit on `DROP TABLE`, and a failing `CREATE OR REPLACE`
 
@@ -1029,4 +1071,12 @@ that the same prepared inserts all succeed through a trigger. An accepted `CREAT
 ends once a change is logged, so the test demands that the statement succeeds, and that members agree. In `mariadb::binlog::statements`, a
 `CREATE OR REPLACE` with a duplicate column now fails in its rehearsal and drops nothing. To keep a failure that has dropped the table, it has a bad foreign key instead.
 
-*Check: pending*
+*Check:* As strict. Each case still demands one exact answer. A limit of 60 s never runs out, but `a_sessions_time_limit_does_not_stop_a_logged_change`
+has one that does, and `mariadb::definitions` has the duplicate column. The same change puts a `KILL` aside, and added no test of that.
+
+### Small additions beside the fixes for write sets and schema changes
+
+`mariadb::hostile` has one more kind of lock that holds up the log, and two defaults with an `@`. Django's payments begin with a nested
+transaction that is rolled back. The power cut in `mariadb::outcomes` follows three statements that write a file again with the same bytes.
+
+*Check:* Stricter: each only adds a case.

@@ -53,5 +53,6 @@ Within an hour, on the commits that followed. The first two are probably the sig
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
   server. The cause was the client: the server answers that `SKIP LOCKED` with an error 1180 of its own, which I took for Synod's
   "outcome unknown", and so closed the connection one statement before the harm.
-- Three findings were the model's. `DO` swallows even a deadlock. A failed statement inside a function is not undone if a handler takes the
+- I took it for the model's mistake that `DO` swallows even a deadlock. But the `COMMIT` then said OK for a transaction that was gone, and it now gets 1213.
+- Two findings were the model's. A failed statement inside a function is not undone if a handler takes the
   error, on a stock server too. With autocommit off, a savepoint can exist while `@@in_transaction` is 0.
