@@ -1080,3 +1080,11 @@ has one that does, and `mariadb::definitions` has the duplicate column. The same
 transaction that is rolled back. The power cut in `mariadb::outcomes` follows three statements that write a file again with the same bytes.
 
 *Check:* Stricter: each only adds a case.
+
+### A malformed record on the row store
+
+`replica::a_batch_with_a_foreign_payload_is_not_applied_even_in_part` expected `Incompatible` for a malformed record, which stopped the store for good. Such a record is now a
+`Mismatch`, so that an operator can void it. The test expects that, at the record's exact position, and adds a record of a later version, which is still `Incompatible`. In both cases
+nothing of the batch may be applied, as before.
+
+*Check: pending*

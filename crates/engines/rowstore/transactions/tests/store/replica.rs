@@ -38,17 +38,21 @@ async fn overlapping_batches_apply_once_and_a_gap_is_a_fault() {
 
 #[tokio::test]
 async fn a_batch_with_a_foreign_payload_is_not_applied_even_in_part() {
-    let mut bank = Bank::open().await;
-    let (replica, _dir) = replica_of(&bank).await;
-    bank.put(&[(1, 11)]).await;
-    let mut builder = BatchBuilder::new(Epoch(21), replica.applied());
-    builder.push(1, bank.log.last().unwrap().txns().next().unwrap().payload);
-    builder.push(2, b"\x02\x00\x09");
-    assert!(matches!(
-        replica.apply(builder.take().unwrap()).await,
-        Err(Error::Fault(Fault::Incompatible(_)))
-    ));
-    assert_eq!(bank.at(&replica.snapshot()), [(1, 10), (2, 20)]);
+    // A record of a later version needs a newer build. A malformed one needs an operator's ruling.
+    for (payload, is_later) in [(b"\x7f\x00\x09", true), (b"\x02\x00\x09", false)] {
+        let mut bank = Bank::open().await;
+        let (replica, _dir) = replica_of(&bank).await;
+        bank.put(&[(1, 11)]).await;
+        let mut builder = BatchBuilder::new(Epoch(21), replica.applied());
+        builder.push(1, bank.log.last().unwrap().txns().next().unwrap().payload);
+        let foreign = builder.push(2, payload).position;
+        match replica.apply(builder.take().unwrap()).await {
+            Err(Error::Fault(Fault::Incompatible(_))) => assert!(is_later),
+            Err(Error::Fault(Fault::Mismatch(position, _))) => assert!(!is_later && position == foreign),
+            other => panic!("{other:?}"),
+        }
+        assert_eq!(bank.at(&replica.snapshot()), [(1, 10), (2, 20)]);
+    }
 }
 
 #[tokio::test]
