@@ -1088,3 +1088,11 @@ transaction that is rolled back. The power cut in `mariadb::outcomes` follows th
 nothing of the batch may be applied, as before.
 
 *Check: pending*
+
+### Seeing that a schema change has been logged
+
+`mariadb::definitions::replicas_refuse_the_same_without_the_primary` killed the primary once the process list showed the change as waiting for a table. In about one run of ten it
+never did. A stack of the server showed that it was waiting for that lock all the same, under another name: `wsrep_handle_mdl_conflict` renames the waiter's state whenever another
+session lets go of the table. The test now waits for `synod_mariadb_schema_change_running`, which is 1 from when the change is chosen. The lock still keeps it from finishing.
+
+*Check: pending*

@@ -176,9 +176,8 @@ async fn replicas_refuse_the_same_without_the_primary() {
     let mut session = cluster.connect(primary).await;
     session.send("DROP INDEX `PRIMARY` ON t");
     session.flush().await.unwrap();
-    let waiting = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'DROP%' AND STATE LIKE 'Waiting for table%'";
-    let mut watcher = cluster.connect(primary).await;
-    wait_until("the change to be logged", async || ask(&mut watcher, waiting).await == "1").await;
+    let running = async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await;
+    wait_until("the change to be logged", async || running().await == 1.0).await;
     cluster.kill(store(primary));
     cluster.primary_other_than(primary).await;
     cluster.restart(store(primary)).await;
