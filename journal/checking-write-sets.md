@@ -88,3 +88,16 @@ statement and `open_table`, nor a way to parse a stored program's statement anew
   that ran a function, and `commit` only ends the statement after `SET @a = f(), autocommit = 0`. Each left the primary with other rows than the log.
 - We expected to need a note for each changed row. InnoDB only ever rolls back to a savepoint, to a statement's start, or to nothing.
 - We expected to refuse a change of `foreign_key_checks` within a statement. Ending the statement there is less code.
+
+## What all the checks cost
+
+Uniform transfers on MariaDB at saturation: three members and the client on 32 quiet cores, 256 connections, default settings, three alternating runs of 60 s, every payment checked.
+The command was `synod load --rate max --warmup 5s --duration 60s --skew uniform --payment transfer --connections 256`.
+
+| | payments a second | p99, ms |
+|---|---|---|
+| 4d1d0fb, without the checks | 36,716, 37,443, 37,948 | 15.4, 15.1, 14.4 |
+| 924f83b5 | 35,674, 36,048, 36,908 | 15.8, 15.6, 15.4 |
+
+The medians differ by 3.7%, and the ranges overlap. That covers every change between the two commits. A database this small is compared only now and then, so the
+[comparison's cost at full pace](comparing-members.md) comes on top.
