@@ -1087,7 +1087,8 @@ transaction that is rolled back. The power cut in `mariadb::outcomes` follows th
 `Mismatch`, so that an operator can void it. The test expects that, at the record's exact position, and adds a record of a later version, which is still `Incompatible`. In both cases
 nothing of the batch may be applied, as before.
 
-*Check: pending*
+*Check:* Stricter. The malformed payload is the same, and must now be named by its position. `Incompatible` is still demanded, of the later version, and the
+rows must be untouched after each.
 
 ### Seeing that a schema change has been logged
 
@@ -1095,4 +1096,6 @@ nothing of the batch may be applied, as before.
 never did. A stack of the server showed that it was waiting for that lock all the same, under another name: `wsrep_handle_mdl_conflict` renames the waiter's state whenever another
 session lets go of the table. The test now waits for `synod_mariadb_schema_change_running`, which is 1 from when the change is chosen. The lock still keeps it from finishing.
 
-*Check: pending*
+*Check:* As strict: the kill and the assertions are the same. The metric rises once the change is chosen and marked as started, so the kill may come just before
+the wait for the lock, when nothing has changed either. The explanation holds: `MDL_lock::reschedule_waiters` reaches that function with the waiter's
+context, and `wsrep_handle_locked` spares the holder of `LOCK TABLES`. The test now relies on that, and no longer sees the wait.
