@@ -75,20 +75,25 @@ impl Links {
         lease: Duration,
         inbox: &impl Inbox,
     ) {
-        self.peers.retain(|member, peer| match wanted.iter().find(|(wanted, _)| wanted == member) {
-            Some((_, address)) => peer.address.as_ref() == Some(address),
-            None => peer.address.is_none(),
-        });
-        for (member, address) in wanted {
-            self.peers.entry(*member).or_insert_with(|| {
-                let mut peer = Peer { address: Some(address.clone()), ..Peer::default() };
-                for (lane, bulk) in peer.lanes.clone().into_iter().zip([false, true]) {
-                    let (credentials, address) = (credentials.clone(), address.clone());
+        for (member, _) in wanted {
+            self.peers.entry(*member).or_default();
+        }
+        for (member, peer) in &mut self.peers {
+            let address = wanted.iter().find(|(wanted, _)| wanted == member).map(|(_, address)| address);
+            if peer.address.as_ref() == address {
+                continue;
+            }
+            // The lanes stay. A peer that has called will not call again while its connection lasts, and
+            // that may be the only way to answer it.
+            (peer.address, peer.dialers) = (address.cloned(), JoinSet::new());
+            for (lane, bulk) in peer.lanes.clone().into_iter().zip([false, true]) {
+                lane.dialled.take();
+                if let Some(address) = address.cloned() {
+                    let credentials = credentials.clone();
                     let dialer = Dialer { credentials, member: *member, address, bulk, lease, lane };
                     peer.dialers.spawn_local(dialer.run(inbox.clone()));
                 }
-                peer
-            });
+            }
         }
     }
 
