@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
+use std::process::{Command, ExitStatus};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 
+use crate::command::{TOOL_PATIENCE, finish};
 use crate::shim::Shim;
 use crate::{Process, Processes, wait_until};
 
@@ -111,6 +112,17 @@ impl Supervisor {
     /// All that a process has said, in all its lives.
     pub fn output(&self, process: Process) -> String {
         self.processes.output(process)
+    }
+
+    /// The stacks of all threads of a process, or why `gdb` could not get them. The process stands still meanwhile.
+    pub fn stacks(&self, process: Process) -> String {
+        let Some(pid) = self.processes.pid(process) else { return "It is not running.".into() };
+        let mut gdb = Command::new("gdb");
+        gdb.args(["--batch", "--nx", "--pid", &pid.to_string(), "--ex", "thread apply all backtrace"]);
+        match finish(&mut gdb, TOOL_PATIENCE) {
+            Ok(output) => output.stdout + &output.stderr,
+            Err(error) => format!("{error:#}"),
+        }
     }
 
     /// Requires that no process has panicked, even in a thread that it could do without.

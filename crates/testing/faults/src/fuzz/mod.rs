@@ -10,6 +10,7 @@ pub mod check;
 mod client;
 pub mod contents;
 pub mod grammar;
+mod hangs;
 mod harm;
 mod inspect;
 pub mod model;
@@ -29,7 +30,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Engine, Process, Rig, Setup, Verdicts};
+use synod_cluster::{Cluster, Engine, Process, Rig, Setup, Verdicts, wait_until};
 
 use self::check::Finding;
 use self::client::{Client, Delivery, PATIENCE, Transcript};
@@ -74,7 +75,7 @@ impl Fuzz {
         let cluster = Cluster::create(&rig, &dir, noted_in(exits.clone()))?;
         inspect::prepare(&cluster.target)?;
 
-        let mut run = Run::new(&cluster, grammar);
+        let mut run = Run::new(&cluster, &dir, grammar);
         let mut findings = run.play(self, &mut rng)?;
         let Run { transcripts, start, .. } = run;
         drop(cluster);
@@ -96,6 +97,7 @@ impl Fuzz {
 /// A run's state from round to round.
 struct Run<'a> {
     cluster: &'a Cluster,
+    dir: &'a Path,
     grammar: Grammar,
     start: Instant,
     marks: AtomicU64,
@@ -106,9 +108,10 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    fn new(cluster: &'a Cluster, grammar: Grammar) -> Self {
+    fn new(cluster: &'a Cluster, dir: &'a Path, grammar: Grammar) -> Self {
         Run {
             cluster,
+            dir,
             grammar,
             start: Instant::now(),
             marks: AtomicU64::new(script::FIRST_MARK),
@@ -162,6 +165,11 @@ impl<'a> Run<'a> {
             let inflicted = harm.map_or(Ok(()), |harm| harm.inflict(self.cluster));
             sleep(WORK);
             is_over.store(true, Ordering::Relaxed);
+            // A client that gives up may free what the others wait for, so the servers are asked before any does.
+            let have_finished = || clients.iter().all(|it| it.is_finished());
+            if !wait_until(PATIENCE / 2, Duration::from_millis(5), have_finished) {
+                hangs::save_waits(self.cluster, self.dir);
+            }
             transcripts.extend(clients.into_iter().flat_map(|it| it.join().expect("clients do not panic")));
             inflicted
         });
@@ -203,17 +211,25 @@ impl<'a> Run<'a> {
         let mut findings = Vec::new();
         // The first request to hang tends to hold up the others.
         let hung = new.iter().flat_map(|it| &it.exchanges).filter(|exchange| exchange.took >= PATIENCE);
-        if let Some(first) = hung.min_by_key(|exchange| exchange.sent) {
+        let first_hung = hung.min_by_key(|exchange| exchange.sent);
+        if let Some(first) = first_hung {
             let running = inspect::running(&self.cluster.target);
             findings
                 .push(Finding::new(format!("a request hung: {}{running}", first.sql)).about([&first.sql]));
+            hangs::save_stacks(self.cluster, self.dir);
         }
 
         let claims: Vec<&Claim> = self.transcripts.iter().flat_map(|it| &it.claims).collect();
         let old_claims = old.iter().map(|it| it.claims.len()).sum();
         match inspect::settle(&self.cluster.target) {
             Ok(()) => findings.extend(inspect::compare(&self.cluster.target, &claims, old_claims)),
-            Err(finding) => findings.push(finding),
+            Err(finding) => {
+                findings.push(finding);
+                if first_hung.is_none() {
+                    hangs::save_waits(self.cluster, self.dir);
+                    hangs::save_stacks(self.cluster, self.dir);
+                }
+            }
         }
 
         let mut alarms = Vec::new();
