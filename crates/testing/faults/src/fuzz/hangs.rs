@@ -2,21 +2,26 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
-use synod_cluster::target::Target;
-use synod_cluster::{Cluster, Member, Process};
-
-use super::contents::rows;
-use crate::workload::dialect::Dialect;
-use crate::workload::session::{Failure, Session};
+use synod_cluster::command::finish;
+use synod_cluster::{Cluster, Process};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const QUESTIONS: &str = "SET wsrep_sync_wait = 0; SHOW FULL PROCESSLIST; SHOW ENGINE INNODB STATUS";
 
-/// Writes what each member's sessions wait for to `waits-N.txt`. This disturbs nothing.
+/// Writes what the sessions of each MariaDB server wait for to `waits-N.txt`. This disturbs nothing. It asks as the
+/// machine's owner, since the clients' user sees neither the appliers nor InnoDB's locks.
 pub fn save_waits(cluster: &Cluster, dir: &Path) {
     for member in cluster.target.member_list() {
-        let text = waits(&cluster.target, member).unwrap_or_else(|failure| failure.to_string());
+        let mut client = Command::new("mariadb");
+        client.current_dir(cluster.disk(member).0.join("store"));
+        client.args(["--no-defaults", "--socket=mariadb.sock", "--raw", "--execute", QUESTIONS]);
+        let text = match finish(&mut client, PATIENCE) {
+            Ok(output) => output.stdout + &output.stderr,
+            Err(error) => format!("{error:#}"),
+        };
         let _ = fs::write(dir.join(format!("waits-{member}.txt")), text);
     }
 }
@@ -30,18 +35,4 @@ pub fn save_stacks(cluster: &Cluster, dir: &Path) {
             scope.spawn(move || fs::write(file, supervisor.stacks(Process::Store(member))));
         }
     });
-}
-
-fn waits(target: &Target, member: Member) -> Result<String, Failure> {
-    let mut session = Session::open(target, Some(member), PATIENCE)?;
-    session.query(target.engine.read_local())?;
-    let mut text = String::new();
-    for question in ["SHOW FULL PROCESSLIST", "SHOW ENGINE INNODB STATUS"] {
-        let answer = rows(&mut session, question).unwrap_or_else(|failure| vec![vec![failure.to_string()]]);
-        for row in answer {
-            text += &row.join(" | ").replace("\\n", "\n");
-            text += "\n";
-        }
-    }
-    Ok(text)
 }
