@@ -61,6 +61,20 @@ spelled out. A false mismatch stops members, so digests of different releases ar
 We also guessed that only the logged change writes definitions. But the server writes a `.frm` for `CREATE TABLE ... SELECT` before InnoDB refuses it, and
 nothing calls us earlier. Another session's change then got a false digest, or took the vanished file for a broken disk. So a table counts only if it has an `.ibd`.
 
+## A failure that is the session's own
+
+A session fails a change for reasons that no applier has: its time limit, its `LOCK TABLES`, a client that hangs up during a wait for a lock. If its void result
+was not chosen, the others ran the change and succeeded. The former primary was then rebuilt, or, if it was elected again, logged a failure that stopped all the others.
+
+| option | |
+|---|---|
+| The next primary voids a change that has no result | The former one may have succeeded, and would lose its rows |
+| Run it again when the result says that it succeeded | The member shows that position without the change meanwhile, and still logs its failure if it is elected |
+| **An attempt without effect counts as no attempt** | The position is not stored and the marker is removed, so the change goes to the applier, also after a restart |
+
+So every result that a later primary logs comes from a run that had an effect, or from an applier. The client had been told the statement's own error, though
+the change was then made. The server keeps a statement's first error, so that client's connection is now closed.
+
 ## The time limit
 
 A clock over the whole statement would fail a `CREATE TABLE` on a disk that takes 200 ms for an fsync. So it starts when InnoDB is about to go through

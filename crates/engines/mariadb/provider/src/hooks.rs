@@ -13,7 +13,7 @@ use crate::conflicts::Keys;
 use crate::failure::{self, Failure};
 use crate::member::Member;
 use crate::order::Hold;
-use crate::park::block_on;
+use crate::park::block_on_unless;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
@@ -202,7 +202,9 @@ impl Provider for Hooks {
         let hold = self.member.order.hold(None).expect("a hold without a position is never refused");
         let position = hold.position;
         self.pauses.lock().push(hold);
-        block_on(self.member.order.reached(position));
+        // A schema change whose claim was given up is not applied once the store is closed.
+        let is_over = || (self.member.closed.initialized() && self.member.order.is_quiet()).then_some(());
+        let _ = block_on_unless(self.member.order.reached(position), is_over);
         position.0
     }
 

@@ -85,6 +85,13 @@ impl Order {
         }
     }
 
+    /// Takes back the last claim, which is for `position` alone. Whoever is to commit it claims it again.
+    pub fn give_up_claim(&self, position: Position) {
+        let mut state = self.state.lock();
+        assert_eq!(state.claimed, position, "nothing is claimed beyond a schema change that runs");
+        state.claimed = position.previous();
+    }
+
     /// Whether everything that was claimed is committed.
     pub fn is_quiet(&self) -> bool {
         let state = self.state.lock();

@@ -107,13 +107,21 @@ struct State {
     tip: Tip,
     /// Up to here, transactions are applied one at a time.
     apart_through: Position,
+    /// The schema change that a session of this member runs, or is about to. Appliers stop before it.
+    own_change: Option<Position>,
     is_closed: bool,
 }
 
 impl Queue {
     pub fn new(tip: Tip) -> Self {
-        let state =
-            State { entries: VecDeque::new(), bytes: 0, tip, apart_through: Position(0), is_closed: false };
+        let state = State {
+            entries: VecDeque::new(),
+            bytes: 0,
+            tip,
+            apart_through: Position(0),
+            own_change: None,
+            is_closed: false,
+        };
         Self { state: Mutex::new(state), has_work: Condvar::new(), has_room: Notify::new() }
     }
 
@@ -156,16 +164,33 @@ impl Queue {
         self.has_work.notify_one();
     }
 
-    /// Notes chosen transactions of this member's own. Sessions commit those that have no payload here.
+    /// Notes chosen transactions of this member's own. Sessions commit those that have no payload here. A schema change
+    /// has one, but is its session's until [`Queue::end_own_change`].
     pub fn add_own(&self, chosen: impl Iterator<Item = (Tip, Option<Bytes>)>) {
         let mut state = self.state.lock();
         for (tip, payload) in chosen {
             state.tip = tip;
             if let Some(payload) = payload {
-                state.push(Entry::new(tip, payload));
+                let entry = Entry::new(tip, payload);
+                if entry.is_schema_change() {
+                    state.own_change = Some(tip.position);
+                }
+                state.push(entry);
                 self.has_work.notify_one();
             }
         }
+    }
+
+    /// The session is done with the schema change at `position`. Unless it `has_run` it, that is now an applier's job.
+    pub fn end_own_change(&self, position: Position, has_run: bool) {
+        let mut state = self.state.lock();
+        state.own_change = None;
+        // A closed queue has dropped it already.
+        if has_run && state.entries.front().is_some_and(|first| first.tip.position == position) {
+            state.pop(1);
+        }
+        self.has_work.notify_one();
+        self.has_room.notify_one();
     }
 
     /// Waits for a job and claims its positions. Returns `None` once the queue is closed and empty.
@@ -183,7 +208,9 @@ impl Queue {
                 continue;
             };
             let position = first.after.next();
-            let is_early = first.is_schema_change() && state.entries.len() == 1 && may_get_result(first.tip);
+            let is_last_change = first.is_schema_change() && state.entries.len() == 1;
+            let is_early =
+                state.own_change == Some(position) || (is_last_change && may_get_result(first.tip));
             let last = state.entries[state.mergeable() - 1].tip.position;
             match (!is_early).then(|| order.try_claim(position, last)).flatten() {
                 None => drop(self.has_work.wait_for(&mut state, PATIENCE)),

@@ -7,6 +7,10 @@
 //!
 //! If the primary is lost before step 3, the replicas run the statement without waiting, and the next primary logs
 //! its own result.
+//!
+//! A session can fail for reasons of its own, which no applier has: a time limit, its table locks, a client that hangs up.
+//! So an attempt that has failed without effect leaves no trace here. It only gives a void result, and the change goes to
+//! this member's applier like any other's. That skips it if the result is chosen, and runs it otherwise.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -190,14 +194,24 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
         member
             .fail(Fault::Diverged(format!("error {error} has stopped a schema change halfway, here alone")));
     }
-    finish(member, tip.position, outcome);
+    if ending.is_void {
+        forget(member, tip.position);
+    } else {
+        finish(member, tip.position, outcome, || thread.store_deferred_position());
+    }
     *member.schema.running.lock() = None;
+    member.queue.end_own_change(tip.position, !ending.is_void);
     let result = sequencer.finish_schema_change(tip.position, ending, true);
     let is_chosen = result.is_some_and(|result| sequencer.wait(result).is_ok());
-    // Until the result is chosen, a strong read on a replica would give the position before this one.
-    member.order.advance(tip.position.previous(), tip);
+    if !ending.is_void {
+        // Until the result is chosen, a strong read on a replica would give the position before this one.
+        member.order.advance(tip.position.previous(), tip);
+    }
     if !is_chosen {
-        // The next primary's result counts, and it may differ.
+        // The next primary's result counts, and it may differ. An error that the statement has had cannot be replaced.
+        if error != 0 {
+            thread.hang_up();
+        }
         return Err(Failure::unknown_outcome(tip.id));
     }
     if error == 0 {
@@ -227,7 +241,7 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
         _ => run(),
     };
     member.schema.is_known_to_succeed.store(false, SeqCst);
-    finish(member, tip.position, member.schema.observer.end(member, errors));
+    finish(member, tip.position, member.schema.observer.end(member, errors), || ());
     member.order.advance(tip.position.previous(), tip);
 }
 
@@ -285,15 +299,25 @@ fn statement_of(events: &[u8]) -> Vec<u8> {
 
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
-fn finish(member: &Member, position: Position, outcome: Outcome) {
+fn finish(member: &Member, position: Position, outcome: Outcome, store_position: impl FnOnce()) {
     // This member may have to log the result after a restart. Binlog readers are then sent a failure only if it has a digest.
     let digest = outcome.digest.filter(|_| !outcome.is_without_effect);
     let dropped = if outcome.errors.is_empty() { Vec::new() } else { member.schema.dropped.lock().clone() };
     mark(member, &Marker::Finished(position, outcome.errors.clone(), digest, dropped));
+    store_position();
     if let Err(why) = member.keeper.flush_now(member, position) {
         member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
     }
     *member.schema.last.lock() = Some((position, outcome));
+    member.counters.schema_changes.inc();
+}
+
+/// Undoes [`start`], and the claim on `position`.
+fn forget(member: &Member, position: Position) {
+    if let Err(error) = Marker::remove(".".as_ref()) {
+        member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
+    }
+    member.order.give_up_claim(position);
     member.counters.schema_changes.inc();
 }
 

@@ -53,7 +53,7 @@ struct Pending {
     ticket: Option<Arc<Ticket<Verdict>>>,
     /// The session's thread, if it is for the committer to run.
     loan: Option<Loan>,
-    /// The payload, if it is for an applier to commit and not for a session.
+    /// The payload, if an applier commits it, or may have to.
     to_apply: Option<Bytes>,
 }
 
@@ -173,7 +173,8 @@ impl Sequencer {
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id.number));
         let lending = self.member.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
         let (lender, loan) = lending.map(Lending::lend).unzip();
-        let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, None);
+        let to_apply = matches!(offer, Offer::SchemaChange).then(|| Bytes::copy_from_slice(payload));
+        let tip = self.push(state, reserved, payload, Some(ticket.clone()), loan, to_apply);
         if let Some(lender) = lender {
             lender.sleep();
         }
@@ -326,7 +327,7 @@ impl Sequencer {
             let waker = ticket.answer(Verdict::Chosen);
             match pending.loan {
                 Some(loan) => loans.push(loan),
-                // Its session does not commit it, and so has no turn to wait for.
+                // Its session does not commit it, or waits for its turn itself.
                 None if pending.to_apply.is_some() => wakers.push((Position(0), waker)),
                 None => wakers.push((pending.tip.position.previous(), waker)),
             }

@@ -80,10 +80,11 @@ impl Marker {
         replace_file(dir, FILE, &format!("{text}\n{effect}{footprint}"))
     }
 
-    /// Removes the marker, if there is one, because the rows are to follow another log.
-    pub(crate) fn remove(dir: &Path) -> io::Result<()> {
+    /// Durably removes the marker, if there is one, because its change counts as not run or the rows are to follow another log.
+    pub fn remove(dir: &Path) -> io::Result<()> {
         let files = [dir.join(FILE), draft_of(dir, FILE)];
-        files.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)
+        files.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)?;
+        File::open(dir)?.sync_all()
     }
 
     /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
@@ -105,10 +106,7 @@ impl Marker {
         let change = footprint.stamp.position;
         match footprint.has_changed(dir)? {
             // It is still to be run.
-            false if recovered.position < change => {
-                fs::remove_file(dir.join(FILE))?;
-                File::open(dir)?.sync_all().map(|()| Some(recovered))
-            }
+            false if recovered.position < change => Self::remove(dir).map(|()| Some(recovered)),
             // It is whole, so it has succeeded, and only its position may be missing.
             true if [change.previous(), change].contains(&recovered.position)
                 && footprint.secure_partitions(dir)? =>

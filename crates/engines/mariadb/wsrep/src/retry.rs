@@ -1,16 +1,22 @@
-//! Lets an applier try a write set again.
+//! Lets an applier try a write set again, or a schema change that a session has failed.
 //!
 //! When an applier has rolled back, the server's `log_dummy_write_set` has InnoDB store the position without the rows,
-//! since Galera goes on without them. This module can hold that one call back.
+//! since Galera goes on without them. This module can hold that one call back. `wsrep_TOI_end` stores a session's
+//! position however its schema change has ended, so that call is always put off until the provider wants it.
 
 use std::cell::Cell;
 use std::ffi::c_int;
 
 use crate::abi::{Opaque, StorageEngine};
-use crate::snapshot::innodb;
+use crate::snapshot::{engine, innodb};
+use crate::symbols::symbols;
 use crate::{Thread, guarded};
 
+/// The server's `XID`: three numbers and 128 bytes.
+type StoredPosition = [u64; 19];
+
 thread_local! {
+    static DEFERRED: Cell<Option<StoredPosition>> = const { Cell::new(None) };
     static IS_WITHHELD: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -18,6 +24,14 @@ impl Thread {
     /// Keeps InnoDB from storing the position for which this applier, having rolled back, is entering the commit order.
     pub fn withhold_position(&self) {
         IS_WITHHELD.set(true);
+    }
+
+    /// Has InnoDB store the position of the schema change that this session is ending.
+    pub fn store_deferred_position(&self) {
+        let mut position =
+            DEFERRED.take().expect("the server stores a position before it ends a schema change");
+        // SAFETY: InnoDB gets its own description, and a copy of what the server had passed.
+        unsafe { innodb().store_position.expect("it was checked")(engine(), position.as_mut_ptr().cast()) };
     }
 }
 
@@ -31,6 +45,13 @@ pub(crate) unsafe extern "C" fn store_position(engine: *mut StorageEngine, posit
     if IS_WITHHELD.take() {
         return 0;
     }
-    // SAFETY: the server's arguments are passed on.
-    guarded(|| unsafe { innodb().store_position.expect("it was checked")(engine, position) })
+    // SAFETY: the current thread is alive if there is one, the server passes an `XID`, and its arguments are passed on.
+    guarded(|| unsafe {
+        let thread = (symbols()._current_thd)();
+        if !thread.is_null() && (symbols().wsrep_thd_is_local_toi)(thread) != 0 {
+            DEFERRED.set(Some(position.cast::<StoredPosition>().read()));
+            return 0;
+        }
+        innodb().store_position.expect("it was checked")(engine, position)
+    })
 }

@@ -5,7 +5,7 @@ use synod_cluster::disk::Disk;
 use super::schema::assert_no_rows_were_replaced;
 use super::{as_owner, ask, error_of, mariadb};
 use crate::filling_disks::SmallDisk;
-use crate::support::{Cluster, store};
+use crate::support::{Cluster, store, wait_until};
 
 /// The statement succeeds everywhere, so only the digest shows that this member has made something else of it.
 #[tokio::test]
@@ -173,4 +173,42 @@ async fn an_optimize_that_fails_on_the_primary_alone_stops_nobody() {
     session.query("INSERT u VALUES (1)").await.unwrap();
     cluster.synod("verify").await.ok();
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+}
+
+/// The owner's lock keeps the `ALTER TABLE` waiting until its session's time limit, and the primary is deposed meanwhile.
+#[tokio::test]
+async fn a_primary_that_fails_a_change_and_cannot_log_that_runs_it_again_like_the_others() {
+    let cluster = mariadb(3).proxied().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 1)").await;
+    for fate in ["replaced", "restarted", "reelected"] {
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let mut session = cluster.connect(primary).await;
+        let change = format!("SET max_statement_time = 4; ALTER TABLE t ADD INDEX {fate} (v)");
+        let changing = async {
+            let is_locked = "SELECT IS_USED_LOCK('held') IS NOT NULL";
+            wait_until("the lock", async || ask(&mut session, is_locked).await == "1").await;
+            session.query(&change).await
+        };
+        let cutting = async {
+            let running =
+                async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await;
+            wait_until("the change to begin", async || running().await == 1.0).await;
+            cluster.isolate(primary);
+            if fate == "reelected" {
+                cluster.isolate(cluster.others(primary)[0]);
+            }
+        };
+        let locking = as_owner(&cluster, primary, "LOCK TABLES t READ; DO GET_LOCK('held', 0), SLEEP(6)");
+        let (answer, (), _) = tokio::join!(changing, cutting, locking);
+        assert_eq!(answer.unwrap_err().code(), None, "an error would say that the change is not made");
+        if fate == "restarted" {
+            cluster.kill(store(primary));
+            cluster.spawn(store(primary));
+        }
+        cluster.heal();
+        cluster.write("UPDATE t SET v = v + 1").await;
+        assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+        cluster.connect(primary).await.query(format!("SELECT v FROM t FORCE INDEX ({fate})")).await.unwrap();
+    }
+    cluster.synod("verify").await.ok();
 }
