@@ -34,9 +34,8 @@ impl Freshness {
         self.is_request_fresh = true;
     }
 
-    /// A statement has ended. One that fails may end its request unannounced, so `is_last` must be true then too.
-    pub fn end_statement(&mut self, thread: &Thread, is_last: bool) {
-        if is_last && std::mem::take(&mut self.is_request_fresh) {
+    pub fn end_request(&mut self, thread: &Thread) {
+        if std::mem::take(&mut self.is_request_fresh) {
             self.fresh_transaction = thread.transaction().filter(|_| !thread.is_autocommitting());
         }
     }

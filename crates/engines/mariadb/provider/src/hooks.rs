@@ -212,6 +212,10 @@ impl Provider for Hooks {
         self.pauses.lock().pop();
     }
 
+    fn may_answer(&self, thread: &Thread) -> bool {
+        session::may_answer(thread)
+    }
+
     fn observe(&self, thread: &Thread, event: Event) {
         if let Event::Failing(code) = event {
             apply::note_error(code);

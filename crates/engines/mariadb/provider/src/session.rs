@@ -143,8 +143,6 @@ pub struct Local {
 
 #[derive(Default)]
 struct Request {
-    /// It came as text, and its end has not been reported.
-    is_open_text: bool,
     /// The addresses of its text, if it came as text.
     text: Range<usize>,
     is_one_shot: bool,
@@ -154,9 +152,6 @@ struct Request {
     committed: Option<TxnId>,
     /// The error that the client must get, whichever the server puts in its place.
     refusal: Option<Failure>,
-    /// Set when it fails, to its last statement. The server may still replace the error, so the rest of this is
-    /// kept until another statement runs.
-    failed_at: Option<u64>,
 }
 
 thread_local! {
@@ -169,11 +164,7 @@ thread_local! {
 pub fn with<T>(thread: &Thread, work: impl FnOnce(&mut Local) -> T) -> T {
     LOCAL.with_borrow_mut(|local| {
         local.take_if(|local| local.session.connection != thread.connection());
-        let local = local.get_or_insert_with(|| Local::new(thread));
-        if local.request.failed_at.is_some_and(|statement| statement != thread.statement()) {
-            local.request = Request::default();
-        }
-        work(local)
+        work(local.get_or_insert_with(|| Local::new(thread)))
     })
 }
 
@@ -230,7 +221,7 @@ impl Local {
         self.slot.take()
     }
 
-    fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool, ends_transaction: bool) {
+    fn end_statement(&mut self, thread: &Thread, failed: bool, ends_request: bool) {
         self.program.end_statement(thread);
         self.is_owed_abort &= !(failed && failure::tells_of_abort(thread.error()));
         self.is_in_transaction = !thread.is_autocommitting();
@@ -245,27 +236,17 @@ impl Local {
             has_failed: failed,
             ends_request,
             is_select: thread.is_selecting(),
-            ends_transaction,
+            ends_transaction: thread.is_ending_transaction(),
             has_begun: thread.has_begun(),
             is_autocommitting: thread.is_autocommitting(),
         });
-        self.freshness.end_statement(thread, failed || ends_request);
         if ends_request {
-            (self.slot, self.cork, self.request.is_open_text) = (None, None, false);
-            match failed {
-                true => self.request.failed_at = Some(thread.statement()),
-                false => self.request = Request::default(),
-            }
+            self.freshness.end_request(thread);
+            self.slot = None;
+            self.cork = None;
+            self.request = Request::default();
             self.session.is_owed_answer.store(false, SeqCst);
             self.session.is_busy.store(false, SeqCst);
-        }
-    }
-
-    /// The server does not report the end of a request whose last statement is an `EXECUTE` that fails.
-    fn end_unreported_request(&mut self, thread: &Thread, is_new: bool) {
-        if self.request.is_open_text && (is_new || !thread.is_in_text_request()) {
-            // The thread has gone on to the next statement, so the kind of that says nothing.
-            self.end_statement(thread, false, true, false);
         }
     }
 
@@ -275,6 +256,12 @@ impl Local {
             Some(id) if failure::means_not_committed(failure.code) => failure.after_commit(id),
             _ => failure,
         }
+    }
+
+    /// The true answer, if `code` contradicts what the request has done. For OK, `code` is 0.
+    fn contradiction(&self, code: u32) -> Option<Failure> {
+        let id = self.request.committed.filter(|_| failure::means_not_committed(code))?;
+        Some(Failure::new(code, "run only the rest of it again").after_commit(id))
     }
 
     /// The error to give in place of the server's `code`, if that would mislead.
@@ -291,10 +278,7 @@ impl Local {
             _ if code == failure::NOT_PRIMARY && !thread.is_selecting() && !member.is_primary() => {
                 Some(self.make_truthful(member.not_primary()))
             }
-            _ if self.request.committed.is_some() && failure::means_not_committed(code) => {
-                Some(self.make_truthful(Failure::new(code, "run only the rest of it again")))
-            }
-            _ => None,
+            _ => self.contradiction(code),
         }
     }
 }
@@ -324,7 +308,6 @@ pub fn confirm_late(member: &Member, thread: &Thread) -> Result<(), Failure> {
 /// Fails the current statement, and with it the rest of the request.
 pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
     let failure = with(thread, |local| {
-        local.end_unreported_request(thread, false);
         let failure = local.make_truthful(failure);
         local.request.refusal.insert(failure).clone()
     });
@@ -352,7 +335,7 @@ fn close_if_cut_short(member: &Member, thread: &Thread) {
     // The server's text for a statement is a part of that of its request.
     let statement = thread.with_query(addresses);
     with(thread, |local| {
-        if local.request.is_open_text && local.request.text.contains(&statement.end) {
+        if local.request.text.contains(&statement.end) {
             tracing::info!("closing session {}, since a kill has cut its request short", thread.connection());
             local.session.evict();
             member.keeper.wake();
@@ -369,6 +352,22 @@ fn raise(thread: &Thread, failure: &Failure) {
     IS_RAISING.set(true);
     thread.raise(failure.code, &failure.message);
     IS_RAISING.set(false);
+}
+
+fn replace_error(thread: &Thread, failure: &Failure) {
+    thread.forget_error();
+    raise(thread, failure);
+}
+
+/// The last check of an answer. Whatever has gone wrong before, a lost connection says nothing false.
+pub fn may_answer(thread: &Thread) -> bool {
+    let Some(truth) = with(thread, |local| local.contradiction(thread.error())) else { return true };
+    tracing::warn!(
+        "closing session {}, whose answer should have been: {}",
+        thread.connection(),
+        truth.message
+    );
+    false
 }
 
 pub fn observe(member: &Member, thread: &Thread, event: Event) {
@@ -391,13 +390,11 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::Began => {
             let is_one_shot = thread.with_query(|query| is_one_shot(query, thread.is_autocommitting()));
             with(thread, |local| {
-                local.end_unreported_request(thread, thread.is_before_first_statement());
                 if !thread.is_before_first_statement() {
                     local.id.begin_inner_statement();
                 }
                 local.program.begin_statement(thread);
-                local.request.is_open_text = thread.is_in_text_request();
-                if local.request.is_open_text && thread.is_before_first_statement() {
+                if thread.is_in_text_request() && thread.is_before_first_statement() {
                     local.request.text = thread.with_query(addresses);
                 }
                 local.session.is_busy.store(true, SeqCst);
@@ -435,7 +432,6 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
         Event::Failing(code) => {
             member.audits.note_error(code);
             unlogged::before_error(thread, code);
-            with(thread, |local| local.end_unreported_request(thread, false));
             let correction = with(thread, |local| local.is_owed_abort.then(Failure::aborted))
                 .or_else(|| time_limit::explain(thread, code))
                 .or_else(|| with(thread, |local| local.correct(member, thread, code)));
@@ -451,9 +447,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             if ends_request && !failed {
                 close_if_cut_short(member, thread);
             }
-            with(thread, |local| {
-                local.end_statement(thread, failed, ends_request, thread.is_ending_transaction())
-            });
+            with(thread, |local| local.end_statement(thread, failed, ends_request));
         }
         Event::RolledBack => with(thread, |local| {
             local.id.abandon();

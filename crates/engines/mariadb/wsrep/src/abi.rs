@@ -254,7 +254,8 @@ impl StatusVariable {
 /// The beginning of a session's network state, which the server's client library has too.
 #[repr(C)]
 pub struct Connection {
-    _transport_and_buffers: [usize; 5],
+    pub transport: Opaque,
+    _buffers: [usize; 4],
     pub socket: c_int,
     _lengths: [c_ulong; 6],
     _counts_and_timeouts: [c_int; 6],

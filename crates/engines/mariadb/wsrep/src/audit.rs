@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
 use crate::fields::Fields;
 use crate::snapshot::{self, Guard};
-use crate::{Event, Thread, definition, exit, guarded};
+use crate::{Event, Thread, answers, definition, exit, guarded};
 
 const GENERAL: u32 = 0;
 const LOG: u32 = 0;
@@ -82,17 +82,17 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 crate::loan::assert_not_lent();
                 // SAFETY: these events name their command with a C string.
                 let command = unsafe { CStr::from_ptr(event.command) }.to_bytes();
-                let failed = event.error != 0;
                 if command == b"Reset connection" {
                     listener(&thread, Event::Reset);
                 }
-                // A prepared statement that fails is not reported again once it has been answered.
-                let ends_request = thread.has_answered() || (failed && command != b"Query");
                 // `execute_loop` prepares such a statement anew and runs it again, so its transaction is still to come.
-                let failed = failed && event.error != NEEDS_PREPARING;
-                Event::StatementEnded { failed, ends_request }
+                let failed = event.error != 0 && event.error != NEEDS_PREPARING;
+                Event::StatementEnded { failed, ends_request: thread.has_answered() }
             }
-            (CONNECTION, CONNECT) if event.error == 0 => Event::Connected,
+            (CONNECTION, CONNECT) if event.error == 0 => {
+                answers::watch(&thread);
+                Event::Connected
+            }
             (CONNECTION, DISCONNECT) => Event::Disconnected,
             (CONNECTION, CHANGE_USER) => Event::Reset,
             (TABLE, LOCK) => Event::UsingTable,

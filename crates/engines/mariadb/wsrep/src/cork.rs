@@ -31,19 +31,21 @@ pub struct Cork(c_int);
 impl Thread {
     /// Corks the session's socket, if that is a TCP socket and can be found. Drop the result before the session ends.
     pub fn cork(&self) -> Option<Cork> {
+        let socket = self.network()?.socket;
+        set_cork(socket, true).then(|| Cork(socket))
+    }
+
+    /// A copy of the session's network state, if that can be found.
+    pub(crate) fn network(&self) -> Option<Connection> {
         let mut shown = StatusVariable { name: null(), value: null_mut(), kind: 0 };
         // SAFETY: the function uses only its first two arguments. What is read lies within the server's large object for
         // the thread even if the layout is another, and then the check of `thread` fails.
-        let (thread, socket) = unsafe {
+        let connection = unsafe {
             (*SHOW_COMPRESSION)?(self.0, &mut shown, null_mut(), null_mut(), 0);
-            let connection =
-                shown.value.byte_sub(std::mem::offset_of!(Connection, is_compressed)).cast::<Connection>();
-            (
-                (&raw const (*connection).thread).read_unaligned(),
-                (&raw const (*connection).socket).read_unaligned(),
-            )
+            let start = shown.value.byte_sub(std::mem::offset_of!(Connection, is_compressed));
+            start.cast::<Connection>().read_unaligned()
         };
-        (thread == self.0 && set_cork(socket, true)).then(|| Cork(socket))
+        (connection.thread == self.0).then_some(connection)
     }
 }
 

@@ -132,6 +132,7 @@ unsafe extern "C" fn init<P: Provider>(_: Opaque, setup: &abi::Setup) -> Status 
         unsafe { crate::text::reserve(P::TEXT_FUNCTIONS) };
         changes::STEP_LOGGER
             .get_or_init(|| |thread, table, image| provider::<P>().log_sequence_step(thread, table, image));
+        crate::answers::JUDGE.get_or_init(|| |thread| provider::<P>().may_answer(thread));
         crate::definition::listen(|thread, step| provider::<P>().check_step(thread, step));
         audit::listen(
             |thread: &Thread, event: Event| provider::<P>().observe(thread, event),

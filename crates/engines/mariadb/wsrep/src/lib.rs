@@ -26,7 +26,7 @@
 //! - A handler's third word is its `TABLE`, which begins with its share and its handler. Any other field that `changes`
 //!   needs is found by `fields` at each start.
 //! - The status variable `Compression` points into a session's network state, which begins as `abi` says. A [`Cork`]
-//!   relies on that, and checks it.
+//!   and `answers` rely on that, and check it.
 //! - The parser's entries for built-in functions, and its description of a cast, are laid out as `text` says, which is
 //!   tried out.
 //! - A table's third word points to the server's `TABLE`, which `images` relies on, and tries out.
@@ -37,6 +37,7 @@
 mod abi;
 mod aggregate;
 mod alarm;
+mod answers;
 mod audit;
 mod cache;
 mod cascades;

@@ -163,6 +163,10 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// Undoes [`pause`](Self::pause).
     fn resume(&self);
 
+    /// Whether the server may send the last answer to a request, which is [`Thread::error`] or else OK. If not, the
+    /// connection is closed.
+    fn may_answer(&self, thread: &Thread) -> bool;
+
     /// Something has happened to a session.
     fn observe(&self, thread: &Thread, event: Event);
 }

@@ -1,5 +1,5 @@
 //! The functions and variables of the server that this library uses. All belong to its interface for plugins,
-//! but for `_current_thd`, `thd_kill_timeout`, `thr_timer_end`, those with C++ names, and the variables.
+//! but for `_current_thd`, `thd_kill_timeout`, `thr_timer_end`, the two of `Vio`, those with C++ names, and the variables.
 //!
 //! They are looked up at run time, so that a missing one gives a clear message, and so that tests can link this
 //! crate without a server.
@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU8};
 
 use crate::abi::{Buffer, Opaque, StorageEngine};
+use crate::answers::Write;
 use crate::overrides::Listed;
 use crate::sql::Service;
 use crate::text::Cast;
@@ -45,6 +46,10 @@ symbols! {
     thd_charset: unsafe extern "C" fn(Opaque) -> Opaque,
     thd_kill_level: unsafe extern "C" fn(Opaque) -> c_int,
     thd_current_status: unsafe extern "C" fn(Opaque) -> c_int,
+    thd_get_error_message: unsafe extern "C" fn(Opaque) -> Opaque,
+    reset_outcome = "_ZN16Diagnostics_area22reset_diagnostics_areaEv": unsafe extern "C" fn(Opaque),
+    vio_write: Write,
+    vio_ssl_write: Write,
     thd_user_name: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_client_ip: unsafe extern "C" fn(Opaque) -> *const c_char,
     thd_kill_timeout: unsafe extern "C" fn(Opaque),

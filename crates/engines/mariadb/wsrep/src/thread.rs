@@ -72,10 +72,13 @@ impl Thread {
 
     /// The one on whose behalf the server has made the current call.
     pub(crate) fn current() -> Self {
+        Self::current_if_any().expect("the server called from a thread with a connection")
+    }
+
+    pub(crate) fn current_if_any() -> Option<Self> {
         // SAFETY: it only reads a thread-local variable.
         let thread = unsafe { (symbols()._current_thd)() };
-        assert!(!thread.is_null(), "the server called from a thread without a connection");
-        Self(thread)
+        (!thread.is_null()).then_some(Self(thread))
     }
 
     /// What `CONNECTION_ID()` gives. It is 0 for a [`Sql`](crate::Sql) connection.
