@@ -73,7 +73,7 @@ was not chosen, the others ran the change and succeeded. The former primary was 
 | **An attempt without effect counts as no attempt** | The position is not stored and the marker is removed, so the change goes to the applier, also after a restart |
 
 So every result that a later primary logs comes from a run that had an effect, or from an applier. The client had been told the statement's own error, though
-the change was then made. The server keeps a statement's first error, so that client's connection is now closed.
+the change was then made. It now gets 1180.
 
 ## The time limit
 

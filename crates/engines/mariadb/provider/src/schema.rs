@@ -202,17 +202,14 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     *member.schema.running.lock() = None;
     member.queue.end_own_change(tip.position, !ending.is_void);
     let result = sequencer.finish_schema_change(tip.position, ending, true);
-    let is_chosen = result.is_some_and(|result| sequencer.wait(result).is_ok());
+    let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
     if !ending.is_void {
         // Until the result is chosen, a strong read on a replica would give the position before this one.
         member.order.advance(tip.position.previous(), tip);
     }
     if !is_chosen {
-        // The next primary's result counts, and it may differ. An error that the statement has had cannot be replaced.
-        if error != 0 {
-            thread.hang_up();
-        }
-        return Err(Failure::unknown_outcome(tip.id));
+        // The next primary's result counts, and it may differ.
+        return Err(session::with(thread, |local| local.note_doubt(tip.id)));
     }
     if error == 0 {
         session::with(thread, |local| local.note_commit(tip));

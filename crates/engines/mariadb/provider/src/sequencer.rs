@@ -178,7 +178,7 @@ impl Sequencer {
         if let Some(lender) = lender {
             lender.sleep();
         }
-        self.wait(Sent { tip, ticket })
+        self.wait(thread, Sent { tip, ticket })
     }
 
     /// Puts a step of a sequence in the log, and returns once it is chosen. The thread's transaction and its ID have no
@@ -267,11 +267,11 @@ impl Sequencer {
 
     /// Waits for the log's verdict. Neither `KILL` nor a timeout ends this wait, since they cannot take a
     /// transaction back.
-    pub fn wait(&self, sent: Sent) -> Result<Tip, Failure> {
+    pub fn wait(&self, thread: &Thread, sent: Sent) -> Result<Tip, Failure> {
         match sent.ticket.wait() {
             Verdict::Chosen => Ok(sent.tip),
             Verdict::Refused => Err(self.member.not_primary()),
-            Verdict::Unknown => Err(Failure::unknown_outcome(sent.tip.id)),
+            Verdict::Unknown => Err(session::with(thread, |local| local.note_doubt(sent.tip.id))),
         }
     }
 

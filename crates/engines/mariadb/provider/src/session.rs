@@ -150,6 +150,8 @@ struct Request {
     has_made_table: bool,
     /// The last transaction that it has committed.
     committed: Option<TxnId>,
+    /// A transaction that it has sequenced, and whose outcome this member has not learned.
+    in_doubt: Option<TxnId>,
     /// The error that the client must get, whichever the server puts in its place.
     refusal: Option<Failure>,
 }
@@ -205,6 +207,12 @@ impl Local {
         self.unconfirmed = None;
     }
 
+    /// Returns the only answer that the request may get from now on.
+    pub fn note_doubt(&mut self, id: TxnId) -> Failure {
+        self.request.in_doubt = Some(id);
+        Failure::unknown_outcome(id)
+    }
+
     pub fn note_made_table(&mut self) {
         self.request.has_made_table = true;
     }
@@ -250,18 +258,22 @@ impl Local {
         }
     }
 
-    /// No error may say that nothing was committed, if something was.
+    /// No error may say that nothing was committed, if something was or may have been.
     fn make_truthful(&self, failure: Failure) -> Failure {
-        match self.request.committed {
-            Some(id) if failure::means_not_committed(failure.code) => failure.after_commit(id),
+        match (self.request.in_doubt, self.request.committed) {
+            (Some(id), _) => Failure::unknown_outcome(id),
+            (None, Some(id)) if failure::means_not_committed(failure.code) => failure.after_commit(id),
             _ => failure,
         }
     }
 
     /// The true answer, if `code` contradicts what the request has done. For OK, `code` is 0.
     fn contradiction(&self, code: u32) -> Option<Failure> {
-        let id = self.request.committed.filter(|_| failure::means_not_committed(code))?;
-        Some(Failure::new(code, "run only the rest of it again").after_commit(id))
+        let is_false = match self.request.in_doubt {
+            Some(_) => code != failure::UNKNOWN_OUTCOME,
+            None => self.request.committed.is_some() && failure::means_not_committed(code),
+        };
+        is_false.then(|| self.make_truthful(Failure::new(code, "run only the rest of it again")))
     }
 
     /// The error to give in place of the server's `code`, if that would mislead.
@@ -311,6 +323,9 @@ pub fn refuse(thread: &Thread, failure: Failure) -> Refusal {
         let failure = local.make_truthful(failure);
         local.request.refusal.insert(failure).clone()
     });
+    if with(thread, |local| local.request.in_doubt.is_some()) {
+        thread.forget_error();
+    }
     raise(thread, &failure);
     Refusal
 }
@@ -352,11 +367,6 @@ fn raise(thread: &Thread, failure: &Failure) {
     IS_RAISING.set(true);
     thread.raise(failure.code, &failure.message);
     IS_RAISING.set(false);
-}
-
-fn replace_error(thread: &Thread, failure: &Failure) {
-    thread.forget_error();
-    raise(thread, failure);
 }
 
 /// The last check of an answer. Whatever has gone wrong before, a lost connection says nothing false.

@@ -59,7 +59,6 @@ symbols! {
     wsrep_thd_kill_lock = "wsrep_thd_kill_LOCK": unsafe extern "C" fn(Opaque),
     wsrep_thd_kill_unlock = "wsrep_thd_kill_UNLOCK": unsafe extern "C" fn(Opaque),
     reset_killed = "_ZN3THD12reset_killedEv": unsafe extern "C" fn(Opaque),
-    disconnect = "_ZN3THD10disconnectEv": unsafe extern "C" fn(Opaque),
     wsrep_thd_is_toi: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_client_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,
     wsrep_thd_transaction_state_str: unsafe extern "C" fn(Opaque) -> *const c_char,

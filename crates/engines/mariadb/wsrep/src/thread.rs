@@ -205,11 +205,6 @@ impl Thread {
         ask!(self, thd_kill_timeout)
     }
 
-    /// Closes the connection, so that the client gets no answer to its request.
-    pub fn hang_up(&self) {
-        ask!(self, disconnect)
-    }
-
     /// Has InnoDB take the snapshot of the open transaction now, unless it has one.
     pub fn begin_snapshot(&self) {
         ask!(self, begin_snapshot);

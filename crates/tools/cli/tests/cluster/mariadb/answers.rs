@@ -11,7 +11,8 @@ async fn a_prepared_statement_that_has_committed_never_ends_in_an_error_that_den
         cluster.write(&format!("CREATE TABLE {table} (id INT PRIMARY KEY)")).await;
     }
     let mut session = cluster.connect_primary().await;
-    let create = session.prepare("CREATE VIEW v AS SELECT id FROM changed JOIN locked USING (id)").await.unwrap();
+    let create =
+        session.prepare("CREATE VIEW v AS SELECT id FROM changed JOIN locked USING (id)").await.unwrap();
     let mut locker = cluster.connect_primary().await;
     play(&mut locker, "ALTER TABLE changed FORCE | LOCK TABLES locked WRITE").await;
     play(&mut session, "SET lock_wait_timeout = 0 | BEGIN | INSERT payment VALUES (1)").await;

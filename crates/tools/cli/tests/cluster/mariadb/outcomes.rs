@@ -200,7 +200,7 @@ async fn a_primary_that_fails_a_change_and_cannot_log_that_runs_it_again_like_th
         };
         let locking = as_owner(&cluster, primary, "LOCK TABLES t READ; DO GET_LOCK('held', 0), SLEEP(6)");
         let (answer, (), _) = tokio::join!(changing, cutting, locking);
-        assert_eq!(answer.unwrap_err().code(), None, "an error would say that the change is not made");
+        assert_eq!(answer.unwrap_err().code(), Some(1180), "another error would say that it is not made");
         if fate == "restarted" {
             cluster.kill(store(primary));
             cluster.spawn(store(primary));
