@@ -23,7 +23,7 @@ Many changes were weaker as first made, and their entries say how that was put r
 - The simulator no longer overwrites a majority's files in place and then reboots, which the system cannot notice.
 - On MariaDB an abort is excused after InnoDB reports a failed write, and a binlog reader is believed when it is told
   that the log has been trimmed.
-- The SQL fuzzer makes no claim about a transaction that has a `DO`, and sends no function whose handler swallows a failed statement (5e427d5).
+- The SQL fuzzer sends no function whose handler swallows a failed statement (5e427d5).
 - No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
 - The test of upgrades no longer lengthens the header of a schema change's result (bb8825f).
 
@@ -1099,3 +1099,11 @@ session lets go of the table. The test now waits for `synod_mariadb_schema_chang
 *Check:* As strict: the kill and the assertions are the same. The metric rises once the change is chosen and marked as started, so the kill may come just before
 the wait for the lock, when nothing has changed either. The explanation holds: `MDL_lock::reschedule_waiters` reaches that function with the waiter's
 context, and `wsrep_handle_locked` spares the holder of `LOCK TABLES`. The test now relies on that, and no longer sees the wait.
+
+### A deadlock under `DO`, and a failed schema change in doubt
+
+`mariadb::write_sets` expected OK for a `DO` that lost a deadlock, and 1213 for the `COMMIT` after it. The `DO` itself now gets 1213, so the test expects that, and still
+demands that the row is on no member. The fuzzer makes claims about transactions with a `DO` again. `mariadb::outcomes` expected a closed connection for a failed change
+whose result is not chosen, and now expects 1180.
+
+*Check: pending.*

@@ -27,8 +27,25 @@ The SQL fuzzer found the second, third and fourth. The fifth failed a test in 3 
 - **Schema changes.** A replica runs one without its result only when it knows of a later epoch, and a majority has since said that the log ends there.
   The primary shows a change's position only once its result is chosen, so that reads on replicas can go on meanwhile and still never go backward.
 
+## The same again, and the invariant
+
+The fuzzer then found three more, in about one seed of 70. Two were again a fact that we had inferred, so both are now checked where they cannot be missed.
+
+| invariant | what broke it | where it is checked |
+|---|---|---|
+| No answer contradicts what its request has sequenced | A prepared statement that is prepared again looked like the end of a request, so its implicit commit was forgotten | As the answer is written to the socket. If it is false even then, the connection is closed |
+| A client's transaction ends by its commit, by its rollback, or with an error that says so | `multi_delete` passes over any error of a deletion, and the server then rolls back and says OK | In InnoDB's rollback, which replaces the statement's answer |
+
+The write to the socket is also the exact end of a request. That removed two guesses: at failed prepared statements, and at a failed `EXECUTE`.
+
+The third is the server's own. `mysql_delete` takes a time limit that runs out in the range optimizer for "no row matches". The server has forgotten the interruption before any
+plugin hears of the statement's end, but it tells InnoDB of each one, so the library notes it there. Failing every statement that was interrupted would be more general, but
+needs a rollback from inside a commit, and by the source only `DELETE` is wrong.
+
 ## Wrong guesses
 
 - The flaky test looked like a race in the test: a switchover was refused because a member was "behind". That member had stopped at a record.
 - Holding back a change's position deadlocked at first, since a session was woken for its result only when the commit order had reached it.
-- One ID still reads `aborted` for a commit, in a fuzzer seed that begins with `DELETE IGNORE`. We guessed at a swallowed deadlock, and six such statements all gave 1213.
+- We guessed rightly at a swallowed deadlock in `DELETE IGNORE`, and dropped that guess when six trials all gave 1213. They had all waited while reading a row. Only a wait
+  in the deletion itself, as for a secondary index, is swallowed.
+- `RESIGNAL` seemed to need a check of its own. The server reports it like any other error.

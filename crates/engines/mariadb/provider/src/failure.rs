@@ -27,7 +27,7 @@ pub fn means_not_committed(code: u32) -> bool {
 
 /// Whether the error tells a client that its open transaction is gone.
 pub fn tells_of_abort(code: u32) -> bool {
-    [ABORTED, UNKNOWN_OUTCOME, NOT_PRIMARY].contains(&code)
+    [ABORTED, WRITE_CONFLICT, UNKNOWN_OUTCOME, NOT_PRIMARY].contains(&code)
 }
 
 /// Whether it is one of the errors that the server puts in place of the provider's own, after a refusal.
@@ -55,7 +55,10 @@ impl Failure {
     }
 
     pub fn aborted() -> Self {
-        Self::new(ABORTED, "the transaction was rolled back, for a schema change or by KILL; try it again")
+        Self::new(
+            ABORTED,
+            "the transaction was rolled back, for a deadlock or a schema change, or by KILL; try it again",
+        )
     }
 
     pub fn fenced() -> Self {

@@ -344,6 +344,20 @@ pub fn report_abort(thread: &Thread) {
     });
 }
 
+/// The client's transaction is being rolled back. Unless the client has asked for that, its statement must fail with an error
+/// that says so. `DO` and a `DELETE IGNORE` of several tables pass over a deadlock, and the client would commit the rest.
+fn report_rollback(thread: &Thread) {
+    let error = thread.error();
+    let is_refusal = |local: &Local| local.request.refusal.as_ref().is_some_and(|it| it.code == error);
+    // Outside a request, the session is being reset or closed, or is aborted by another thread.
+    let is_expected = with(thread, |local| !local.session.is_busy() || is_refusal(local));
+    if is_expected || thread.is_ending_transaction() || failure::tells_of_abort(error) {
+        return;
+    }
+    thread.forget_error();
+    report_abort(thread);
+}
+
 /// `dispatch_command` stops at a kill that lands between two statements of a request. Its last answer has then told the
 /// client that more will follow, and the client would wait for ever, with its transaction's locks.
 fn close_if_cut_short(member: &Member, thread: &Thread) {
@@ -459,11 +473,12 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
             }
             with(thread, |local| local.end_statement(thread, failed, ends_request));
         }
-        Event::RolledBack => with(thread, |local| {
-            local.id.abandon();
-            // `mysql_do` clears every error, even that of a deadlock.
-            local.is_owed_abort |= thread.is_ignoring_errors() && !thread.is_autocommitting();
-        }),
+        Event::RolledBack { had_work } => {
+            with(thread, |local| local.id.abandon());
+            if thread.has_begun() || (had_work && !thread.is_autocommitting()) {
+                report_rollback(thread);
+            }
+        }
         Event::StoppedCommit => {
             refuse(
                 thread,

@@ -60,6 +60,8 @@ struct Transaction {
     /// The checks that were off for the last change.
     skipped_checks: i64,
     last_insert: Option<Insert>,
+    /// Whether one of its statements has succeeded, so that the client counts on its locks.
+    has_run_statement: bool,
     is_certified: bool,
 }
 
@@ -376,6 +378,7 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
         if !is_whole && !session.thread.is_autocommitting() {
             let error = own(is_whole);
             session.mark(Tally::end_statement);
+            TRANSACTION.with_borrow_mut(|it| it.has_run_statement = true);
             return error;
         }
         if !session.may_commit() {
@@ -413,7 +416,8 @@ unsafe extern "C" fn roll_back(engine: *mut StorageEngine, thread: Opaque, is_wh
         let is_over = !session.thread.is_returning_to_savepoint();
         let has_changed = TRANSACTION.with_borrow(|it| !it.tally.is_empty());
         if is_over && (has_changed || !session.thread.is_autocommitting()) {
-            audit::tell(&session.thread, Event::RolledBack);
+            let had_work = has_changed || TRANSACTION.with_borrow(|it| it.has_run_statement);
+            audit::tell(&session.thread, Event::RolledBack { had_work });
         }
         session.forget();
         if let Some(cache) = Cache::of(&session.thread) {

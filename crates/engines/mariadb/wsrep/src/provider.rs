@@ -75,7 +75,10 @@ pub enum Event<'a> {
         table: &'a [u8],
     },
     /// InnoDB has rolled back the whole of a transaction that had changed rows, or was not a single statement.
-    RolledBack,
+    RolledBack {
+        /// Whether it had changed a row or finished a statement.
+        had_work: bool,
+    },
     /// The server was about to commit changes without [`Provider::certify`]. They are rolled back, and the statement is
     /// about to fail.
     StoppedCommit,

@@ -22,7 +22,6 @@ const ROLLBACK_TO_SAVEPOINT: i32 = 53;
 const COMMIT: i32 = 54;
 const RENAME_TABLE: i32 = 61;
 const OPEN_HANDLER: i32 = 67;
-const DO: i32 = 74;
 const CALL: i32 = 88;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
 const ROUTINE_CHANGES: [i32; 2] = [90, 91];
@@ -293,11 +292,6 @@ impl Thread {
     /// Whether the transaction has committed, and wsrep has yet to hear that its statement is over.
     pub(crate) fn has_committed(&self) -> bool {
         self.text(ask!(self, wsrep_thd_transaction_state_str)) == Some(c"committed")
-    }
-
-    /// Whether the current statement is a `DO`, which answers OK whatever its expressions have met.
-    pub fn is_ignoring_errors(&self) -> bool {
-        ask!(self, thd_sql_command) == DO
     }
 
     /// Whether the current statement is a `CALL`, and not one of its procedure's.

@@ -1,7 +1,8 @@
 //! An answer never contradicts what became of the transaction, whichever way the server takes to it.
 
-use super::write_sets::play;
-use super::{ask, error_of, mariadb};
+use super::write_sets::{assert_agreement, play};
+use super::{as_owner, ask, error_of, mariadb};
+use crate::support::wait_until;
 
 /// The statement commits what is open, fails since its table has changed, and is prepared and run again.
 #[tokio::test]
@@ -19,4 +20,63 @@ async fn a_prepared_statement_that_has_committed_never_ends_in_an_error_that_den
     assert_eq!(session.execute(create, &[]).await.err().unwrap().code(), Some(1180));
     assert_eq!(error_of(&mut session, "SELECT * FROM locked").await, Some(1205));
     assert_eq!(ask(&mut session, "ROLLBACK; SELECT COUNT(*) FROM payment").await, "1");
+}
+
+/// `multi_delete` passes over every error of a deletion, a deadlock included, and the server then rolls back in silence.
+#[tokio::test]
+async fn a_deadlock_that_a_statement_swallows_is_reported() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE payment (id INT PRIMARY KEY); CREATE TABLE ballast (id INT PRIMARY KEY);
+        CREATE TABLE t (id INT PRIMARY KEY, a INT, KEY (a)); INSERT t VALUES (1, 1), (2, 2);
+        CREATE TABLE u (id INT PRIMARY KEY); INSERT u VALUES (1), (2);
+        CREATE FUNCTION tidy() RETURNS INT BEGIN DELETE IGNORE t FROM t JOIN u USING (id) WHERE id = 1; RETURN 0; END;
+        CREATE PROCEDURE tidy() BEGIN DO tidy(); INSERT payment VALUES (3); END";
+    cluster.write(schema).await;
+    let primary = cluster.primary().await;
+    let waits = "SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'";
+    let is_waiting = async || as_owner(&cluster, primary, waits).await.ok().trim().ends_with('1');
+    let mut rival = cluster.connect_primary().await;
+    for begin in ["BEGIN", "SET autocommit = 0"] {
+        for statement in [
+            "DELETE IGNORE t FROM t JOIN u USING (id) WHERE id = 1",
+            "DELETE IGNORE t FROM t STRAIGHT_JOIN u USING (id)",
+            "DELETE IGNORE t, u FROM u STRAIGHT_JOIN t USING (id)",
+            "SELECT tidy()",
+            "SET @v = tidy()",
+            "DO tidy()",
+            "CALL tidy()",
+        ] {
+            let mut victim = cluster.connect_primary().await;
+            play(&mut victim, &format!("{begin} | INSERT payment VALUES (1)")).await;
+            // The rival has done more, so InnoDB spares it. It locks only the index, which the deletion needs last.
+            let prelude = "BEGIN | INSERT ballast SELECT seq FROM seq_1_to_99
+                | SELECT a FROM t FORCE INDEX (a) WHERE a = 1 LOCK IN SHARE MODE";
+            play(&mut rival, prelude).await;
+            let close_the_cycle = async {
+                wait_until("the deletion to wait", is_waiting).await;
+                play(&mut rival, "INSERT payment VALUES (1) | ROLLBACK").await;
+            };
+            let request = format!("{statement}; INSERT payment VALUES (2); COMMIT");
+            let (answer, ()) = tokio::join!(victim.query(&request), close_the_cycle);
+            assert_eq!(answer.err().and_then(|error| error.code()), Some(1213), "{begin}; {statement}");
+            assert_eq!(ask(&mut victim, "SELECT COUNT(*) FROM payment").await, "0", "{begin}; {statement}");
+        }
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
+/// The server rolls back after some statements that have committed, and so have left the client nothing to lose.
+#[tokio::test]
+async fn a_rollback_of_nothing_is_not_reported() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE VIEW v AS SELECT * FROM t").await;
+    let mut session = cluster.connect_primary().await;
+    session.query("SET autocommit = 0").await.unwrap();
+    for verb in ["CHECK TABLE", "ANALYZE TABLE", "OPTIMIZE TABLE", "REPAIR TABLE", "CHECKSUM TABLE"] {
+        let script = format!("REPLACE t VALUES (1) | {verb} missing, v, t | DELETE FROM t | ROLLBACK");
+        play(&mut session, &script).await;
+    }
+    session.query("REPLACE t VALUES (2)").await.unwrap();
+    session.reset().await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id) FROM t").await, "1");
 }

@@ -328,7 +328,7 @@ async fn a_statement_that_writes_and_turns_autocommit_off_is_committed_on_every_
 }
 
 #[tokio::test]
-async fn a_commit_fails_if_a_do_has_swallowed_the_deadlock_that_undid_its_transaction() {
+async fn a_do_does_not_swallow_the_deadlock_that_undoes_its_transaction() {
     let cluster = mariadb(3).start().await;
     cluster.write(&format!("{TABLE}; CREATE TABLE u (id INT PRIMARY KEY); INSERT u VALUES (1), (2)")).await;
     let mut light = cluster.connect_primary().await;
@@ -337,9 +337,9 @@ async fn a_commit_fails_if_a_do_has_swallowed_the_deadlock_that_undid_its_transa
     play(&mut light, &format!("BEGIN | INSERT t VALUES (1) | {}", lock(1))).await;
     // InnoDB rolls back the transaction that has done less.
     play(&mut heavy, &format!("BEGIN | INSERT t SELECT seq FROM seq_100_to_900 | {}", lock(2))).await;
-    let (first, second) = (lock(1), lock(2));
+    let (first, second) = (lock(1), format!("1213 {}", lock(2)));
     tokio::join!(play(&mut light, &second), play(&mut heavy, &first));
     play(&mut heavy, "ROLLBACK").await;
-    play(&mut light, "1213 COMMIT | BEGIN | INSERT t VALUES (2) | COMMIT").await;
+    play(&mut light, "COMMIT | BEGIN | INSERT t VALUES (2) | COMMIT").await;
     assert_leaves(&cluster, "DO 0", "2").await;
 }
