@@ -188,7 +188,8 @@ unsafe impl Sync for Plugin {}
 #[repr(C)]
 pub struct StorageEngine {
     numbers: [u32; 3],
-    connections: [usize; 2],
+    close_connection: usize,
+    pub interrupt: Option<unsafe extern "C" fn(*mut Self, Opaque, c_int)>,
     pub set_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
     pub return_to_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
     pub may_release_locks: Option<unsafe extern "C" fn(*mut Self, Opaque) -> bool>,
@@ -223,6 +224,7 @@ impl StorageEngine {
         let savepoints = self.set_savepoint.is_some() && self.return_to_savepoint.is_some();
         let endings = self.prepare.is_some() && self.commit.is_some() && self.roll_back.is_some();
         functions
+            && self.interrupt.is_some()
             && savepoints
             && self.may_release_locks.is_some()
             && endings

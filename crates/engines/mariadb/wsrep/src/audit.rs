@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use crate::abi::{Audit, AuditEvent, Opaque, Plugin, TableEvent};
 use crate::fields::Fields;
 use crate::snapshot::{self, Guard};
-use crate::{Event, Thread, answers, definition, exit, guarded};
+use crate::{Event, Thread, answers, definition, exit, guarded, interruptions};
 
 const GENERAL: u32 = 0;
 const LOG: u32 = 0;
@@ -93,7 +93,10 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 answers::watch(&thread);
                 Event::Connected
             }
-            (CONNECTION, DISCONNECT) => Event::Disconnected,
+            (CONNECTION, DISCONNECT) => {
+                interruptions::forget(&thread);
+                Event::Disconnected
+            }
             (CONNECTION, CHANGE_USER) => Event::Reset,
             (TABLE, LOCK) => Event::UsingTable,
             (TABLE, CREATE) if definition::is_rehearsing() => return thread.interrupt(),

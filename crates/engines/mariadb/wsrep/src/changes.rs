@@ -20,7 +20,7 @@ use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
 use crate::thread::BEGUN;
-use crate::{Event, Refusal, Thread, audit, cascades, guarded, skip_locked};
+use crate::{Event, Refusal, Thread, audit, cascades, guarded, interruptions, skip_locked};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
@@ -228,6 +228,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         unsafe { fields::search(&thread, table) };
         return error;
     };
+    interruptions::note_change(&session.thread);
     let before = session.observe();
     // SAFETY: as above.
     let name = unsafe { session.fields.name(table) }.filter(|_| !session.thread.ignores_table());
@@ -372,6 +373,7 @@ unsafe extern "C" fn commit(engine: *mut StorageEngine, thread: Opaque, is_whole
         let own = |is_whole| innodb().commit.expect("it was checked")(engine, thread, is_whole);
         let Some(session) = Session::of(Thread::new(thread)) else { return own(is_whole) };
         skip_locked::end_statement(&session.thread);
+        interruptions::end_statement(&session.thread);
         session.observe();
         // What is in the log must be committed, even if its statement has turned `autocommit` off on the way.
         let is_whole = is_whole || TRANSACTION.with_borrow(|it| it.is_certified);

@@ -49,6 +49,7 @@ mod entry;
 mod fields;
 mod function;
 mod images;
+mod interruptions;
 mod loan;
 mod overrides;
 mod provider;

@@ -179,6 +179,7 @@ pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     HOOKS.set(hooks).map_err(|_| "it is loaded already")?;
     innodb.open_table = Some(open_table);
     innodb.take_snapshot = Some(take_snapshot);
+    innodb.interrupt = Some(crate::interruptions::interrupt);
     innodb.store_position = Some(crate::retry::store_position);
     // SAFETY: the binlog is a built-in engine too.
     changes::install(innodb, unsafe { &mut *symbols().binlog_hton.load(Relaxed).cast() });

@@ -10,6 +10,7 @@ const SELECT: i32 = 0;
 const CREATE_TABLE: i32 = 1;
 const CREATE_INDEX: i32 = 2;
 const ALTER_TABLE: i32 = 3;
+const DELETE: i32 = 7;
 const TRUNCATE: i32 = 8;
 const DROP_TABLE: i32 = 9;
 const SHOW_VARIABLES: i32 = 15;
@@ -111,6 +112,11 @@ impl Thread {
     /// Whether the current statement is a `SELECT`.
     pub fn is_selecting(&self) -> bool {
         ask!(self, thd_sql_command) == SELECT
+    }
+
+    /// Whether the current statement is a `DELETE` from one table.
+    pub(crate) fn is_deleting(&self) -> bool {
+        ask!(self, thd_sql_command) == DELETE
     }
 
     /// Whether the current statement is a `SHOW VARIABLES` or a `SHOW STATUS`.

@@ -80,3 +80,23 @@ async fn a_rollback_of_nothing_is_not_reported() {
     session.reset().await.unwrap();
     assert_eq!(ask(&mut session, "SELECT GROUP_CONCAT(id) FROM t").await, "1");
 }
+
+/// `mysql_delete` takes an interruption of the search for an index to mean that no row matches.
+#[tokio::test]
+async fn a_deletion_that_runs_out_of_time_does_not_say_ok() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let mut session = cluster.connect_primary().await;
+    let keys = Vec::from_iter((1..5000).map(|key| key.to_string())).join(", ");
+    for begin in ["BEGIN", "DO 0"] {
+        // Some of these limits fall into that search, however fast the machine is.
+        for microseconds in (1..100).map(|step| step * step * 5) {
+            let limit = f64::from(microseconds) / 1e6;
+            play(&mut session, &format!("REPLACE t VALUES (1) | {begin}")).await;
+            let delete =
+                format!("SET STATEMENT max_statement_time = {limit} FOR DELETE FROM t WHERE id IN ({keys})");
+            let left = if session.query(delete).await.is_ok() { "0" } else { "1" };
+            assert_eq!(ask(&mut session, "COMMIT; SELECT COUNT(*) FROM t").await, left, "{begin}, {limit}");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Fails a `DELETE` that was interrupted, and is about to say that no row matched.
+//!
+//! `mysql_delete` takes an interruption of `test_quick_select` for an impossible condition, and the server forgets an
+//! interruption once a statement has its OK. But it tells InnoDB of each one, and so this module hears of it.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ffi::c_int;
+use std::sync::{Mutex, MutexGuard};
+
+use crate::abi::{Opaque, StorageEngine};
+use crate::snapshot::innodb;
+use crate::{Thread, guarded};
+
+const INTERRUPTED: u32 = 1317;
+
+/// For each connection that has been interrupted, the last statement that was.
+static STATEMENTS: Mutex<BTreeMap<u64, u64>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    /// The last statement that has changed a row on this thread. A trigger's has a higher number than the one that fired it.
+    static LAST_WRITER: Cell<u64> = const { Cell::new(0) };
+}
+
+fn statements() -> MutexGuard<'static, BTreeMap<u64, u64>> {
+    STATEMENTS.lock().expect("a panic ends the process")
+}
+
+/// Stands in for InnoDB's `kill_query`. It runs on the thread that interrupts, and the victim cannot forget that meanwhile.
+pub(crate) unsafe extern "C" fn interrupt(engine: *mut StorageEngine, victim: Opaque, level: c_int) {
+    // SAFETY: the server keeps the victim alive, and its arguments are passed on.
+    guarded(|| unsafe {
+        let thread = Thread::new(victim);
+        statements().insert(thread.connection(), thread.statement());
+        innodb().interrupt.expect("it was checked")(engine, victim, level);
+    })
+}
+
+pub(crate) fn note_change(thread: &Thread) {
+    LAST_WRITER.set(thread.statement());
+}
+
+/// The thread's statement is over in InnoDB, and has not failed so far.
+pub(crate) fn end_statement(thread: &Thread) {
+    let has_deleted_nothing = thread.is_deleting() && LAST_WRITER.get() < thread.statement();
+    if has_deleted_nothing && statements().get(&thread.connection()) == Some(&thread.statement()) {
+        thread.raise(INTERRUPTED, "the statement was interrupted");
+    }
+}
+
+pub(crate) fn forget(thread: &Thread) {
+    statements().remove(&thread.connection());
+}
