@@ -1107,3 +1107,12 @@ demands that the row is on no member. The fuzzer makes claims about transactions
 whose result is not chosen, and now expects 1180.
 
 *Check: pending.*
+
+### Readiness in time
+
+The core's `ready_lag` was a count of transactions, and is now a time. The simulator drew 5 or 100,000, and draws a tenth of the lease period or all of it.
+Two scripts set it to 1 so that a store two or three transactions behind was not ready. They set half and a tenth of a period, which their stores exceed, and
+assert the same. The other scripts' stores never apply anything, and were always within 100,000, so for them the limit is infinite. The script of the successor no longer
+asserts the position that paces the primary, which `scripts/readiness.rs` does.
+
+*Check:* not yet made by a second person.

@@ -22,6 +22,7 @@ mod level;
 mod membership;
 mod outcome;
 pub mod planted;
+mod readiness;
 mod ruling;
 mod space;
 mod state;
@@ -40,6 +41,7 @@ pub use ids::{BadId, Checksum, ClusterId, Epoch, Incarnation, MemberId, NodeId, 
 pub use level::{Build, Level};
 pub use membership::{Addresses, Candidacy, Member, Membership, Preference};
 pub use outcome::{Outcome, TurnedAway};
+pub use readiness::{Pace, Readiness};
 pub use ruling::{Ruling, Rulings, Void, Voids};
 pub use space::{DiskSpace, Headroom};
 pub use state::{Durable, Mark, Recovered, Witness, Write};

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -90,9 +91,9 @@ pub(crate) struct Lag {
     pub meter: Meter,
     /// The bytes applied since it was last fresh.
     pub catch_up_bytes: u64,
-    /// What the log node had chosen at the measurement before last, which is at least a period ago.
-    pub due: Position,
-    /// The log node hears from a primary, and what is due is applied.
+    /// Its [lag](synod_types::Readiness::lag), unless the log node did not say.
+    pub time: Option<Duration>,
+    /// The log node hears from a primary, and the lag is under a lease period.
     pub is_fresh: bool,
 }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use synod_net::{BusyPoll, Receiver, Sender};
-use synod_types::{CommitClock, Epoch, Headroom, Position, Symptom, TurnedAway, TxnId};
+use synod_types::{CommitClock, Epoch, Headroom, Pace, Position, Symptom, TurnedAway, TxnId};
 
 use crate::protocol::{Call, FromStore, ToStore};
 use crate::{Client, Error, Lease, Report};
@@ -29,15 +29,15 @@ const USER_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum Event {
     /// This database is the primary, and no longer [stands](Reporter::stand).
     Granted(Lease),
-    /// Everything up to a position is committed. Also sent when only `successor_applied` has changed.
+    /// Everything up to a position is committed. Also sent when only `pace` has changed.
     Chosen {
         /// The lease's epoch.
         epoch: Epoch,
         /// The last position chosen.
         through: Position,
-        /// The position that the best successor's store has applied. Stay within a fraction of a lease period
-        /// of it, or a failover will have to wait for that store to catch up.
-        successor_applied: Option<Position>,
+        /// It is set while no replica keeps up. Write more slowly than the best one applies, or a failover will have
+        /// to wait ever longer for it.
+        pace: Option<Pace>,
     },
     /// The log did not take a batch. That does not decide the outcome of its transactions: wait for `Closed`.
     TurnedAway {
@@ -235,11 +235,11 @@ impl Attachment {
                 return Ok(None);
             }
             ToStore::Granted { epoch, tip } => Event::Granted(Lease::new(self.reporter(), epoch, tip)),
-            ToStore::Chosen { epoch, through, successor_applied } => {
+            ToStore::Chosen { epoch, through, pace, .. } => {
                 if std::mem::replace(&mut self.chosen, through) < through {
                     self.busy_poll.note_round(Instant::now(), self.links.sent.load(Relaxed) > through.0);
                 }
-                Event::Chosen { epoch, through, successor_applied }
+                Event::Chosen { epoch, through, pace }
             }
             ToStore::TurnedAway { epoch, after, through, reason } => {
                 Event::TurnedAway { epoch, after, through, reason }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use synod_net::{Identity, Purpose, frame};
+use synod_types::codec::Added;
 use synod_types::{
-    Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Position, Preference, Ruling,
-    Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
+    Addresses, ArchiveState, Batch, Epoch, Headroom, Level, MemberId, Outcome, Pace, Position, Preference,
+    Ruling, Serial, Survivor, Symptom, Timestamp, Tip, TurnedAway, TxnId, Voids,
 };
 
 use crate::{Outline, Report, Status, View};
@@ -80,15 +81,44 @@ pub enum FromStore {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum ToStore {
-    Attached { attachment: u64, lease: Duration },
+    Attached {
+        attachment: u64,
+        lease: Duration,
+    },
     AlreadyAttached,
-    Granted { epoch: Epoch, tip: Tip },
-    Chosen { epoch: Epoch, through: Position, successor_applied: Option<Position> },
-    TurnedAway { epoch: Epoch, after: Position, through: Position, reason: TurnedAway },
-    Fence { question: u64, id: TxnId, user: Option<String> },
-    HandOver { epoch: Epoch },
-    LeaseEnded { epoch: Epoch },
-    Closed { epoch: Epoch, at: Position },
+    Granted {
+        epoch: Epoch,
+        tip: Tip,
+    },
+    Chosen {
+        epoch: Epoch,
+        through: Position,
+        /// Only a store of an earlier build reads this, in place of `pace`.
+        successor_applied: Option<Position>,
+        #[serde(default, with = "Added::<70>")]
+        pace: Option<Pace>,
+    },
+    TurnedAway {
+        epoch: Epoch,
+        after: Position,
+        through: Position,
+        reason: TurnedAway,
+    },
+    Fence {
+        question: u64,
+        id: TxnId,
+        user: Option<String>,
+    },
+    HandOver {
+        epoch: Epoch,
+    },
+    LeaseEnded {
+        epoch: Epoch,
+    },
+    Closed {
+        epoch: Epoch,
+        at: Position,
+    },
     Headroom(Headroom),
     Time(Timestamp),
     Contradicted,

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use synod_net::CertificateStatus;
 use synod_types::codec::Added;
 use synod_types::{
-    Addresses, Build, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position, Symptom,
+    Addresses, Build, Epoch, HistoryStatus, Holdings, MemberId, Membership, NodeId, Position, Readiness,
+    Symptom,
 };
 
 use crate::Failover;
@@ -36,7 +37,7 @@ pub struct PeerStore {
     pub report: Report,
     /// Whether that report is recent.
     pub is_live: bool,
-    /// Whether it had caught up, and would take the lease.
+    /// Whether it is [ready](Readiness::is_ready).
     pub stands: bool,
 }
 
@@ -112,4 +113,14 @@ pub struct Status {
     /// How a peer's log has contradicted its own, if one has. It then answers nothing else, and casts no vote.
     #[serde(default, with = "Added::<42>")]
     pub contradicted: Option<String>,
+    /// How ready its store is and, if it leads, each follower's. A silent store is left out.
+    #[serde(default, with = "Added::<71>")]
+    pub readiness: Vec<(MemberId, Readiness)>,
+}
+
+impl Status {
+    /// How ready that member's store is, if this node knows.
+    pub fn readiness_of(&self, member: MemberId) -> Option<Readiness> {
+        self.readiness.iter().find(|(id, _)| *id == member).map(|&(_, readiness)| readiness)
+    }
 }

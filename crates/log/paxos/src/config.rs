@@ -24,9 +24,9 @@ pub struct Config {
     pub in_flight_bytes: usize,
     /// How many bytes of entries go in one `Accept`. A larger entry travels alone.
     pub slice_bytes: usize,
-    /// A store that is more transactions behind than this is not ready: it cannot become the primary,
-    /// and the primary does not slow down for it.
-    pub ready_lag: u64,
+    /// A store that lags by this much is not ready, and cannot become the primary. Only the simulator sets another
+    /// time than the lease period.
+    pub ready_lag: Duration,
     /// The rows of the epoch table that are kept. Only the simulator sets fewer than the default.
     pub epochs_kept: usize,
 }
@@ -43,8 +43,7 @@ impl Config {
             // Keeps a link of 10 Gbit/s busy over a round trip of 6 ms.
             in_flight_bytes: 8 << 20,
             slice_bytes: 1 << 20,
-            // A few tenths of a second of applying.
-            ready_lag: 100_000,
+            ready_lag: lease,
             epochs_kept: Base::EPOCHS_KEPT,
         }
     }
@@ -58,6 +57,12 @@ impl Config {
     /// for electing a successor and sending clients to it.
     pub fn lease_validity(&self) -> Duration {
         self.lease * 13 / 20
+    }
+
+    /// A store that lags by less keeps up. A failover has about a third of a lease period for the election, the
+    /// backlog and the clients together, and this is about a third of that.
+    pub(crate) fn close_lag(&self) -> Duration {
+        self.ready_lag / 8
     }
 
     /// How long a leader goes on without a majority, and a store's report stays believed.

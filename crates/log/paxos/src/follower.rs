@@ -10,6 +10,7 @@ use synod_types::{Base, Entry, Epoch, Mark, MemberId, Slot, Write};
 use crate::health::Rehearsal;
 use crate::log::Log;
 use crate::state::State;
+use crate::timeline::Timeline;
 use crate::{Accept, Ack, Core, Event, Halt, Heartbeat, LogSlice, Message, Output, Reason, Time, Vitals};
 
 /// How far this node has followed the leader of the promised epoch. A new promise resets it.
@@ -52,7 +53,7 @@ impl Core {
             Ok(matched) => {
                 self.follower.matched = self.follower.matched.max(matched);
                 self.local.disk.mark_when_synced(Mark { promised: epoch, slot: self.follower.matched });
-                self.learn(chosen);
+                self.learn(now, chosen);
             }
             Err(Mismatch::Gap) => {
                 let hint = self.local.log.match_hint(self.follower.matched);
@@ -76,7 +77,7 @@ impl Core {
         self.local.health.sick = heartbeat.sick;
         self.follower.rehearsal =
             Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
-        self.learn(heartbeat.chosen);
+        self.learn(now, heartbeat.chosen);
         if !self.may_be_given_up() {
             self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
         }
@@ -115,9 +116,9 @@ impl Core {
 
     /// Takes in the leader's chosen point, but only up to `matched`. A later slot may hold a different
     /// entry here.
-    fn learn(&mut self, chosen: Slot) {
+    fn learn(&mut self, now: Time, chosen: Slot) {
         self.follower.chosen = self.follower.chosen.max(chosen);
-        self.local.choose_through(self.follower.chosen.min(self.follower.matched));
+        self.local.choose_through(now, self.follower.chosen.min(self.follower.matched));
     }
 
     /// Makes this log agree with a slice of another, and returns the slot up to which it does.
@@ -205,13 +206,14 @@ impl Core {
         if keep == self.local.log.chosen() && !self.local.log.is_in_line_with(&base) {
             return Err(Mismatch::Diverged);
         }
-        self.local.choose_through(keep);
+        self.local.choose_through(now, keep);
         if keep < base.slot {
             if base.slot <= self.follower.matched || base.tip.position < self.local.log.base().tip.position {
                 return Err(Mismatch::Unsound);
             }
             self.local.out.push(Output::Skipped { after: keep, through: base.slot });
             self.local.retained.skip_to(base.slot);
+            self.local.timeline = Timeline::new(now, base.tip.position);
             self.local.log = Log::new(base);
             let durable = self.local.state_to_save(now);
             self.local.disk.write(Write::Skip { keep, durable });

@@ -133,6 +133,7 @@
 //! | committing | `leader::append`, `leader::replication`, `follower`, `disk`, `log` |
 //! | the lease, and strong reads | `leader::lease`, `leader_lease`, `confirm` |
 //! | sick members, and who takes over | `health`, `leader::diagnosis`, `leader::succession` |
+//! | who is ready to, and slowing the primary until one is | `timeline`, `leader::readiness` |
 //! | members, copies and trimming | `leader::membership`, `leader::copies`, `retention` |
 //! | old disks | `witness`, `election::survey` |
 //! | going on without a majority, which is outside Paxos | `election::force` |
@@ -168,6 +169,7 @@ mod retention;
 mod state;
 mod status;
 mod store;
+mod timeline;
 mod witness;
 
 pub use config::{Config, Time};

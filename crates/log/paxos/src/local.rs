@@ -15,6 +15,7 @@ use crate::leader_lease::LeaderLease;
 use crate::log::Log;
 use crate::retention::Retained;
 use crate::store::LocalStore;
+use crate::timeline::Timeline;
 use crate::witness::Witnesses;
 use crate::{Config, Envelope, Event, Message, Output, Time, WriteId};
 
@@ -31,6 +32,7 @@ pub(crate) struct Local {
     pub leader_lease: LeaderLease,
     pub witnesses: Witnesses,
     pub store: LocalStore,
+    pub timeline: Timeline,
     pub reads: PendingReads,
     pub retained: Retained,
     pub headroom: Headroom,
@@ -87,10 +89,13 @@ impl Local {
     }
 
     /// Marks every entry up to `slot` as chosen, and outputs each in order.
-    pub fn choose_through(&mut self, slot: Slot) {
+    pub fn choose_through(&mut self, now: Time, slot: Slot) {
         while self.log.chosen() < slot {
             let entry = self.log.choose_next();
             self.saved.bytes_since += entry.bytes();
+            if let Some(batch) = entry.batch() {
+                self.timeline.record(now, &self.config, batch);
+            }
             self.out.push(Output::Chosen(entry.clone()));
         }
     }

@@ -18,6 +18,7 @@ use crate::local::{Local, Saved};
 use crate::log::Log;
 use crate::retention::Retained;
 use crate::store::LocalStore;
+use crate::timeline::Timeline;
 use crate::witness::Witnesses;
 use crate::{Config, Envelope, Message, Output, Reason, Time, WriteId};
 
@@ -84,6 +85,7 @@ impl Core {
                 config,
                 me: Witness { node, boot, nonce, surveyed, began, reached, old: false },
                 promised,
+                timeline: Timeline::new(now, log.base().tip.position),
                 log,
                 disk: Disk::new(reached, now),
                 saved: Saved::default(),

@@ -1,6 +1,8 @@
 //! What the core knows of the store beside it. Its reports decide whether this node may become the
 //! primary and how far the log may be trimmed, and are believed only while they are recent.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use synod_types::Position;
 
@@ -20,6 +22,13 @@ pub struct StoreReport {
     pub needed: Position,
     /// Its disk has no room for writes.
     pub is_full: bool,
+}
+
+impl StoreReport {
+    /// Whether it is fetching a checkpoint, and so needs the log only from beyond its own rows.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.needed > self.flushed
+    }
 }
 
 /// What a log node tells the leader of its store.
@@ -59,9 +68,9 @@ impl StoreProgress {
         if self.live { self.report.flushed } else { Position(0) }
     }
 
-    /// Whether the store could take over a log that is chosen up to `chosen` without a long wait.
-    pub(crate) fn is_ready(&self, chosen: Position, ready_lag: u64) -> bool {
-        self.live && self.report.stands && chosen.since(self.report.applied) <= ready_lag
+    /// Whether the store would take the lease.
+    pub(crate) fn stands(&self) -> bool {
+        self.live && self.report.stands
     }
 }
 
@@ -82,7 +91,19 @@ impl Core {
 }
 
 impl Local {
+    /// The [lag](synod_types::Readiness::lag) of this node's store, or of a peer's.
+    pub(crate) fn lag_of(&self, store: &StoreProgress, now: Time) -> Duration {
+        self.timeline.lag(now, &self.config, store.report.applied)
+    }
+
+    /// Whether the local store could take over a log that is chosen up to `chosen` without a long wait.
     pub(crate) fn store_is_ready(&self, now: Time, chosen: Position) -> bool {
-        self.store.progress(now).is_ready(chosen, self.config.ready_lag)
+        let store = self.store.progress(now);
+        let mut lag = self.lag_of(&store, now);
+        if chosen > self.log.tip().position {
+            // What this log lacks may have been chosen at any time since it last heard.
+            lag = lag.max(self.timeline.silence(now));
+        }
+        store.stands() && lag < self.config.ready_lag
     }
 }

@@ -78,7 +78,8 @@ pub struct Cluster {
 impl Cluster {
     /// The settings that most scripts use. A restarted member votes at once.
     pub fn config() -> Config {
-        Config::new(LEASE)
+        // A script's stores apply nothing unless it says so.
+        Config { ready_lag: Duration::MAX, ..Config::new(LEASE) }
     }
 
     /// A cluster of `size` founders that has just been created.

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use synod_client::{Attachment, Event, Lease, Reporter, Subscription};
 use synod_types::{Batch, Epoch, Position, Tip};
 use tokio::sync::SetOnce;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Carryover, Interruption, Supervisor};
 use crate::feed::feed;
@@ -163,31 +163,21 @@ impl<E: Engine> Follower<'_, E> {
         }
     }
 
-    /// Turns a recovering store into a replica, once it has caught up.
-    ///
-    /// Then it stands for primary whenever the store is less than about a lease period behind. The log
-    /// measures lag in transactions, which says little about time when they are large, so a store that
-    /// falls further behind withdraws by itself until it has caught up.
+    /// Turns a recovering store into a replica once it has caught up, and has it stand for primary. The log node
+    /// passes it over whenever it lags.
     async fn catch_up_and_stand(
         &self,
         reporter: &Reporter,
         period: Duration,
     ) -> Result<Infallible, Interruption> {
-        loop {
-            if !self.may_stand.get() {
-                self.catch_up(period).await?;
-                self.supervisor.check_rulings().await?;
-                self.supervisor.become_replica();
-                self.may_stand.set(true);
-            }
-            reporter.stand(true);
-            while self.engine.position() >= self.supervisor.state.lag.lock().due {
-                sleep(period).await;
-            }
-            reporter.stand(false);
-            self.may_stand.set(false);
-            sleep(period / Reporter::REPORTS_PER_PERIOD).await;
+        if !self.may_stand.get() {
+            self.catch_up(period).await?;
+            self.supervisor.check_rulings().await?;
+            self.supervisor.become_replica();
+            self.may_stand.set(true);
         }
+        reporter.stand(true);
+        std::future::pending().await
     }
 
     /// Waits until the rows cover a position that was confirmed less than a lease period ago. Every position

@@ -1,97 +1,114 @@
-//! Keeps the primary from outrunning its best successor.
+//! Keeps the primary from outrunning all its replicas.
 //!
-//! A successor takes writes only after applying everything chosen, so its backlog adds to the length of the
-//! next failover. Commits are held back while that backlog is older than a fraction of the lease period. A
-//! successor that is stuck or far behind holds nothing back, since waiting would not help it.
+//! A successor takes writes only after applying everything chosen, so its backlog adds to the length of the next
+//! failover. While no replica keeps up, the log node says how the best one is doing. The primary then sends half as
+//! many bytes as that one applies, so the backlog shrinks however long it is, and writes go on meanwhile. While the
+//! replica is within one long transaction there is nothing to go by, and the primary sends for half of the time.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use synod_types::Position;
+use synod_types::Pace;
 
-/// The backlog may be as old as the lease period divided by this. A failover has about a third of the
-/// period for the election, the backlog and the clients together, and the backlog gets about a third of
-/// that.
-const ALLOWED_SHARE: u32 = 8;
+/// The replica applies this many bytes for each that the primary may send. It catches up in twice the time that it
+/// would need with no writes at all.
+const APPLIED_PER_SENT: u64 = 2;
 
-/// How many marks are kept for one period. This bounds the queue, and sets how precisely a backlog's age is
-/// known.
-const MARKS_PER_PERIOD: u32 = 128;
+/// While the replica is busy, sending and waiting take turns this often in a lease period.
+const TURNS_PER_PERIOD: u32 = 4;
 
 pub(super) struct Pacer {
     period: Duration,
-    /// When positions that the successor lacks were chosen, oldest first.
-    marks: VecDeque<(Instant, Position)>,
-    /// The newest mark that was dropped for its age. A successor below it is far behind.
-    horizon: Position,
-    /// What the successor has applied, and when that last rose.
-    successor: Option<(Position, Instant)>,
+    pace: Option<Pace>,
+    /// The bytes that may still be sent. Batches are sent whole, so it is often overdrawn.
+    credit: i64,
+    began: Instant,
+    sent_at: Instant,
 }
 
 impl Pacer {
-    /// For a primary that takes over after position `start`.
-    pub fn new(period: Duration, start: Position) -> Self {
-        Self { period, marks: VecDeque::new(), horizon: start, successor: None }
+    pub fn new(period: Duration, now: Instant) -> Self {
+        Self { period, pace: None, credit: 0, began: now, sent_at: now }
     }
 
-    pub fn observe(&mut self, now: Instant, chosen: Position, successor_applied: Option<Position>) {
-        let is_due = |&(at, marked): &(Instant, Position)| {
-            chosen > marked && now - at >= self.period / MARKS_PER_PERIOD
-        };
-        if self.marks.back().is_none_or(is_due) {
-            self.marks.push_back((now, chosen));
-        }
-        if self.successor.map(|(applied, _)| applied) != successor_applied {
-            self.successor = successor_applied.map(|applied| (applied, now));
-        }
-        while let Some(&(at, marked)) = self.marks.front() {
-            if now - at > self.period {
-                self.horizon = marked;
-            } else if successor_applied.is_none_or(|applied| applied < marked) {
-                break;
+    pub fn observe(&mut self, pace: Option<Pace>) {
+        match (self.pace.and_then(Pace::applied), pace) {
+            (Some(before), Some(Pace::Applying { applied, txn_bytes })) => {
+                let earned = applied.since(before).saturating_mul(txn_bytes) / APPLIED_PER_SENT;
+                self.credit = self.credit.saturating_add_unsigned(earned);
             }
-            self.marks.pop_front();
+            _ => self.credit = 0,
         }
+        self.pace = pace;
+    }
+
+    pub fn note_sent(&mut self, now: Instant, bytes: usize) {
+        // Whatever was overdrawn has been earned back or waited out.
+        self.credit = self.credit.max(0) - bytes as i64;
+        self.sent_at = now;
     }
 
     pub fn must_wait(&self, now: Instant) -> bool {
-        let (Some((applied, rose)), Some(&(oldest, _))) = (self.successor, self.marks.front()) else {
-            return false;
-        };
-        let allowed = self.period / ALLOWED_SHARE;
-        now - oldest > allowed && now - rose < allowed && applied >= self.horizon
+        match self.pace {
+            None => false,
+            // The limit keeps one very large batch from stalling all that come after it.
+            Some(Pace::Applying { .. }) => self.credit < 0 && now < self.sent_at + self.period,
+            Some(Pace::Busy) => {
+                let turn = (now - self.began).div_duration_f64(self.period / TURNS_PER_PERIOD) as u64;
+                turn % 2 == 1
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use synod_types::Position;
+
     use super::*;
 
-    /// Runs a primary that wants 30 commits a millisecond for five seconds, against a successor
-    /// that starts `behind` and applies `rate`. Gives what was committed, and the final lag.
-    fn race(behind: u64, rate: u64) -> (u64, u64) {
-        let (began, start) = (Instant::now(), 1_000_000);
-        let mut pacer = Pacer::new(Duration::from_secs(1), Position(start));
-        let (mut chosen, mut applied) = (start, start - behind);
-        for now in (0..5000).map(|ms| began + Duration::from_millis(ms)) {
-            chosen += if pacer.must_wait(now) { 0 } else { 30 };
-            applied = chosen.min(applied + rate);
-            pacer.observe(now, Position(chosen), Some(Position(applied)));
+    const PERIOD: Duration = Duration::from_secs(1);
+
+    /// Runs a primary that wants 40 commits of 100 bytes a millisecond for five seconds, at the `pace` of each
+    /// millisecond. Gives the commits.
+    fn race(pace: impl Fn(u64) -> Option<Pace>) -> u64 {
+        let began = Instant::now();
+        let (mut pacer, mut commits) = (Pacer::new(PERIOD, began), 0);
+        for ms in 0..5000 {
+            let now = began + Duration::from_millis(ms);
+            pacer.observe(pace(ms));
+            if !pacer.must_wait(now) {
+                pacer.note_sent(now, 40 * 100);
+                commits += 40;
+            }
         }
-        (chosen - start, chosen - applied)
+        commits
     }
 
     #[test]
-    fn a_slow_successor_keeps_a_short_backlog_and_is_never_idle() {
-        let (committed, lag) = race(0, 20);
-        assert!(lag / 20 < 250, "{lag} behind");
-        assert!(committed >= 5000 * 20, "{committed} committed");
+    fn the_primary_writes_half_of_what_the_replica_applies_whatever_the_sizes() {
+        let applying =
+            |rate, txn_bytes| race(|ms| Some(Pace::Applying { applied: Position(ms * rate), txn_bytes }));
+        assert_eq!(applying(20, 100), 5000 * 10);
+        assert_eq!(applying(1, 2000), 5000 * 10);
+        assert_eq!(applying(90, 100), 5000 * 40);
     }
 
     #[test]
-    fn a_successor_that_is_quick_stuck_or_far_behind_slows_nobody() {
-        for (behind, rate) in [(0, 90), (0, 0), (900_000, 20)] {
-            assert_eq!(race(behind, rate).0, 5000 * 30, "{behind} behind, applying {rate}");
-        }
+    fn a_busy_replica_halves_the_rate_and_one_that_keeps_up_costs_nothing() {
+        assert_eq!(race(|_| Some(Pace::Busy)), 5000 * 20);
+        assert_eq!(race(|_| None), 5000 * 40);
+    }
+
+    #[test]
+    fn a_large_batch_holds_commits_for_a_period_at_most_and_not_once_a_replica_keeps_up() {
+        let now = Instant::now();
+        let mut pacer = Pacer::new(PERIOD, now);
+        pacer.observe(Some(Pace::Applying { applied: Position(1), txn_bytes: 100 }));
+        pacer.note_sent(now, 100 << 20);
+        assert_eq!([now, now + PERIOD].map(|at| pacer.must_wait(at)), [true, false]);
+
+        pacer.observe(None);
+        pacer.note_sent(now, 100 << 20);
+        assert!(!pacer.must_wait(now));
     }
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use synod_client::{Attachment, Event, Lease};
 use synod_net::Timer;
-use synod_types::{Batch, Epoch, Headroom, Position};
+use synod_types::{Batch, Epoch, Headroom, Pace, Position};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::pacing::Pacer;
@@ -156,7 +156,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             in_flight_bytes: 0,
             quickest_round: Duration::MAX,
             chosen: start,
-            pacer: Pacer::new(period, start),
+            pacer: Pacer::new(period, Instant::now()),
             is_paced: false,
             throttled_at: Instant::now(),
             watchdog: Watchdog::new(period, supervisor.sessions.clone()),
@@ -227,11 +227,14 @@ impl<'a, E: Engine> Pipeline<'a, E> {
 
     fn send(&mut self, batch: Batch) {
         let (through, count, bytes) = (batch.through().position, batch.count(), batch.body().len());
-        self.in_flight.push_back(Sent { through, count, bytes, at: Instant::now() });
+        let now = Instant::now();
+        self.in_flight.push_back(Sent { through, count, bytes, at: now });
         self.in_flight_bytes += bytes;
         self.lease.append(batch.clone()).expect("the pipeline holds the attachment");
         self.supervisor.binlog.append(batch, self.chosen);
         self.supervisor.counters.batch_size.observe(count);
+        self.pacer.note_sent(now, bytes);
+        self.pace(now);
     }
 
     /// Renews the lease, unless the watchdog finds that the term must end.
@@ -266,8 +269,8 @@ impl<'a, E: Engine> Pipeline<'a, E> {
 
     fn handle(&mut self, event: Event) -> Result<Option<Ending>, Interruption> {
         match event {
-            Event::Chosen { epoch, through, successor_applied } if epoch == self.lease.epoch() => {
-                self.handle_chosen(through, successor_applied)?;
+            Event::Chosen { epoch, through, pace } if epoch == self.lease.epoch() => {
+                self.handle_chosen(through, pace)?;
             }
             Event::Fence(fence) => {
                 if let Some(position) = self.term.fence(fence.id(), fence.user()) {
@@ -292,11 +295,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         Ok(None)
     }
 
-    fn handle_chosen(
-        &mut self,
-        through: Position,
-        successor_applied: Option<Position>,
-    ) -> Result<(), Interruption> {
+    fn handle_chosen(&mut self, through: Position, pace: Option<Pace>) -> Result<(), Interruption> {
         if through > self.chosen {
             self.term.chosen(through)?;
             self.chosen = through;
@@ -307,7 +306,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             self.quickest_round = self.quickest_round.min(now - sent.at);
             self.supervisor.counters.commit_time.observe_durations(now - sent.at, sent.count);
         }
-        self.pacer.observe(now, self.chosen, successor_applied);
+        self.pacer.observe(pace);
         self.pace(now);
         Ok(())
     }

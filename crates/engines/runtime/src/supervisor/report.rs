@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use synod_client::{Report, Reporter};
-use synod_types::{Headroom, Position};
+use synod_types::Headroom;
 use tokio::time::{sleep, timeout};
 
 use super::Supervisor;
@@ -57,21 +57,20 @@ fn current<E: Engine>(state: &State<E>, donor: &Donor) -> Report {
 /// Compares the store with its log node and measures its disk, once a lease period, for status and health.
 pub(super) async fn watch_lag<E: Engine>(supervisor: &Supervisor<E>) -> Infallible {
     let period = supervisor.config.lease;
-    let mut chosen_before = Position(0);
     supervisor.state.pressure.lock().shares_disk_with_log = supervisor.shares_disk_with_log();
     loop {
         let status = timeout(period, supervisor.log.status()).await.ok().and_then(Result::ok);
         let applied = supervisor.state.engine().position();
         {
             let mut lag = supervisor.state.lag.lock();
-            lag.due = chosen_before;
-            lag.is_fresh = status.as_ref().is_some_and(|it| it.view.primary.is_some()) && applied >= lag.due;
+            lag.time = status.as_ref().and_then(|it| it.readiness_of(it.node.member)).map(|it| it.lag);
+            let has_primary = status.as_ref().is_some_and(|it| it.view.primary.is_some());
+            lag.is_fresh = has_primary && lag.time.is_some_and(|time| time < period);
             if lag.is_fresh {
                 lag.catch_up_bytes = 0;
             }
             if let Some(status) = status {
                 lag.meter.set_left(status.chosen.since(applied));
-                chosen_before = status.chosen;
             }
         }
         supervisor.measure_disk();

@@ -14,7 +14,7 @@ use synod_client::Report;
 use synod_client::protocol::{FromStore, ToStore};
 use synod_net::Sender;
 use synod_paxos::{Core, StoreReport, Time};
-use synod_types::{Batch, Closing, Epoch, Headroom, Position, Timestamp, Tip, TurnedAway, TxnId};
+use synod_types::{Batch, Closing, Epoch, Headroom, Pace, Position, Timestamp, Tip, TurnedAway, TxnId};
 use tokio::sync::oneshot;
 
 /// A store that leaves this many bytes unread is taken to be frozen. It is then sent no fences,
@@ -42,8 +42,8 @@ pub struct AttachedStore {
 struct PrimaryTerm {
     epoch: Epoch,
     has_ended: bool,
-    /// The chosen position and the successor's, as last told.
-    told: (Position, Option<Position>),
+    /// The chosen position and the pace, as last told.
+    told: (Position, Option<Pace>),
     /// The headroom, as last told.
     headroom: Option<Headroom>,
 }
@@ -182,12 +182,13 @@ impl AttachedStore {
                     return self.sender.flush();
                 }
             };
-            let news = (closed.unwrap_or(core.base().tip.position), core.successor_applied(now));
+            let news = (closed.unwrap_or(core.base().tip.position), core.pace(now));
             if news != told
                 && self.send_unless_backlogged(&ToStore::Chosen {
                     epoch,
                     through: news.0,
-                    successor_applied: news.1,
+                    successor_applied: news.1.and_then(Pace::applied),
+                    pace: news.1,
                 })
             {
                 self.term.iter_mut().for_each(|term| term.told = news);

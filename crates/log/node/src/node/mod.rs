@@ -87,6 +87,8 @@ impl Node {
     pub fn status(&self, now: Time, context: &Context) -> Status {
         let mut followers = self.core.status(now).peers;
         followers.retain(|it| it.live);
+        let readiness = self.core.readiness(now);
+        let is_ready = |member| readiness.iter().any(|(id, it)| *id == member && it.is_ready);
         Status {
             node: self.core.node(),
             view: view_of(&self.core, now),
@@ -97,7 +99,7 @@ impl Node {
             chosen: self.core.base().tip.position,
             store: self.store.as_ref().and_then(AttachedStore::report),
             followers: followers.iter().map(|it| it.member).collect(),
-            peer_stores: followers.iter().map(|it| peer_store(it.store)).collect(),
+            peer_stores: followers.iter().map(|it| peer_store(it.store, is_ready(it.member))).collect(),
             standbys: self.core.standbys(now).collect(),
             sick: self.core.sick_members().to_vec(),
             wrong_clocks: self.read_clocks(now).wrong(),
@@ -110,6 +112,7 @@ impl Node {
             failovers: self.failovers.list(),
             build: Build::this(),
             contradicted: context.contradicted.clone(),
+            readiness,
         }
     }
 
@@ -153,7 +156,7 @@ fn view_of(core: &Core, now: Time) -> View {
     }
 }
 
-fn peer_store(StoreProgress { report, live }: StoreProgress) -> PeerStore {
-    let StoreReport { stands, applied, flushed, needed, is_full } = report;
+fn peer_store(StoreProgress { report, live }: StoreProgress, stands: bool) -> PeerStore {
+    let StoreReport { applied, flushed, needed, is_full, .. } = report;
     PeerStore { report: Report { applied, flushed, needed, is_full, reserve: 0 }, is_live: live, stands }
 }

@@ -179,8 +179,7 @@ impl Candidate {
         }
         let forced =
             self.forced.as_ref().map(|forced| with_only_voters(local.log.membership(), &forced.voters));
-        let has_primary =
-            !self.vacant && local.store.progress(now).is_ready(local.log.base().tip.position, u64::MAX);
+        let has_primary = !self.vacant && local.store.progress(now).stands();
         Some(Transition::Lead { has_primary, forced })
     }
 

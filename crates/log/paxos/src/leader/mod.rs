@@ -11,6 +11,7 @@ mod headroom;
 mod lease;
 mod membership;
 mod progress;
+mod readiness;
 mod replication;
 mod succession;
 

@@ -43,6 +43,8 @@ pub(crate) struct Progress {
     former_round: u64,
     pub kept_after: Option<Position>,
     pub store: StoreProgress,
+    /// Until when its store counts as advancing, if it has been seen to advance.
+    pub next_step_due: Option<Time>,
     pub headroom: Headroom,
     /// It is sent no entries, because its disk is full.
     pub is_paused: bool,
@@ -85,6 +87,7 @@ impl Progress {
             former_round: 0,
             kept_after: None,
             store: StoreProgress::default(),
+            next_step_due: None,
             headroom: Headroom::UNLIMITED,
             is_paused: false,
             vitals: Vitals::default(),

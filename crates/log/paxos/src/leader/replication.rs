@@ -22,7 +22,9 @@ impl Leader {
             && ack.round <= self.round
             && let Some(peer) = self.peer_answering(local, &from, ack.epoch)
         {
+            let store = peer.store;
             peer.record_ack(now, &ack, &local.config);
+            peer.watch_store(local, now, &store);
             if peer.is_congested(now) {
                 self.bear_with_congestion(local, now, from);
             }
@@ -87,7 +89,7 @@ impl Leader {
         let Some(chosen) = accepted.filter(|slot| *slot > local.log.chosen()).filter(counts) else { return };
         self.notice_at.get_or_insert(now + local.config.notice_delay());
         let was_changing = local.log.is_changing_membership();
-        local.choose_through(chosen);
+        local.choose_through(now, chosen);
         if was_changing {
             self.track_members(local, now);
         }

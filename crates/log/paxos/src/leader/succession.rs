@@ -14,10 +14,6 @@ use super::progress::Progress;
 use crate::local::Local;
 use crate::{Core, HandoverCause, Output, Time};
 
-/// A preference counts only while that member's store is within this share of the lag that is still ready.
-/// Otherwise it would lengthen a failover.
-const CLOSE_SHARE: u64 = 10;
-
 impl Core {
     /// Makes `member` the successor for the rest of this epoch. False unless its store is ready.
     pub fn prefer(&mut self, now: Time, member: MemberId) -> bool {
@@ -31,12 +27,6 @@ impl Core {
     /// Who would stand first if the lease ended now. Only a leader knows.
     pub fn successor(&self, now: Time) -> Option<MemberId> {
         self.leading()?.successor(&self.local, now).map(|peer| peer.member)
-    }
-
-    /// How far the successor's store has applied. A primary slows down rather than leave it far behind.
-    /// `None` if every other store is silent or far behind already.
-    pub fn successor_applied(&self, now: Time) -> Option<Position> {
-        self.leading()?.successor(&self.local, now).map(|peer| peer.store.report.applied)
     }
 
     /// The other voters that lack nothing and could take over now, and how far their stores have applied.
@@ -66,7 +56,8 @@ impl Leader {
     ) -> Option<&'a Progress> {
         peers.max_by_key(|peer| {
             let wish = local.log.membership().candidacy(peer.member).in_effect();
-            let wish = if is_close(peer, local) { wish } else { wish.min(Preference::Normal) };
+            // A preference for a member that lags would lengthen a failover.
+            let wish = if peer.is_close(local, now) { wish } else { wish.min(Preference::Normal) };
             let is_nominee = Some(peer.member) == self.nominee;
             (
                 is_nominee,
@@ -78,15 +69,10 @@ impl Leader {
         })
     }
 
-    /// The live voters whose stores could take over without a long wait.
-    pub(super) fn ready_peers(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
-        self.peers.iter().filter(move |peer| is_ready(peer, local, now))
-    }
-
     /// Begins a handover if there is cause for one, and nobody has begun one yet.
     pub(super) fn consider_handover(&mut self, local: &mut Local, now: Time) {
         for peer in &mut self.peers {
-            let is_fit = can_write(peer) && is_ready(peer, local, now) && is_close(peer, local);
+            let is_fit = can_write(peer) && peer.is_ready(local, now);
             peer.fit_since = (is_fit && peer.symptom(now).is_none()).then(|| peer.fit_since.unwrap_or(now));
         }
         if !matches!(self.lease, Lease::Held { .. }) || self.handover_by.is_some() {
@@ -111,24 +97,14 @@ impl Leader {
         }
         let wish = |member| local.log.base().membership.candidacy(member).in_effect();
         let is_proven = |peer: &Progress| {
-            peer.fit_since.is_some_and(|since| {
-                now >= since + local.health.must_be_fit_for(now, &local.config, peer.member)
-            })
+            peer.is_close(local, now)
+                && peer.fit_since.is_some_and(|since| {
+                    now >= since + local.health.must_be_fit_for(now, &local.config, peer.member)
+                })
         };
         let wanted = ready.filter(|peer| wish(peer.member) > wish(local.member()) && is_proven(peer));
         Some((self.best_of(wanted, local, now)?.member, HandoverCause::Preference))
     }
-}
-
-fn is_ready(peer: &Progress, local: &Local, now: Time) -> bool {
-    peer.is_live(now)
-        && !peer.is_paused
-        && peer.store.is_ready(local.log.base().tip.position, local.config.ready_lag)
-        && peer.node().is_some_and(|node| local.log.membership().is_voter(node))
-}
-
-fn is_close(peer: &Progress, local: &Local) -> bool {
-    peer.store.is_ready(local.log.base().tip.position, local.config.ready_lag / CLOSE_SHARE)
 }
 
 /// Whether both of its disks have room for a primary's writes.

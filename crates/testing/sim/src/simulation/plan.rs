@@ -160,7 +160,7 @@ impl Plan {
             backlog_bytes: pick(random, &[1 << 10, 1 << 20]),
             in_flight_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
             slice_bytes: pick(random, &[1, 1 << 10, 1 << 20]),
-            ready_lag: pick(random, &[5, 100_000]),
+            ready_lag: pick(random, &[LEASE / 10, LEASE]),
             ..Config::new(LEASE)
         };
         let mut plan = Self {

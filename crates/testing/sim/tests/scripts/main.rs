@@ -17,6 +17,7 @@ mod implausible;
 mod leases;
 mod members;
 mod nearby_numbers;
+mod readiness;
 mod reads;
 mod replication;
 mod turns;

@@ -45,7 +45,7 @@ fn a_member_whose_disk_is_busy_does_not_stand() {
 
 #[test]
 fn a_member_that_learns_how_far_behind_its_store_is_lets_another_stand() {
-    let mut cluster = with_successor(3, Config { ready_lag: 1, ..Cluster::config() }, B);
+    let mut cluster = with_successor(3, Config { ready_lag: LEASE / 10, ..Cluster::config() }, B);
     let [.., last] = [(); 3].map(|()| cluster.append(A));
     cluster.machine(C).store = Some(StoreReport { stands: true, applied: last, ..StoreReport::default() });
     cluster.run_for(LEASE / 100, &[A, C]);

@@ -95,7 +95,7 @@ async fn a_deposed_primary_is_told_of_no_position_beyond_its_own_epoch() {
     assert_eq!(story.cluster.core(A).base().tip.position, Position(2));
 
     let (epoch, at) = (story.epoch, Position(1));
-    let chosen = ToStore::Chosen { epoch, through: at, successor_applied: None };
+    let chosen = ToStore::Chosen { epoch, through: at, successor_applied: None, pace: None };
     assert_eq!(story.told().await, [chosen, ToStore::LeaseEnded { epoch }, ToStore::Closed { epoch, at }]);
     assert_eq!(story.told().await, []);
 }
