@@ -22,6 +22,14 @@ struct LogEnd {
     is_being_asked: bool,
 }
 
+impl LogEnd {
+    /// Whether the log is known to end at `change`, now that `epoch` is the newest. An answer from before that epoch does not
+    /// count, since `synod member force` may have begun it, and given up the change's result.
+    fn is_at(&self, change: Position, epoch: Epoch) -> Option<bool> {
+        (self.epoch >= epoch).then_some(self.position == change)
+    }
+}
+
 impl Awaited {
     /// Whether a result may still follow `change`, which is the last record that has arrived. This does not block, so
     /// the caller must ask again.
@@ -34,8 +42,8 @@ impl Awaited {
         // Not knowing of the change's primary shows nothing: the view may be missing, or older than the change.
         let Some(epoch) = runtime.known_epoch().filter(|&epoch| epoch > change.id.epoch) else { return true };
         let mut end = self.0.lock();
-        let is_final = end.epoch > change.id.epoch;
-        if !is_final && !end.is_being_asked {
+        let is_last = end.is_at(change.position, epoch);
+        if is_last.is_none() && !end.is_being_asked {
             end.is_being_asked = true;
             let shared = self.0.clone();
             let runtime = runtime.clone();
@@ -44,6 +52,19 @@ impl Awaited {
                 *shared.lock() = LogEnd { position, epoch, is_being_asked: false };
             });
         }
-        !is_final || end.position != change.position
+        is_last != Some(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_the_log_is_asked_for_again_in_each_epoch() {
+        let end = LogEnd { position: Position(8), epoch: Epoch(21), is_being_asked: false };
+        assert_eq!(end.is_at(Position(8), Epoch(21)), Some(true));
+        assert_eq!(end.is_at(Position(7), Epoch(21)), Some(false));
+        assert_eq!(end.is_at(Position(7), Epoch(31)), None);
     }
 }
