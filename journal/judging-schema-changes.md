@@ -81,6 +81,10 @@ A clock over the whole statement would fail a `CREATE TABLE` on a disk that take
 the rows, and only for a table of 32 MiB or 200,000 rows. The size of the file alone failed our first test: after 40 MB of inserts it had 64 KiB.
 A session lifts it with its own `max_statement_time`, which needs no new setting.
 
+The clock first ran from InnoDB's sight of the new table to the statement's end. That missed `OPTIMIZE` and all that only scans, such as the reorganizing
+and exchanging of partitions, and it could strike just after a change had taken effect. Now the alarm is on only during a pass over the rows, whatever the
+statement. One that rings as a pass ends is forgotten, but only if the pass has succeeded: after a failed one the server finds its error in that flag.
+
 Nothing else may interrupt a logged change, since replicas would not stop at the same point. Refusing `max_statement_time` on statements that drop
 tables missed the others that have several steps, and a `KILL` that came while the change was being logged. So the session's timer is stopped, and a `KILL` is put aside.
 The server also takes a `KILL` whenever it turns `wsrep_on` off to use its own tables, as it does before each drop. So we forget that one at the drop.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use synod_mariadb_record::Draft;
 use synod_mariadb_server::Stamp;
 use synod_types::{MAX_TXN_BYTES, Position, Tip};
-use wsrep::{Applier, Event, Flags, Gtid, Provider, Refusal, Server, Step, Thread};
+use wsrep::{Applier, Event, Flags, Gtid, Pass, Provider, Refusal, Server, Step, Thread};
 
 use crate::conflicts::Keys;
 use crate::failure::{self, Failure};
@@ -17,7 +17,7 @@ use crate::park::block_on_unless;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, reads, schema, sequences, unlogged, write_sets};
+use crate::{apply, reads, schema, sequences, time_limit, unlogged, write_sets};
 
 pub struct Hooks {
     member: &'static Member,
@@ -175,6 +175,10 @@ impl Provider for Hooks {
                 Ok(())
             }
             Step::Dropping => unlogged::before_drop(thread),
+            Step::Scanning(path) => {
+                time_limit::start(self.member, thread, path, Pass::Scan);
+                Ok(())
+            }
         };
         verdict.map_err(|failure| refuse(thread, failure))
     }

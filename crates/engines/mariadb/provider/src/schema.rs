@@ -21,7 +21,7 @@ use synod_mariadb_record::{Draft, statements};
 use synod_mariadb_server::{Footprint, Marker, Stamp};
 use synod_runtime::Fault;
 use synod_types::{Epoch, Position, Tip};
-use wsrep::{Applier, Flags, NewTable, Subject, Thread};
+use wsrep::{Applier, Flags, NewTable, Pass, Subject, Thread};
 
 use crate::awaited::Awaited;
 use crate::failure::{self, Failure};
@@ -166,11 +166,12 @@ pub fn begin(
 /// The change that a session or an applier runs is about to make `table`.
 pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result<(), Failure> {
     // `OPTIMIZE` and its like keep the definition, and report an error as a row.
-    if member.schema.is_known_to_succeed.load(SeqCst) || thread.subject() != Some(Subject::Tables) {
-        return Ok(());
+    if !member.schema.is_known_to_succeed.load(SeqCst) && thread.subject() == Some(Subject::Tables) {
+        table_rules::check(member, table)?;
     }
-    table_rules::check(member, table)?;
-    time_limit::start(member, thread, table);
+    if let Some(path) = table.original.as_deref().filter(|_| !table.is_instant) {
+        time_limit::start(member, thread, path, Pass::Rebuild);
+    }
     Ok(())
 }
 
@@ -178,13 +179,7 @@ pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result
 pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
     let error = thread.error();
-    let mut outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
-    if thread.subject() == Some(Subject::Maintenance) {
-        // `OPTIMIZE` writes the same definitions anew. It passes over a table that this session has hidden or not locked,
-        // and a `KILL` can stop it, so which of them it has written tells nothing.
-        outcome.is_without_effect = error != 0;
-        outcome.digest = None;
-    }
+    let outcome = own_outcome(member, thread);
     let ending = outcome.ending();
     // The server has forgotten a timeout by now.
     let is_stopped =
@@ -215,6 +210,23 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
         session::with(thread, |local| local.note_commit(tip));
     }
     Ok(())
+}
+
+fn own_outcome(member: &Member, thread: &Thread) -> Outcome {
+    // `OPTIMIZE` and its like give the client their error as a row, also when they are a part of `ALTER TABLE`.
+    let is_stopped_quietly = thread.error() == 0 && thread.has_overrun_limit();
+    let error = if is_stopped_quietly { failure::STATEMENT_TIMEOUT } else { thread.error() };
+    let mut outcome = member.schema.observer.end(member, Vec::from_iter((error != 0).then_some(error)));
+    if thread.subject() == Some(Subject::Maintenance) {
+        // `OPTIMIZE` writes the same definitions anew. It passes over a table that this session has hidden or not locked,
+        // and a `KILL` can stop it, so which of them it has written tells nothing.
+        outcome.is_without_effect = error != 0;
+        outcome.digest = None;
+    } else if is_stopped_quietly && !outcome.is_without_effect {
+        // The limit came too late to stop it.
+        outcome.errors.clear();
+    }
+    outcome
 }
 
 /// Step 4.

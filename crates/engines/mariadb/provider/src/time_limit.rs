@@ -1,13 +1,13 @@
-//! Ends an `ALTER TABLE` that holds up writes for long. It changes nothing then, so replicas skip it.
+//! Ends a schema change that holds up writes for long. It changes nothing then, so replicas skip it.
 //!
 //! The clock must not fail an ordinary migration on a slow disk or a busy machine. So it starts only when InnoDB is
 //! about to go through the rows, and only if there are so many that a quick machine would need about that long.
 
-use std::cell::Cell;
-use std::path::Path;
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use wsrep::{NewTable, Thread};
+use wsrep::{Pass, Subject, Thread};
 
 use crate::failure::{self, Failure};
 use crate::member::Member;
@@ -19,25 +19,34 @@ const LARGE_BYTES: u64 = 32 << 20;
 const LARGE_ROWS: u64 = 200_000;
 
 thread_local! {
-    /// The last statement whose table was measured. Each of a table's partitions would ask again.
-    static MEASURED: Cell<u64> = const { Cell::new(0) };
+    /// The last statement and table that were measured, and whether that is large. Each of its partitions would ask again.
+    static MEASURED: RefCell<Option<(u64, PathBuf, bool)>> = const { RefCell::new(None) };
 }
 
-/// The thread's schema change is about to make `table`. A session's own limit counts from now, for any table.
-pub fn start(member: &Member, thread: &Thread, table: &NewTable) {
-    let Some(path) = &table.original else { return };
-    if !thread.is_altering_table() || table.is_instant {
+/// The thread's schema change is about to go through the rows of the table at `path`. A session's own limit counts from
+/// now, for any table.
+pub fn start(member: &Member, thread: &Thread, path: &Path, pass: Pass) {
+    // Any other statement reads only the row of a sequence, and may have several steps.
+    let can_be_undone = thread.is_altering_table()
+        || thread.is_dropping_index()
+        || thread.subject() == Some(Subject::Maintenance);
+    if !can_be_undone || member.schema.connection() != Some(thread.connection()) {
         return;
     }
     if let Some(limit) = thread.time_limit() {
-        return thread.limit_schema_change(limit);
+        thread.limit_pass(pass, limit);
+    } else if is_large(member, thread.statement(), path) {
+        thread.limit_pass(pass, LIMIT);
     }
-    if MEASURED.replace(thread.statement()) == thread.statement() {
-        return;
-    }
-    if bytes_of(path) >= LARGE_BYTES || has_many_rows(member, path) {
-        thread.limit_schema_change(LIMIT);
-    }
+}
+
+fn is_large(member: &Member, statement: u64, path: &Path) -> bool {
+    MEASURED.with_borrow_mut(|measured| {
+        measured.take_if(|(its_statement, its_path, _)| *its_statement != statement || its_path != path);
+        let measure = || bytes_of(path) >= LARGE_BYTES || has_many_rows(member, path);
+        let (_, _, is_large) = measured.get_or_insert_with(|| (statement, path.into(), measure()));
+        *is_large
+    })
 }
 
 fn has_many_rows(member: &Member, path: &Path) -> bool {

@@ -1,4 +1,7 @@
 //! Decides what may interrupt a schema change once it is logged: nothing, but an alarm that the provider sets.
+//!
+//! The alarm is on only during a [`Pass`] over a table's rows. An interruption there undoes the whole change, and a later
+//! one might leave half of it.
 
 use std::cell::RefCell;
 use std::ffi::c_int;
@@ -7,20 +10,43 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::Thread;
 use crate::abi::Opaque;
 use crate::symbols::symbols;
 
+/// A way in which a schema change goes through a table's rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pass {
+    /// It makes a new table or index of them. This ends when the server prepares to put that in the old one's place.
+    Rebuild,
+    /// It reads them, to check them or to move them between partitions. This ends at the last row.
+    Scan,
+}
+
+/// The time limit of the thread's schema change, which all its passes share.
+struct Limit {
+    deadline: Instant,
+    has_rung: Arc<AtomicBool>,
+    alarm: Option<Alarm>,
+}
+
 struct Alarm {
+    pass: Pass,
     cancel: Sender<()>,
     waiter: JoinHandle<()>,
-    has_rung: Arc<AtomicBool>,
+}
+
+impl Alarm {
+    fn stop(self) {
+        drop(self.cancel);
+        self.waiter.join().expect("a panic ends the process");
+    }
 }
 
 thread_local! {
-    static ALARM: RefCell<Option<Alarm>> = const { RefCell::new(None) };
+    static LIMIT: RefCell<Option<Limit>> = const { RefCell::new(None) };
 }
 
 /// How many words of a session are searched for its timer, and how many a `thr_timer_t` has before its function.
@@ -67,22 +93,31 @@ impl Thread {
         }
     }
 
-    /// Stops the session's schema change as `max_statement_time` would, unless it ends within `limit`. This does
-    /// nothing on an applier, outside a schema change, or for a second time in one.
-    pub fn limit_schema_change(&self, limit: Duration) {
+    /// Stops the session's schema change as `max_statement_time` would, if this pass is still under way `time` after the
+    /// first one began. This does nothing on an applier, outside a schema change, or within another pass.
+    pub fn limit_pass(&self, pass: Pass, time: Duration) {
         // SAFETY: a `Thread` is alive for as long as it is lent.
-        let is_its_own = unsafe { (symbols().wsrep_thd_is_local_toi)(self.0) } != 0;
-        if !is_its_own || ALARM.with_borrow(Option::is_some) {
+        if unsafe { (symbols().wsrep_thd_is_local_toi)(self.0) } == 0 {
             return;
         }
+        LIMIT.with_borrow_mut(|limit| {
+            let new = || Limit { deadline: Instant::now() + time, has_rung: Arc::default(), alarm: None };
+            let limit = limit.get_or_insert_with(new);
+            if limit.alarm.is_none() {
+                limit.alarm = self.set_alarm(pass, limit.deadline, limit.has_rung.clone());
+            }
+        });
+    }
+
+    /// Without a thread to spare there is no alarm, and the change only takes its time.
+    fn set_alarm(&self, pass: Pass, deadline: Instant, has_rung: Arc<AtomicBool>) -> Option<Alarm> {
         let (cancel, cancelled) = mpsc::channel();
-        let has_rung = Arc::new(AtomicBool::new(false));
-        let ringing = has_rung.clone();
         let session = self.0 as usize;
         let wait = move || {
-            if cancelled.recv_timeout(limit) == Err(RecvTimeoutError::Timeout) {
-                ringing.store(true, SeqCst);
-                // SAFETY: the session outlives its schema change, whose end waits for this thread in `cancel`.
+            let left = deadline.saturating_duration_since(Instant::now());
+            if cancelled.recv_timeout(left) == Err(RecvTimeoutError::Timeout) {
+                has_rung.store(true, SeqCst);
+                // SAFETY: the session outlives its schema change, whose end waits for this thread in `Alarm::stop`.
                 unsafe {
                     (symbols().my_thread_init)();
                     (symbols().thd_kill_timeout)(session as Opaque);
@@ -90,28 +125,45 @@ impl Thread {
                 }
             }
         };
-        // Without a thread to spare, the change only takes its time.
-        if let Ok(waiter) = std::thread::Builder::new().name("synod-alarm".into()).spawn(wait) {
-            ALARM.set(Some(Alarm { cancel, waiter, has_rung }));
-        }
+        let waiter = std::thread::Builder::new().name("synod-alarm".into()).spawn(wait).ok()?;
+        Some(Alarm { pass, cancel, waiter })
     }
 
-    /// Whether that limit has run out.
+    /// Whether that limit has stopped a pass.
     pub fn has_overrun_limit(&self) -> bool {
-        ALARM.with_borrow(|alarm| alarm.as_ref().is_some_and(|it| it.has_rung.load(SeqCst)))
+        LIMIT.with_borrow(|limit| limit.as_ref().is_some_and(|it| it.has_rung.load(SeqCst)))
     }
 }
 
-/// The current thread's schema change is over.
-pub(crate) fn cancel() {
-    if let Some(Alarm { cancel, waiter, .. }) = ALARM.take() {
-        drop(cancel);
-        waiter.join().expect("a panic ends the process");
+/// The current thread has come to the end of such a pass, if it is in one. An alarm that came too late to fail the
+/// statement is forgotten.
+pub(crate) fn end_pass(pass: Pass) {
+    let is_over = |alarm: &mut Alarm| alarm.pass == pass || pass == Pass::Rebuild;
+    LIMIT.with_borrow_mut(|limit| {
+        let Some(limit) = limit else { return };
+        let Some(alarm) = limit.alarm.take_if(is_over) else { return };
+        alarm.stop();
+        let thread = Thread::current();
+        if thread.error() == 0 {
+            thread.ignore_interruptions();
+            limit.has_rung.store(false, SeqCst);
+        }
+    });
+}
+
+/// Runs `end`, which ends the current thread's schema change. That can still ask about the limit, but is not interrupted.
+pub(crate) fn end_schema_change(end: impl FnOnce(&Thread)) {
+    if let Some(alarm) = LIMIT.with_borrow_mut(|limit| limit.as_mut()?.alarm.take()) {
+        alarm.stop();
     }
+    let thread = Thread::current();
+    allow_interruptions(&thread);
+    end(&thread);
+    LIMIT.set(None);
 }
 
 /// Drops the note that [`Thread::ignore_interruptions`] has left. The server drops it with any real interruption.
-pub(crate) fn allow_interruptions(thread: &Thread) {
+fn allow_interruptions(thread: &Thread) {
     if !thread.is_interrupted() {
         // SAFETY: a `Thread` is alive for as long as it is lent.
         unsafe { (symbols().reset_killed)(thread.0) };

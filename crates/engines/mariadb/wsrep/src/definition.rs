@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
@@ -48,6 +48,8 @@ pub enum Step<'a> {
     Defining(&'a NewTable),
     /// Drop such a table, or any partitioned one.
     Dropping,
+    /// Read the rows of the table whose files have this path, as a part of a schema change.
+    Scanning(&'a Path),
 }
 
 /// A table as a statement would leave it.
@@ -203,6 +205,17 @@ pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, answer: c_i
     // SAFETY: the caller vouches for them.
     let is_allowed = unsafe { may_define(table, field(inplace_info, 0), answer == ALTER_INSTANT) };
     if is_allowed { answer } else { ALTER_ERROR }
+}
+
+/// The current thread is about to scan `table`.
+///
+/// # Safety
+/// That must be a `TABLE`.
+pub(crate) unsafe fn before_scan(table: Opaque) {
+    if Thread::current().is_changing_schema() {
+        // SAFETY: the caller vouches for it.
+        allows(Step::Scanning(&unsafe { path_of(table) }));
+    }
 }
 
 unsafe fn may_define(table: Opaque, create_info: Opaque, is_instant: bool) -> bool {

@@ -295,9 +295,7 @@ unsafe extern "C" fn begin_schema_change<P: Provider>(
 }
 
 extern "C" fn end_schema_change<P: Provider>() -> Status {
-    guarded(crate::alarm::cancel);
-    guarded(|| crate::alarm::allow_interruptions(&Thread::current()));
-    guarded(|| provider::<P>().end_schema_change(&Thread::current()));
+    guarded(|| crate::alarm::end_schema_change(|thread| provider::<P>().end_schema_change(thread)));
     OK
 }
 

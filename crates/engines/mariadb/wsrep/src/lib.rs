@@ -69,6 +69,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 pub use aggregate::Aggregate;
 #[doc(hidden)]
 pub use aggregate::{add_to_aggregate, aggregate_text, begin_aggregate, clear_aggregate, end_aggregate};
+pub use alarm::Pass;
 pub use command::Subject;
 pub use cork::Cork;
 pub use definition::{ColumnChange, NewTable, Step, prove_definitions};

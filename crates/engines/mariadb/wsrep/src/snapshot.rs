@@ -22,9 +22,10 @@ use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::changes::{self, Change};
+use crate::fields::Fields;
 use crate::symbols::{address, symbols};
 use crate::thread::Isolation;
-use crate::{Sql, Thread, cascades, guarded, skip_locked};
+use crate::{Pass, Sql, Thread, alarm, cascades, guarded, skip_locked};
 
 const INNODB: c_int = 12;
 
@@ -33,6 +34,9 @@ const IGNORE: c_int = -1;
 const READ: c_int = 2;
 const READ_HIGH_PRIORITY: c_int = 4;
 const READ_NO_INSERT: c_int = 5;
+
+const END_OF_FILE: c_int = 137;
+const PREPARE_FOR_RENAME: c_int = 42;
 
 /// The words before a method table's first method, which describe the class.
 pub(crate) const HEADER: usize = 2;
@@ -93,6 +97,7 @@ methods! {
     update_row = "_ZN8ha_maria10update_rowEPKhS1_": fn(Opaque, Opaque) -> c_int,
     delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
     create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
+    hint = "_ZN8ha_maria5extraE17ha_extra_function": fn(c_int) -> c_int,
     plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
 }
 
@@ -385,6 +390,28 @@ unsafe extern "C" fn fetch_row(table: Opaque, record: *mut u8, place: Opaque) ->
     })
 }
 
+/// A scan reads a row.
+unsafe extern "C" fn scan_next(table: Opaque, record: Opaque) -> c_int {
+    guarded(|| {
+        cascades::note_read(table);
+        // SAFETY: see above.
+        let error = unsafe { (subclass().own.scan_next)(table, record) };
+        if error == END_OF_FILE {
+            alarm::end_pass(Pass::Scan);
+        }
+        error
+    })
+}
+
+/// A statement says what it is about to do with a table.
+unsafe extern "C" fn hint(table: Opaque, what: c_int) -> c_int {
+    if what == PREPARE_FOR_RENAME {
+        guarded(|| alarm::end_pass(Pass::Rebuild));
+    }
+    // SAFETY: see above.
+    unsafe { (subclass().own.hint)(table, what) }
+}
+
 /// Defines the other methods that read a row.
 macro_rules! readers {
     ($($name:ident($($argument:ident: $kind:ty),*);)*) => {$(
@@ -399,7 +426,6 @@ macro_rules! readers {
 }
 
 readers! {
-    scan_next();
     seek(key: Opaque, parts: c_ulong, how: c_int);
     seek_last(key: Opaque, parts: c_ulong);
     read_first();
@@ -444,6 +470,8 @@ unsafe extern "C" fn start_index_read(table: Opaque, index: c_uint, is_sorted: b
 
 unsafe extern "C" fn start_scan(table: Opaque, is_sequential: bool) -> c_int {
     Table(table.cast()).prepare_read();
+    // SAFETY: see above.
+    guarded(|| unsafe { crate::definition::before_scan(Fields::table_of(table)) });
     // SAFETY: see above.
     unsafe { (subclass().own.start_scan)(table, is_sequential) }
 }

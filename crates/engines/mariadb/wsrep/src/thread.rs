@@ -13,6 +13,7 @@ const ALTER_TABLE: i32 = 3;
 const DELETE: i32 = 7;
 const TRUNCATE: i32 = 8;
 const DROP_TABLE: i32 = 9;
+const DROP_INDEX: i32 = 10;
 const SHOW_VARIABLES: i32 = 15;
 const SHOW_STATUS: i32 = 16;
 const SET: i32 = 31;
@@ -137,6 +138,11 @@ impl Thread {
     /// Whether the current statement is an `ALTER TABLE` or a `CREATE INDEX`. Those take effect wholly or not at all.
     pub fn is_altering_table(&self) -> bool {
         [CREATE_INDEX, ALTER_TABLE].contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `DROP INDEX`.
+    pub fn is_dropping_index(&self) -> bool {
+        ask!(self, thd_sql_command) == DROP_INDEX
     }
 
     /// Whether the current statement is a `SET`, which `SET PASSWORD` is too.

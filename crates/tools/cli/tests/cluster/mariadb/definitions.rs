@@ -2,7 +2,7 @@
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{ask, error_of, mariadb};
-use crate::support::{Cluster, store, wait_until};
+use crate::support::{Cluster, eventually, store, wait_until};
 
 const TABLES: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT, u UUID DEFAULT UUID());
     INSERT INTO t VALUES (1, 1, NULL), (2, 2, NULL);
@@ -202,6 +202,44 @@ async fn a_change_that_holds_up_writes_for_a_second_is_undone_unless_the_session
     let began = std::time::Instant::now();
     assert_eq!(error_of(&mut session, &format!("SET max_statement_time = 2; {slow}")).await, Some(1969));
     assert!(began.elapsed().as_secs() >= 2, "the session's own limit does not count");
+    assert_members_are_unharmed(&cluster).await;
+}
+
+/// Each of these goes through the rows in another way. None can do so within the limit, on any machine.
+#[tokio::test]
+async fn every_kind_of_change_that_goes_through_the_rows_has_the_time_limit() {
+    let cluster = mariadb(3).start().await;
+    let mut session = cluster.connect_primary().await;
+    let tables = "CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL, KEY (v)); CREATE TABLE u LIKE t;
+        ALTER TABLE t PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN (1000000));
+        INSERT INTO t SELECT seq, seq FROM seq_1_to_300000;
+        INSERT INTO u SELECT seq, seq FROM seq_1000000_to_1300000;
+        ALTER TABLE t ADD PARTITION (PARTITION q VALUES LESS THAN (2000000));
+        CREATE TABLE w (id INT PRIMARY KEY, v INT, UNIQUE hashed (v) USING HASH); INSERT INTO w SELECT * FROM t LIMIT 50000";
+    session.query(tables).await.unwrap();
+    for change in [
+        "OPTIMIZE TABLE u",
+        "ALTER TABLE t OPTIMIZE PARTITION p",
+        "ANALYZE TABLE u PERSISTENT FOR ALL",
+        "ALTER TABLE t REBUILD PARTITION p",
+        "ALTER TABLE t REORGANIZE PARTITION p INTO (PARTITION a VALUES LESS THAN (9), PARTITION b VALUES LESS THAN (1000000))",
+        "ALTER TABLE t EXCHANGE PARTITION q WITH TABLE u",
+        "DROP INDEX hashed ON w",
+    ] {
+        // A busy machine may need longer than the limit to log the change, which then has no position.
+        let next = ask(&mut session, "SET max_statement_time = 0; SELECT synod_position() + 1").await;
+        let result = eventually("the change to be logged", async || {
+            // `OPTIMIZE` and `ANALYZE` give their errors as rows.
+            let _ = session.query(format!("SET max_statement_time = 0.01; {change}")).await;
+            let printed = cluster.synod(&format!("tail --from {next}")).await.ok();
+            Some(printed.lines().last()?.to_string())
+        })
+        .await;
+        assert!(
+            result.contains(r#""error":1969"#) || result.contains(r#""error":1317"#),
+            "{change}: {result}"
+        );
+    }
     assert_members_are_unharmed(&cluster).await;
 }
 
