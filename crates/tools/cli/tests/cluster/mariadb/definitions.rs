@@ -214,8 +214,7 @@ async fn every_kind_of_change_that_goes_through_the_rows_has_the_time_limit() {
         ALTER TABLE t PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN (1000000));
         INSERT INTO t SELECT seq, seq FROM seq_1_to_300000;
         INSERT INTO u SELECT seq, seq FROM seq_1000000_to_1300000;
-        ALTER TABLE t ADD PARTITION (PARTITION q VALUES LESS THAN (2000000));
-        CREATE TABLE w (id INT PRIMARY KEY, v INT, UNIQUE hashed (v) USING HASH); INSERT INTO w SELECT * FROM t LIMIT 50000";
+        ALTER TABLE t ADD PARTITION (PARTITION q VALUES LESS THAN (2000000))";
     session.query(tables).await.unwrap();
     for change in [
         "OPTIMIZE TABLE u",
@@ -224,7 +223,7 @@ async fn every_kind_of_change_that_goes_through_the_rows_has_the_time_limit() {
         "ALTER TABLE t REBUILD PARTITION p",
         "ALTER TABLE t REORGANIZE PARTITION p INTO (PARTITION a VALUES LESS THAN (9), PARTITION b VALUES LESS THAN (1000000))",
         "ALTER TABLE t EXCHANGE PARTITION q WITH TABLE u",
-        "DROP INDEX hashed ON w",
+        "SET STATEMENT alter_algorithm = COPY FOR DROP INDEX v ON u",
     ] {
         // A busy machine may need longer than the limit to log the change, which then has no position.
         let next = ask(&mut session, "SET max_statement_time = 0; SELECT synod_position() + 1").await;
