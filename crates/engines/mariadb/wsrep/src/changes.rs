@@ -229,6 +229,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         return error;
     };
     interruptions::note_change(&session.thread);
+    session.fields.resume_transaction(&session.thread);
     let before = session.observe();
     // SAFETY: as above.
     let name = unsafe { session.fields.name(table) }.filter(|_| !session.thread.ignores_table());

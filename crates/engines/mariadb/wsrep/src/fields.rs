@@ -323,6 +323,18 @@ impl Fields {
         }
     }
 
+    /// Starts wsrep's transaction again, if the server has ended it in the middle of a statement. It does so at the first
+    /// use of a sequence, in `read_initial_values`, and would then commit the statement's rows without a write set.
+    pub fn resume_transaction(&self, thread: &Thread) {
+        if thread.transaction().is_none() && thread.subject().is_none() {
+            // SAFETY: the search has found the object by its class. The server does the same before it writes a sequence.
+            unsafe {
+                let state = thread.0.cast::<usize>().add(self.client_state);
+                (symbols().start_transaction)(state.cast(), &thread.statement());
+            }
+        }
+    }
+
     /// Runs `savepoint`, which InnoDB takes for the start of a statement even inside a trigger or a function. Puts the
     /// true start back, or a failed statement would keep the rows that it changed before the savepoint.
     pub fn keeping_statement_start<T>(&self, thread: &Thread, savepoint: impl FnOnce() -> T) -> T {

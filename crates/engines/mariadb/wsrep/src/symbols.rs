@@ -70,6 +70,7 @@ symbols! {
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,
     begin_snapshot = "_Z28ha_start_consistent_snapshotP3THD": unsafe extern "C" fn(Opaque) -> c_int,
     after_statement = "_ZN5wsrep12client_state15after_statementEv": unsafe extern "C" fn(Opaque) -> c_int,
+    start_transaction = "_ZN5wsrep12client_state17start_transactionERKNS_14transaction_idE": unsafe extern "C" fn(Opaque, &u64) -> c_int,
     // The first word of a method table.
     client_state_methods = "_ZTV18Wsrep_client_state": &'static usize,
     mark_statement_start = "_ZN3THD21binlog_set_stmt_beginEv": unsafe extern "C" fn(Opaque),

@@ -125,3 +125,13 @@ async fn a_primary_without_a_majority_gives_no_value() {
     assert!(next == "2" || next == "3", "{next}");
     assert_agreement(&cluster, 0).await;
 }
+
+/// The server reads a sequence when it first opens it, and commits that reading.
+#[tokio::test]
+async fn the_statement_that_opens_a_sequence_commits_even_if_it_takes_no_step() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE SEQUENCE s NOCACHE; CREATE TABLE t (id INT PRIMARY KEY, v INT)").await;
+    let script = "RENAME TABLE s TO unopened | INSERT t VALUES (1, LASTVAL(unopened))";
+    play(&mut cluster.connect_primary().await, script).await;
+    assert_agreement(&cluster, 0).await;
+}
