@@ -19,6 +19,8 @@ pub struct HeldId {
     had_begun: bool,
     /// Whether the transaction has used a table. With `autocommit` off, nothing else shows that one is open.
     has_used_table: bool,
+    /// Whether a transaction was open when the last statement ended.
+    was_left_open: bool,
 }
 
 /// How a statement has left its session.
@@ -52,6 +54,13 @@ impl HeldId {
         self.reservation.take()
     }
 
+    /// A schema change has committed what was open. If that wrote nothing, its ID must not go to the schema change.
+    pub fn begin_schema_change(&mut self) {
+        if self.was_left_open {
+            self.take();
+        }
+    }
+
     pub fn begin_inner_statement(&mut self) {
         self.depth += 1;
     }
@@ -82,6 +91,7 @@ impl HeldId {
             // It may have failed before InnoDB heard of it. A handler may also go on, and the statement around it commit.
             self.has_failed |= ending.has_failed && !ending.is_select;
         }
+        self.was_left_open = self.is_open();
         if self.depth > 0 && !ending.ends_request {
             self.depth -= 1;
             return;

@@ -151,6 +151,7 @@ impl Provider for Hooks {
     }
 
     fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
+        session::with(thread, |local| local.id.begin_schema_change());
         crate::users::check(self.member, thread).map_err(|failure| refuse(thread, failure))?;
         let sequencer = self.member.sequencer_for(thread);
         let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));

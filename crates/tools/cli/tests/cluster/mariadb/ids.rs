@@ -40,6 +40,8 @@ async fn an_id_reads_committed_just_if_its_payment_was_made() {
         ("BEGIN | ID | SAVEPOINT s | PAY | ROLLBACK TO s | COMMIT", "aborted"),
         ("SET autocommit = 0 | ID | SAVEPOINT s | PAY | ROLLBACK TO s | COMMIT", "aborted"),
         ("SET autocommit = 0 | ID | SAVEPOINT s | PAY | ROLLBACK TO s | ROLLBACK", "aborted"),
+        ("BEGIN | ID | SAVEPOINT s | PAY | ROLLBACK TO s | ALTER TABLE other FORCE", "aborted"),
+        ("SET autocommit = 0 | ID | SAVEPOINT s | PAY | ROLLBACK TO s | ALTER TABLE other FORCE", "aborted"),
         ("BEGIN | ID | PAY | ROLLBACK AND CHAIN", "aborted"),
         ("ID | BEGIN; PAY; ROLLBACK; INSERT other VALUES ()", "aborted"),
         ("ID | INSERT payment (id) VALUES (swallow())", "committed"),
