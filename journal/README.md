@@ -60,6 +60,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-gaps](mariadb-gaps.md): a rebuild that never ended, spacing schema changes, and damage without a checksum
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
 - [checking-write-sets](checking-write-sets.md): holding each write set against InnoDB; savepoints and sequences
+- [fulltext](fulltext.md): InnoDB's list of a transaction's documents, made anew after a partial rollback
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [text-results](text-results.md): making loadable functions return text

@@ -193,7 +193,7 @@ pub struct StorageEngine {
     pub set_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
     pub return_to_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
     pub may_release_locks: Option<unsafe extern "C" fn(*mut Self, Opaque) -> bool>,
-    release_savepoint: usize,
+    pub release_savepoint: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> c_int>,
     pub commit: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
     commit_in_order: usize,
     pub roll_back: Option<unsafe extern "C" fn(*mut Self, Opaque, bool) -> c_int>,
@@ -227,6 +227,7 @@ impl StorageEngine {
             && self.interrupt.is_some()
             && savepoints
             && self.may_release_locks.is_some()
+            && self.release_savepoint.is_some()
             && endings
             && self.flush_log != 0
             && self.checkpoints_and_cursors == [0; 4]

@@ -20,7 +20,7 @@ use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
 use crate::thread::BEGUN;
-use crate::{Event, Refusal, Thread, audit, cascades, guarded, interruptions, skip_locked};
+use crate::{Event, Refusal, Thread, audit, cascades, fulltext, guarded, interruptions, skip_locked};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
@@ -120,7 +120,7 @@ impl Session {
     /// Has InnoDB roll back a part of the transaction, and takes the same rows out of the write set.
     fn roll_back(&self, own: impl FnOnce() -> c_int) -> c_int {
         self.observe();
-        let error = own();
+        let error = fulltext::keeping_in_step(self.fields, &self.thread, own);
         let length = TRANSACTION.with_borrow_mut(|it| {
             it.last_insert = None;
             it.tally.roll_back(self.undo())
@@ -131,9 +131,15 @@ impl Session {
         error
     }
 
+    /// Has InnoDB set a savepoint or return to one, which is what `own` does, and see to nothing but its undo log.
+    fn use_savepoint(&self, own: impl FnOnce() -> c_int) -> c_int {
+        self.fields.keeping_statement_start(&self.thread, || self.fields.hiding_documents(&self.thread, own))
+    }
+
     fn forget(&self) {
         TRANSACTION.take();
         cascades::forget();
+        fulltext::forget();
         IMAGE.with_borrow_mut(|image| {
             image.clear();
             image.shrink_to(KEPT_BYTES);
@@ -230,6 +236,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     };
     interruptions::note_change(&session.thread);
     session.fields.resume_transaction(&session.thread);
+    let own = |change| fulltext::keeping_in_step(session.fields, &session.thread, || own(change));
     let before = session.observe();
     // SAFETY: as above.
     let name = unsafe { session.fields.name(table) }.filter(|_| !session.thread.ignores_table());
@@ -436,7 +443,7 @@ unsafe extern "C" fn set_savepoint(engine: *mut StorageEngine, thread: Opaque, p
         let own = || innodb().set_savepoint.expect("it was checked")(engine, thread, part);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
         session.mark(Tally::set_savepoint);
-        session.fields.keeping_statement_start(&session.thread, own)
+        session.use_savepoint(own)
     })
 }
 
@@ -445,7 +452,7 @@ unsafe extern "C" fn return_to_savepoint(engine: *mut StorageEngine, thread: Opa
     guarded(|| unsafe {
         let own = || innodb().return_to_savepoint.expect("it was checked")(engine, thread, part);
         let Some(session) = Session::of(Thread::new(thread)) else { return own() };
-        session.roll_back(|| session.fields.keeping_statement_start(&session.thread, own))
+        session.roll_back(|| session.use_savepoint(own))
     })
 }
 

@@ -4,9 +4,11 @@
 //! words behave as those fields must. Unless exactly one does for each, the server does not start.
 
 use std::cell::RefCell;
+use std::ptr::{NonNull, null_mut};
 use std::sync::OnceLock;
 
 use crate::abi::Opaque;
+use crate::fulltext::Pending;
 use crate::snapshot::HEADER;
 use crate::symbols::symbols;
 use crate::thread::Isolation;
@@ -46,6 +48,11 @@ const CLIENT_STATE_WORDS: usize = 8192;
 const TABLE_WORDS: usize = 16;
 const SHARE_WORDS: usize = 160;
 
+/// `trx_t::fts_trx` is this many words after `autoinc_locks`, a vector whose first word points to its own third, and whose
+/// second says that it is empty and has room for four.
+const DOCUMENTS_AFTER_LOCKS: usize = 7;
+const NO_LOCKS_OF_FOUR: u64 = 4 << 32;
+
 /// The size of a `MY_BITMAP`, whose last word begins with its number of bits.
 const BITMAP_WORDS: usize = 4;
 
@@ -69,6 +76,8 @@ pub(crate) struct Fields {
     statement_start: usize,
     /// `trx_t::isolation_level`. This one is a number of bytes.
     isolation: usize,
+    /// `trx_t::fts_trx`.
+    documents: usize,
     /// `THD::variables.option_bits`.
     options: usize,
     /// `THD::stmt_arena`.
@@ -91,6 +100,7 @@ struct Search {
     undo: Vec<usize>,
     statement_start: Vec<usize>,
     isolation: Vec<usize>,
+    documents: Vec<usize>,
     options: Vec<usize>,
     arena: Vec<usize>,
     client_state: Option<usize>,
@@ -118,6 +128,7 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         undo: (0..TRANSACTION_WORDS).collect(),
         statement_start: (0..TRANSACTION_WORDS).collect(),
         isolation: (0..TRANSACTION_WORDS * size_of::<u64>()).collect(),
+        documents: (DOCUMENTS_AFTER_LOCKS..TRANSACTION_WORDS).collect(),
         options: (0..SESSION_WORDS).collect(),
         arena: (0..SESSION_WORDS).collect(),
         client_state: None,
@@ -148,10 +159,14 @@ pub fn find_fields(sql: &mut Sql) -> Result<(), String> {
         _ => Err(format!("{} words behave as its field `{name}` should", places.len())),
     };
     only("query_timer", search.timer.as_slice())?;
+    let undo = only("undo_no", &search.undo)?;
+    // The search reaches into the pool's next transactions.
+    let documents = search.documents.into_iter().find(|&place| place > undo);
     let fields = Fields {
-        undo: only("undo_no", &search.undo)?,
+        undo,
         statement_start: only("last_stmt_start", &search.statement_start)?,
         isolation: only("isolation_level", &search.isolation)?,
+        documents: only("fts_trx", documents.as_slice())?,
         options: only("option_bits", &search.options)?,
         arena: only("stmt_arena", &search.arena)?,
         client_state: only("m_wsrep_client_state", search.client_state.as_slice())?,
@@ -188,6 +203,11 @@ pub(crate) unsafe fn search(thread: &Thread, table: Opaque) {
             }
             search.undo.retain(|&place| transaction.add(place).read_volatile() == rows);
             search.statement_start.retain(|&place| transaction.add(place).read_volatile() == start);
+            search.documents.retain(|&place| {
+                let locks = transaction.add(place - DOCUMENTS_AFTER_LOCKS);
+                let words = [locks, locks.add(1), transaction.add(place)].map(|word| word.read_volatile());
+                words == [locks.add(2) as u64, NO_LOCKS_OF_FOUR, 0]
+            });
             search.user.retain(|&place| *table.cast::<Opaque>().add(place) == thread.0);
             let share = *table.cast::<*const usize>();
             search.names.retain(|&place| {
@@ -347,6 +367,30 @@ impl Fields {
             let start = *transaction.add(self.statement_start);
             let result = savepoint();
             *transaction.add(self.statement_start) = start.min(self.undo(thread));
+            result
+        }
+    }
+
+    /// InnoDB's list of the transaction's changes to `FULLTEXT` indexes, if it has one.
+    pub fn pending_documents(&self, thread: &Thread) -> Option<*mut Pending> {
+        let transaction = NonNull::new(transaction(thread))?;
+        // SAFETY: the search has shown where the list is, and a list begins with its transaction.
+        unsafe {
+            let pending = NonNull::new(transaction.add(self.documents).cast::<*mut Pending>().read())?;
+            assert_eq!(pending.as_ref().transaction, transaction.as_ptr().cast(), "this is not `fts_trx`");
+            Some(pending.as_ptr())
+        }
+    }
+
+    /// Runs `savepoint` as if the transaction had no such list.
+    pub fn hiding_documents<T>(&self, thread: &Thread, savepoint: impl FnOnce() -> T) -> T {
+        let Some(pending) = self.pending_documents(thread) else { return savepoint() };
+        // SAFETY: as above. No savepoint ends the transaction, or makes a list.
+        unsafe {
+            let word = transaction(thread).add(self.documents).cast::<*mut Pending>();
+            word.write(null_mut());
+            let result = savepoint();
+            word.write(pending);
             result
         }
     }

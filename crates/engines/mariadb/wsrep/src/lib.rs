@@ -32,6 +32,8 @@
 //! - A table's third word points to the server's `TABLE`, which `images` relies on, and tries out.
 //! - The server's descriptions of a new table and of a variable have fields where `definition` and `overrides` say, which
 //!   is tried out.
+//! - InnoDB's list of a transaction's changes to `FULLTEXT` indexes is laid out as `fulltext` says. A temporary table
+//!   cannot have such an index, so that is checked only when a transaction has a list.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
@@ -47,6 +49,7 @@ mod cork;
 mod definition;
 mod entry;
 mod fields;
+mod fulltext;
 mod function;
 mod images;
 mod interruptions;

@@ -7,6 +7,7 @@ mod commands;
 mod commits;
 mod copies;
 mod definitions;
+mod fulltext;
 mod hostile;
 mod ids;
 mod outcomes;

@@ -1,0 +1,51 @@
+//! A `FULLTEXT` index finds the same rows on every member, whatever was rolled back on the way.
+
+use super::write_sets::{assert_agreement, play};
+use super::{ask, mariadb};
+use crate::support::Cluster;
+
+const SCHEMA: &str = "CREATE TABLE tag (name VARCHAR(9) PRIMARY KEY);
+    CREATE TABLE t (id INT PRIMARY KEY CHECK (id < 1000), body VARCHAR(9) DEFAULT 'word', FULLTEXT (body));
+    CREATE TABLE tagged (id INT PRIMARY KEY, body VARCHAR(9), KEY (body), FULLTEXT (body),
+        FOREIGN KEY (body) REFERENCES tag (name) ON DELETE CASCADE);
+    CREATE TABLE pin (id INT PRIMARY KEY REFERENCES tagged (id));
+    INSERT tag VALUES ('word'); INSERT tagged VALUES (1, 'word'), (2, 'word'); INSERT pin VALUES (2);
+    CREATE FUNCTION regret(n INT) RETURNS INT BEGIN
+        DELETE FROM t WHERE id = n; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; RETURN n;
+    END";
+
+async fn assert_indexes_are_right(cluster: &Cluster, script: &str) {
+    for member in cluster.members() {
+        let mut session = cluster.connect(member).await;
+        for (table, word) in [("t", "word"), ("t", "other"), ("tagged", "word")] {
+            let rows = format!("SELECT IFNULL(GROUP_CONCAT(id ORDER BY id), '') FROM {table} WHERE");
+            let found = ask(&mut session, &format!("{rows} MATCH (body) AGAINST ('{word}')")).await;
+            let present = ask(&mut session, &format!("{rows} body = '{word}'")).await;
+            assert_eq!(found, present, "'{word}' in {table} on member {member} after {script}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn rows_that_a_rollback_restores_stay_in_the_index() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(SCHEMA).await;
+    let fails = "4025 UPDATE t SET body = 'other', id = IF(id = 4, 1000, id) ORDER BY id = 4";
+    for script in [
+        "SELECT * FROM t | SAVEPOINT s | DELETE FROM t WHERE id = 1 | ROLLBACK TO s | INSERT t (id) VALUES (4)",
+        "SELECT * FROM t | SAVEPOINT s | REPLACE t VALUES (1, 'other') | REPLACE t (id) VALUES (1) | ROLLBACK TO s",
+        "DELETE FROM t WHERE id = 1 | SAVEPOINT a | INSERT t (id) VALUES (4) | SAVEPOINT b | SAVEPOINT a | ROLLBACK TO b",
+        &format!("INSERT t (id) VALUES (3), (4) | {fails}"),
+        &format!("INSERT t (id) SELECT seq FROM seq_3_to_900 | DELETE FROM t WHERE id % 7 = 0 | {fails}"),
+        "INSERT t (id) VALUES (4) | 1062 INSERT pin VALUES (regret(1)), (regret(2))",
+        "INSERT t (id) VALUES (4) | DELETE IGNORE FROM tag | DELETE IGNORE FROM tag",
+    ] {
+        for end in ["COMMIT", "UPDATE t SET body = 'other' | COMMIT"] {
+            cluster.write("DELETE FROM t; INSERT t (id) VALUES (1), (2)").await;
+            let script = format!("BEGIN | {script} | {end}");
+            play(&mut cluster.connect_primary().await, &script).await;
+            assert_indexes_are_right(&cluster, &script).await;
+        }
+    }
+    assert_agreement(&cluster, 0).await;
+}
