@@ -81,6 +81,16 @@ fn a_sequence_value_that_was_committed_twice_is_found() {
 }
 
 #[test]
+fn a_table_that_fails_its_check_is_found() {
+    let saying = |message: [&str; 2]| Contents {
+        checks: [("faults.t1".into(), vec![message.map(String::from)])].into(),
+        ..Contents::default()
+    };
+    assert!(check::indexes_are_sound(&saying(["status", "OK"])).is_none());
+    assert_eq!(check::indexes_are_sound(&saying(["error", "Corrupt"])).unwrap().clues, ["t1"]);
+}
+
+#[test]
 fn a_warning_is_found_unless_something_explains_it() {
     let judge = |line: &str, had_crash| alarms::judge("store1", &format!("00:00:00Z {line}\n"), had_crash);
     assert!(judge(" WARN lost the log node: closed", false).is_none());

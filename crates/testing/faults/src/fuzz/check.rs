@@ -78,6 +78,14 @@ pub fn claim_is_true(claim: &Claim, contents: &Contents, status: Option<&str>) -
     Some(Finding::new(what).about(marks.first()))
 }
 
+/// Each index must agree with its table's rows. All members can have the same corrupt one, so comparing them is not enough.
+pub fn indexes_are_sound(contents: &Contents) -> Option<Finding> {
+    let is_sound = |messages: &[[String; 2]]| messages.last().is_some_and(|last| last == &["status", "OK"]);
+    let (table, messages) = contents.checks.iter().find(|(_, messages)| !is_sound(messages))?;
+    let finding = Finding::new(format!("fails CHECK TABLE {table}: {:.600}", messages.concat().join(" ")));
+    Some(finding.about(table.rsplit('.').next()))
+}
+
 /// No value of a sequence may be committed twice.
 pub fn tickets_are_unique(contents: &Contents) -> Option<Finding> {
     let (ticket, marks) = contents.tickets.iter().find(|(_, marks)| marks.len() > 1)?;

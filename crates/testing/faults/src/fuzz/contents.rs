@@ -32,6 +32,8 @@ pub struct Contents {
     pub marks: BTreeSet<Mark>,
     /// The marks that hold each value of the sequence `tickets`.
     pub tickets: BTreeMap<String, Vec<Mark>>,
+    /// What `CHECK TABLE` says of each table, as the type and the text of each message.
+    pub checks: BTreeMap<String, Vec<[String; 2]>>,
 }
 
 impl Contents {
@@ -94,6 +96,10 @@ impl Contents {
                 _ => format!("SELECT {columns} FROM {table}"),
             };
             self.parts.insert(format!("rows of {table}"), lines(rows(session, &select)?));
+
+            // Without `EXTENDED`, InnoDB only counts the entries of each index.
+            let messages = rows(session, &format!("CHECK TABLE {table} EXTENDED"))?;
+            self.checks.insert(table, messages.iter().map(|row| [row[2].clone(), row[3].clone()]).collect());
         }
         Ok(())
     }

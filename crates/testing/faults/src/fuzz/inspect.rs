@@ -52,6 +52,7 @@ pub fn compare(target: &Target, claims: &[&Claim], first_new: usize) -> Vec<Find
             let contents = Contents::read(target, member)?;
             let mut session = Session::open(target, Some(member), PATIENCE)?;
             let mut findings = Vec::from_iter(check::tickets_are_unique(&contents));
+            findings.extend(check::indexes_are_sound(&contents));
             for (index, claim) in claims.iter().enumerate() {
                 let id = claim.id.as_ref().filter(|_| index >= first_new);
                 let status = id.map(|id| look_up(&mut session, id)).transpose()?;
