@@ -59,6 +59,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [mariadb-tail](mariadb-tail.md): five packets, preemption and a second of redo made the tail; hot rows get polled rounds, and keep their locks
 - [mariadb-gaps](mariadb-gaps.md): a rebuild that never ended, spacing schema changes, and damage without a checksum
 - [mariadb-copies](mariadb-copies.md): checkpoints by `mariadb-backup`, and adopting a database
+- [generated-columns](generated-columns.md): who computes a generated column, and under whose settings
 - [checking-write-sets](checking-write-sets.md): holding each write set against InnoDB; savepoints and sequences
 - [fulltext](fulltext.md): InnoDB's list of a transaction's documents, made anew after a partial rollback
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit

@@ -13,7 +13,7 @@ use crate::audit;
 use crate::member::Member;
 
 /// The columns that are not generated, for the tables about which an applier has had to ask. A before image's other
-/// values say nothing of the stored row: the primary computes them afresh, under its session's settings.
+/// values say nothing of the stored row: InnoDB has no virtual ones, and earlier builds computed stored ones afresh.
 #[derive(Default)]
 struct PlainColumns {
     /// The last schema change before they were read.

@@ -190,6 +190,7 @@ impl Member {
             wsrep::return_text(sql, "synod_role()")?;
             wsrep::prove_snapshots(sql)?;
             wsrep::prove_definitions(sql)?;
+            wsrep::prove_generated_columns(sql)?;
             wsrep::find_fields(sql)?;
             wsrep::prove_row_checks(sql)
         });

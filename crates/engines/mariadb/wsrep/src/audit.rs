@@ -80,6 +80,7 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {
                 crate::loan::assert_not_lent();
+                crate::generated::end_opening();
                 // SAFETY: these events name their command with a C string.
                 let command = unsafe { CStr::from_ptr(event.command) }.to_bytes();
                 if command == b"Reset connection" {

@@ -20,7 +20,9 @@ use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
 use crate::thread::BEGUN;
-use crate::{Event, Refusal, Thread, audit, cascades, fulltext, guarded, interruptions, skip_locked};
+use crate::{
+    Event, Refusal, Thread, audit, cascades, fulltext, generated, guarded, interruptions, skip_locked,
+};
 
 const NO_FOREIGN_KEY_CHECKS: i64 = 1 << 26;
 const NO_CONSTRAINT_CHECKS: i64 = 1 << 15;
@@ -252,6 +254,13 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         let why = "a trigger or a function has cascaded into this table before the statement could change its row; \
                    use an AFTER trigger, or a statement of its own";
         session.thread.raise(TABLE_IN_USE, why);
+        return FAILED;
+    }
+    // SAFETY: the caller vouches for the records.
+    if !unsafe { generated::refresh(session.fields, table, change) } {
+        let why = "the server has computed a wrong key for this row, as it does after a BEFORE trigger in an UPDATE of \
+                   several tables, and for a virtual TEXT or BLOB column with system versioning";
+        session.thread.raise(NOT_SUPPORTED, why);
         return FAILED;
     }
     let row = Row { session: &session, table, name };

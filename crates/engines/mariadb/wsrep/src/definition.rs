@@ -25,7 +25,7 @@ const ALTER_INFO_COLUMNS: usize = 128;
 const ALTER_INFO_ORIGINAL_TABLE: usize = 224;
 const CREATE_FIELD_FLAGS: usize = 104;
 const CREATE_FIELD_ORIGINAL: usize = 224;
-const FIELD_FLAGS: usize = 136;
+pub(crate) const FIELD_FLAGS: usize = 136;
 const KEY_TYPE: usize = 12;
 const FOREIGN_KEY_ACTIONS: usize = 224;
 
@@ -251,7 +251,7 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, is_instant: bool) -> bo
 
 // Each of the rest is safe for an object of the server's that has the fields which it reads.
 
-unsafe fn field<T>(object: Opaque, place: usize) -> T {
+pub(crate) unsafe fn field<T>(object: Opaque, place: usize) -> T {
     // SAFETY: see above.
     unsafe { object.byte_add(place).cast::<T>().read() }
 }

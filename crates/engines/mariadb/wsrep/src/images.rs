@@ -41,6 +41,11 @@ pub fn checking_rows<T>(is_expected: &mut dyn FnMut(&[u8]) -> bool, work: impl F
     work()
 }
 
+/// Whether the thread is inside [`checking_rows`], and so takes its rows from the log.
+pub(crate) fn is_applying() -> bool {
+    CHECKER.get().is_some()
+}
+
 /// Tries out that a row reaches the check as it was stored, and that the check can stop its deletion. Call it after
 /// [`find_fields`](crate::find_fields).
 pub fn prove_row_checks(sql: &mut Sql) -> Result<(), String> {

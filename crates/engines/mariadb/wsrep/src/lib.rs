@@ -34,6 +34,8 @@
 //!   is tried out.
 //! - InnoDB's list of a transaction's changes to `FULLTEXT` indexes is laid out as `fulltext` says. A temporary table
 //!   cannot have such an index, so that is checked only when a transaction has a list.
+//! - A table's generated columns and their expressions are where `generated` says, and a session's variables where
+//!   `defaults` finds them, which is tried out.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
@@ -46,11 +48,13 @@ mod cascades;
 mod changes;
 mod command;
 mod cork;
+mod defaults;
 mod definition;
 mod entry;
 mod fields;
 mod fulltext;
 mod function;
+mod generated;
 mod images;
 mod interruptions;
 mod loan;
@@ -82,6 +86,7 @@ pub use fields::{Dialect, find_fields};
 pub use function::{Argument, Value};
 #[doc(hidden)]
 pub use function::{Arguments, Description, call_integer, call_text, prepare_call};
+pub use generated::prove_generated_columns;
 pub use images::{checking_rows, prove_row_checks};
 pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};

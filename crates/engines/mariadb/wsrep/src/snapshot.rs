@@ -25,7 +25,7 @@ use crate::changes::{self, Change};
 use crate::fields::Fields;
 use crate::symbols::{address, symbols};
 use crate::thread::Isolation;
-use crate::{Pass, Sql, Thread, alarm, cascades, guarded, skip_locked};
+use crate::{Pass, Sql, Thread, alarm, cascades, generated, guarded, skip_locked};
 
 const INNODB: c_int = 12;
 
@@ -77,6 +77,8 @@ macro_rules! methods {
 }
 
 methods! {
+    open = "_ZN8ha_maria4openEPKcij": fn(*const c_char, c_int, c_uint) -> c_int,
+    destroy = "_ZN8ha_mariaD0Ev": fn() -> (),
     store_lock = "_ZN8ha_maria10store_lockEP3THDPP16st_thr_lock_data13thr_lock_type": fn(Opaque, Opaque, c_int) -> Opaque,
     external_lock = "_ZN8ha_maria13external_lockEP3THDi": fn(Opaque, c_int) -> c_int,
     start_statement = "_ZN8ha_maria10start_stmtEP3THD13thr_lock_type": fn(Opaque, c_int) -> c_int,
@@ -161,12 +163,8 @@ pub fn prove_snapshots(sql: &mut Sql) -> Result<(), String> {
 /// The server must have started InnoDB, and have no thread that opens tables yet.
 pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     let aria = words_of("_ZTV8ha_maria")?;
-    let place = |name: &&str| {
-        let method = address(name)? as usize;
-        let found: Vec<usize> = (0..aria.len()).filter(|&place| aria[place] == method).collect();
-        if let [place] = found[..] { Ok(place) } else { Err(format!("`{name}` is not one virtual method")) }
-    };
-    let places = ARIA_METHODS.iter().map(place).collect::<Result<_, String>>()?;
+    let places = ARIA_METHODS.iter().map(|name| place_in(aria, name)).collect::<Result<_, String>>()?;
+    generated::install()?;
     // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
     let (engine, found) = unsafe {
         let engine = (symbols().find_engine)(null_mut(), INNODB);
@@ -192,8 +190,20 @@ pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     unsafe { crate::definition::install(innodb) }
 }
 
+/// Where a method table has the method of this name.
+pub(crate) fn place_in(table: &[usize], name: &str) -> Result<usize, String> {
+    let method = address(name)? as usize;
+    let found: Vec<usize> = (0..table.len()).filter(|&place| table[place] == method).collect();
+    match found[..] {
+        [place] => Ok(place),
+        // A class has two destructors, which may be one function. `delete` calls the second.
+        [_, place] if name.ends_with("D0Ev") => Ok(place),
+        _ => Err(format!("`{name}` is not one virtual method")),
+    }
+}
+
 /// The contents of an exported method table.
-fn words_of(name: &str) -> Result<&'static [usize], String> {
+pub(crate) fn words_of(name: &str) -> Result<&'static [usize], String> {
     const SYMBOL_ENTRY: c_int = 1;
     let (start, mut entry) = (address(name)?, null_mut());
     // SAFETY: the loader describes a symbol that it has just found, and a method table never changes.
@@ -282,9 +292,27 @@ unsafe extern "C" fn open_table(engine: *mut StorageEngine, share: Opaque, memor
                 Subclass { own: exchange(&mut copy, places), tables: [copy.clone(), copy.clone(), copy] }
             });
             Table(table.cast()).set_mode(Mode::Locking);
+            if !share.is_null() {
+                generated::begin_opening();
+            }
         }
         table
     })
+}
+
+unsafe extern "C" fn open(table: Opaque, path: *const c_char, mode: c_int, flags: c_uint) -> c_int {
+    // SAFETY: see above. The server has told the handler its `TABLE`.
+    guarded(|| unsafe {
+        generated::end_opening();
+        generated::watch(Fields::table_of(table));
+        (subclass().own.open)(table, path, mode, flags)
+    })
+}
+
+unsafe extern "C" fn destroy(table: Opaque) {
+    generated::end_opening();
+    // SAFETY: see above.
+    unsafe { (subclass().own.destroy)(table) }
 }
 
 /// A statement says what it wants of a table.
@@ -356,6 +384,7 @@ unsafe extern "C" fn start_statement(table: Opaque, thread: Opaque, wanted: c_in
 unsafe extern "C" fn create(table: Opaque, path: *const c_char, new: Opaque, options: Opaque) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
+        generated::end_opening();
         crate::definition::create(new, options, || (subclass().own.create)(table, path, new, options))
     })
 }
@@ -364,6 +393,9 @@ unsafe extern "C" fn create(table: Opaque, path: *const c_char, new: Opaque, opt
 unsafe extern "C" fn plan_alter(table: Opaque, new: Opaque, plan: Opaque) -> c_int {
     // SAFETY: see above.
     guarded(|| unsafe {
+        generated::end_opening();
+        // InnoDB fills a new index through this table, which is never opened.
+        generated::watch(new);
         crate::definition::plan_alter(new, plan, (subclass().own.plan_alter)(table, new, plan))
     })
 }

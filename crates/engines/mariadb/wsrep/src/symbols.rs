@@ -87,6 +87,19 @@ symbols! {
     find_variable = "_Z12find_sys_varP3THDPKcmb": unsafe extern "C" fn(Opaque, *const u8, usize, bool) -> Opaque,
     variable_value = "_ZNK7sys_var9value_ptrEP3THD13enum_var_typePK25st_mysql_const_lex_string":
         unsafe extern "C" fn(Opaque, Opaque, c_int, *const Buffer) -> *const u8,
+    session_value = "_ZNK7sys_var17session_value_ptrEP3THDPK25st_mysql_const_lex_string":
+        unsafe extern "C" fn(Opaque, Opaque, *const Buffer) -> *const u8,
+    global_value = "_ZNK7sys_var16global_value_ptrEP3THDPK25st_mysql_const_lex_string":
+        unsafe extern "C" fn(Opaque, Opaque, *const Buffer) -> *const u8,
+    compute_column = "_ZN5TABLE20update_virtual_fieldEP5Fieldb": unsafe extern "C" fn(Opaque, Opaque, bool) -> c_int,
+    put_blobs_aside = "_ZN5TABLE20remember_blob_valuesEP6String": unsafe extern "C" fn(Opaque, Opaque),
+    put_blobs_back = "_ZN5TABLE19restore_blob_valuesEP6String": unsafe extern "C" fn(Opaque, Opaque),
+    push_error_handler = "_ZN3THD21push_internal_handlerEP22Internal_error_handler": unsafe extern "C" fn(Opaque, Opaque),
+    pop_error_handler = "_ZN3THD20pop_internal_handlerEv": unsafe extern "C" fn(Opaque) -> Opaque,
+    // The first words of three method tables.
+    forgiving_handler = "_ZTV31Turn_errors_to_warnings_handler": &'static usize,
+    counting_handler = "_ZTV22Counting_error_handler": &'static usize,
+    silencing_handler = "_ZTV31Suppress_warnings_error_handler": &'static usize,
     max_row_length = "_Z14max_row_lengthP5TABLEPK9st_bitmapPKh": unsafe extern "C" fn(Opaque, *const c_void, *const u8) -> usize,
     pack_row = "_Z8pack_rowP5TABLEPK9st_bitmapPhPKh": unsafe extern "C" fn(Opaque, *const c_void, *mut u8, *const u8) -> usize,
     // Only its address is used, which is that of a `pthread_mutex_t`.

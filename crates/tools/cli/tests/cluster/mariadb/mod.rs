@@ -8,6 +8,7 @@ mod commits;
 mod copies;
 mod definitions;
 mod fulltext;
+mod generated;
 mod hostile;
 mod ids;
 mod outcomes;

@@ -1,0 +1,100 @@
+//! Gives a session the server's values of the variables that bear on an expression, for a short while.
+
+use std::ptr::{null, null_mut};
+use std::sync::OnceLock;
+
+use crate::Thread;
+use crate::symbols::symbols;
+
+/// The bits of `sql_mode` that only decide whether a bad value is an error: both strict modes, and
+/// `ERROR_FOR_DIVISION_BY_ZERO`.
+const STRICTNESS: u64 = 1 << 21 | 1 << 22 | 1 << 26;
+/// Without this bit of `old_mode`, a `TIME` that is used as a `DATETIME` gets the current date.
+const ZERO_DATE_TIME_CAST: u64 = 1 << 2;
+
+/// The variables that the server reads once, as it opens a table and prepares its expressions.
+static FOR_PREPARING: OnceLock<[Variable; 1]> = OnceLock::new();
+/// Those that it reads each time that it computes one.
+static FOR_COMPUTING: OnceLock<[Variable; 5]> = OnceLock::new();
+
+/// A variable whose value is one word.
+#[derive(Clone, Copy)]
+struct Variable {
+    /// How many bytes into a session its value is.
+    place: usize,
+    /// The address of its global value.
+    global: usize,
+    /// The bits that stay the session's, and those that are always set.
+    kept: u64,
+    added: u64,
+}
+
+impl Variable {
+    fn find(name: &str) -> Result<Self, String> {
+        let server = symbols();
+        // SAFETY: the server looks at no session for a variable of its own. The other two functions only add the
+        // variable's offset to an address.
+        unsafe {
+            let variable = (server.find_variable)(null_mut(), name.as_ptr(), name.len(), false);
+            if variable.is_null() {
+                return Err(format!("it has no variable `{name}`"));
+            }
+            let place = (server.session_value)(variable, null_mut(), null()).addr();
+            let global = (server.global_value)(variable, null_mut(), null()).expose_provenance();
+            Ok(Self { place, global, kept: 0, added: 0 })
+        }
+    }
+}
+
+/// Looks the variables up. Nothing else here may be used before that.
+pub(crate) fn find() -> Result<(), String> {
+    let preparing = [Variable::find("div_precision_increment")?];
+    let computing = [
+        Variable::find("time_zone")?,
+        Variable::find("lc_time_names")?,
+        Variable::find("default_week_format")?,
+        Variable { kept: STRICTNESS, ..Variable::find("sql_mode")? },
+        Variable { added: ZERO_DATE_TIME_CAST, ..Variable::find("old_mode")? },
+    ];
+    let _ = FOR_PREPARING.set(preparing);
+    let _ = FOR_COMPUTING.set(computing);
+    Ok(())
+}
+
+/// Where a session has the variables that were replaced, and its own values of them.
+#[derive(Clone, Copy)]
+#[must_use]
+pub(crate) struct Replaced<const N: usize>([(*mut u64, u64); N]);
+
+/// Replaces those that matter while an expression is prepared.
+pub(crate) fn for_preparing(thread: &Thread) -> Replaced<1> {
+    replace(thread, FOR_PREPARING.get().expect("they are found first"))
+}
+
+/// Replaces those that matter while an expression is computed.
+pub(crate) fn for_computing(thread: &Thread) -> Replaced<5> {
+    replace(thread, FOR_COMPUTING.get().expect("they are found first"))
+}
+
+fn replace<const N: usize>(thread: &Thread, variables: &[Variable; N]) -> Replaced<N> {
+    // SAFETY: only this thread changes its session's values. A global one is changed as a whole word, and the time
+    // zone or the locale to which it may point is never freed.
+    Replaced(variables.map(|variable| unsafe {
+        let word = thread.0.byte_add(variable.place).cast::<u64>();
+        let global = std::ptr::with_exposed_provenance::<u64>(variable.global).read_volatile();
+        (word, word.replace((*word & variable.kept) | (global & !variable.kept) | variable.added))
+    }))
+}
+
+impl<const N: usize> Replaced<N> {
+    /// Gives the session its own values back.
+    ///
+    /// # Safety
+    /// The session must still be in the statement in which they were replaced.
+    pub unsafe fn restore(self) {
+        for (word, own) in self.0 {
+            // SAFETY: the caller vouches for the session.
+            unsafe { *word = own };
+        }
+    }
+}

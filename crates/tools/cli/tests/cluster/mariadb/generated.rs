@@ -1,0 +1,144 @@
+//! A generated column has one value on all members, and its index stays whole, whoever computes it.
+
+use super::write_sets::{assert_agreement, play};
+use super::{ask, mariadb};
+use crate::support::Cluster;
+
+/// On every member, `query` gives `expected`, and the indexes of `t` agree with its rows.
+async fn assert_everywhere(cluster: &Cluster, query: &str, expected: &str, case: &str) {
+    for member in cluster.members() {
+        let mut session = cluster.connect(member).await;
+        assert_eq!(ask(&mut session, query).await, expected, "member {member}: {case}");
+        let check = session.query("CHECK TABLE t EXTENDED").await.unwrap().text();
+        assert_eq!(check.last().unwrap()[3], "OK", "member {member}: {case}: {check:?}");
+    }
+}
+
+/// A column and its value, an expression, a setting, and what the expression gives with that setting and without.
+const CASES: [[&str; 6]; 4] = [
+    ["DATETIME", "'2020-01-01'", "UNIX_TIMESTAMP(d)", "time_zone = '+05:30'", "1577817000", "1577836800"],
+    ["TIMESTAMP", "FROM_UNIXTIME(86399)", "DATE(d)", "time_zone = '+05:30'", "1970-01-02", "1970-01-01"],
+    ["INT", "20200230", "DATE(d) IS NULL", "sql_mode = ALLOW_INVALID_DATES", "0", "1"],
+    ["INT", "1", "d / 3", "div_precision_increment = 0", "0.333333333", "0.333333333"],
+];
+
+#[tokio::test]
+async fn a_stored_column_keeps_the_value_that_its_session_gave_it() {
+    let cluster = mariadb(3).start().await;
+    for [kind, value, expression, setting, with, _] in CASES {
+        // An applier computes all of a table's columns anew if it has a hashed key.
+        let columns =
+            format!("id INT PRIMARY KEY, h TEXT UNIQUE, d {kind}, g CHAR(20) AS ({expression}) STORED");
+        cluster.write(&format!("CREATE OR REPLACE TABLE t ({columns})")).await;
+        let script = format!(
+            "SET {setting} | INSERT t (id, d) VALUES (1, {value}), (2, {value}) | UPDATE t SET h = 'x' WHERE id = 2"
+        );
+        play(&mut cluster.connect_primary().await, &script).await;
+        assert_everywhere(&cluster, "SELECT GROUP_CONCAT(DISTINCT g) FROM t", with, expression).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
+/// InnoDB writes only the columns in which the new row differs from the old one, and a replica has the true old one.
+#[tokio::test]
+async fn a_stored_column_is_not_computed_anew_for_a_row_that_is_replaced_or_deleted() {
+    let cluster = mariadb(3).start().await;
+    let table = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, n INT, d DATETIME, g INT AS (UNIX_TIMESTAMP(d)) STORED)";
+    for (options, change) in [
+        ("", "REPLACE t (id, n, d) VALUES (1, 1, '2020-01-01')"),
+        ("", "INSERT t (id) VALUES (1) ON DUPLICATE KEY UPDATE n = 1"),
+        ("WITH SYSTEM VERSIONING", "DELETE FROM t"),
+    ] {
+        cluster.write(&format!("{table} {options}; INSERT t (id, d) VALUES (1, '2020-01-01')")).await;
+        play(&mut cluster.connect_primary().await, &format!("SET time_zone = '+05:30' | {change}")).await;
+        let history = if options.is_empty() { "" } else { "FOR SYSTEM_TIME ALL" };
+        assert_everywhere(&cluster, &format!("SELECT g FROM t {history}"), "1577817000", change).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE parent (id INT PRIMARY KEY)").await;
+    for [kind, value, expression, setting, _, without] in CASES {
+        let schema = format!(
+            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE,
+                d {kind}, g CHAR(20) AS ({expression}), KEY (g));
+            REPLACE parent SELECT * FROM seq_1_to_5"
+        );
+        cluster.write(&schema).await;
+        let insert = |ids| format!("INSERT IGNORE t (id, d) SELECT seq, {value} FROM seq_{ids}");
+        play(&mut cluster.connect_primary().await, &format!("SET {setting} | {}", insert("1_to_3"))).await;
+        play(
+            &mut cluster.connect_primary().await,
+            &format!("{} | DELETE FROM t WHERE id = 1", insert("4_to_5")),
+        )
+        .await;
+        let script = format!(
+            "SET {setting} | DELETE FROM parent WHERE id = 4
+            | SET sql_mode = '', div_precision_increment = DEFAULT
+            | ALTER TABLE t ADD KEY (g, id)"
+        );
+        play(&mut cluster.connect_primary().await, &script).await;
+        let query =
+            format!("SELECT GROUP_CONCAT(id ORDER BY id) FROM t FORCE INDEX (g) WHERE g = '{without}'");
+        assert_everywhere(&cluster, &query, "2,3,5", expression).await;
+    }
+
+    // A time that is used as a date would get that of the statement.
+    let script = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, d TIME, g DATETIME AS (d), KEY (g))
+        | SET timestamp = 1700000000 | INSERT t (id, d) VALUES (1, '12:00'), (2, '13:00')
+        | SET timestamp = DEFAULT | DELETE FROM t WHERE id = 1";
+    play(&mut cluster.connect_primary().await, script).await;
+    assert_everywhere(&cluster, "SELECT g FROM t", "0000-00-00 13:00:00", script).await;
+
+    // A virtual column that is in no index is still the session's own view of the row.
+    let mut session = cluster.connect_primary().await;
+    let script = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, d TIMESTAMP, h TEXT UNIQUE, g DATE AS (DATE(d)))
+        | INSERT t (id, d) VALUES (1, FROM_UNIXTIME(86399)) | SET time_zone = '+05:30', div_precision_increment = 1";
+    play(&mut session, script).await;
+    assert_eq!(ask(&mut session, "SELECT CONCAT(g, ' ', id / 3) FROM t").await, "1970-01-02 0.3");
+    assert_agreement(&cluster, 0).await;
+}
+
+/// The server has one or two buffers for a generated blob, and can have more versions of the row in hand.
+#[tokio::test]
+async fn a_generated_blob_in_a_key_is_not_overwritten_by_another_version_of_its_row() {
+    let cluster = mariadb(3).start().await;
+    let stored = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, x TEXT AS (a + 1) STORED UNIQUE)
+        | INSERT t (id, a) VALUES (1, 1) | DELETE FROM t | INSERT t (id, a) VALUES (1, 5), (2, 6)
+        | UPDATE IGNORE t SET b = 1";
+    play(&mut cluster.connect_primary().await, stored).await;
+    assert_everywhere(&cluster, "SELECT GROUP_CONCAT(x ORDER BY id) FROM t", "6,7", stored).await;
+
+    let versioned = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, a INT, x TEXT AS (a + 1), KEY (x(9)))
+        WITH SYSTEM VERSIONING | INSERT t (id, a) VALUES (1, 1) | 1235 UPDATE t SET a = 5";
+    play(&mut cluster.connect_primary().await, versioned).await;
+    assert_everywhere(&cluster, "SELECT x FROM t", "2", versioned).await;
+    assert_agreement(&cluster, 0).await;
+}
+
+/// The server computes the columns of such a statement before the trigger only.
+#[tokio::test]
+async fn a_trigger_in_an_update_of_several_tables_leaves_no_index_behind() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE u (id INT PRIMARY KEY); INSERT u VALUES (1), (2)").await;
+    for (rest, error, left) in [
+        ("v INT AS (b + 1), KEY (v))", "", "1,7"),
+        ("w INT AS (b + 1), v INT AS (w + 1), UNIQUE (v))", "", "1,7"),
+        ("v INT AS (b + 1), KEY (v)) PARTITION BY HASH (id) PARTITIONS 2", "", "1,7"),
+        ("UNIQUE (b) USING HASH)", "1235", "1,2"),
+        ("v TEXT AS (REPEAT(b, 999)), KEY (v(9)))", "1235", "1,2"),
+    ] {
+        let script = format!(
+            "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, b INT, {rest} | INSERT t (id, b) VALUES (1, 1), (2, 2)
+            | CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW SET NEW.b = 7
+            | {error} UPDATE u STRAIGHT_JOIN t USING (id) SET t.id = 5 WHERE u.id = 2"
+        );
+        play(&mut cluster.connect_primary().await, &script).await;
+        assert_everywhere(&cluster, "SELECT GROUP_CONCAT(b ORDER BY b) FROM t", left, rest).await;
+        cluster.write("UPDATE t SET id = 9 WHERE id > 1; DELETE FROM t").await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
