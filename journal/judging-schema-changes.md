@@ -75,6 +75,18 @@ was not chosen, the others ran the change and succeeded. The former primary was 
 So every result that a later primary logs comes from a run that had an effect, or from an applier. The client had been told the statement's own error, though
 the change was then made. It now gets 1180.
 
+## Waits that no abort reaches
+
+The fuzzer hung all writes in 4 of about 700 seeds. We had counted on the server to abort whoever is in a change's way, but it does so only for locks.
+
+- `OPTIMIZE` marks its table to be closed. The next change waits for that, while an insert that has the table open waits to commit after the change.
+  Three inserting clients reproduce it within seconds. Now the waiting commits are rolled back once a change is seen in that wait.
+- In the other two seeds the change was past its wait for a lock, and nobody had the table open. By reading, an aborted session gave the table back to the
+  server's cache just after the change had emptied that. Three minutes of such aborts did not reproduce it. The cache is now emptied after a second.
+
+Giving every commit a second of patience would have been simpler, but would fail commits behind any change on a slow disk. For what we have not thought of,
+all sessions are closed once a change has waited for five seconds.
+
 ## The time limit
 
 A clock over the whole statement would fail a `CREATE TABLE` on a disk that takes 200 ms for an fsync. So it starts when InnoDB is about to go through

@@ -15,19 +15,17 @@ use synod_mariadb_server::settings::REQUIRED;
 use synod_types::Position;
 use wsrep::{Sql, SqlError};
 
+use crate::blockers::Blockers;
 use crate::member::Member;
-use crate::session::Session;
 
 /// InnoDB flushes its redo log once a second, so looking more often would show nothing new.
 const ROUND: Duration = Duration::from_secs(1);
 /// How soon a session that could not be closed is looked at again.
 const CLOSE_RETRY: Duration = Duration::from_millis(5);
+/// How often it looks whether a schema change waits for a session.
+const CHANGE_POLL: Duration = Duration::from_millis(50);
 /// A request that runs when its session's role ends may finish for this long. A commit is always answered.
 const GRACE: Duration = Duration::from_secs(1);
-
-/// A `LOCK TABLES` that waits for one of its tables holds the earlier ones already.
-const WAITING_LOCKERS: &str = "SELECT ID FROM information_schema.PROCESSLIST \
-    WHERE STATE = 'Waiting for table metadata lock' AND INFO RLIKE '(?i)[[:<:]]LOCK[[:space:]]+TABLE'";
 
 pub struct Keeper {
     flushed: AtomicU64,
@@ -52,7 +50,7 @@ impl Keeper {
         self.last_round.lock().elapsed() < 2 * ROUND
     }
 
-    /// Has it look for sessions to close.
+    /// Has it look for sessions to close, and after a schema change that has begun.
     pub fn wake(&self) {
         self.thread.get().into_iter().for_each(thread::Thread::unpark);
     }
@@ -62,7 +60,7 @@ impl Keeper {
         let rounds = Rounds {
             member,
             sample: None,
-            blocked_at: None,
+            blockers: Blockers::default(),
             closing: HashMap::new(),
             certificate: certificate_time(member),
         };
@@ -106,8 +104,7 @@ struct Rounds {
     member: &'static Member,
     /// A committed position, and a place in InnoDB's redo log that is beyond it.
     sample: Option<(Position, u64)>,
-    /// Where the commit order stood in the last round, if it was waiting for a table lock then.
-    blocked_at: Option<Position>,
+    blockers: Blockers,
     /// Since when each session has been waiting to be closed.
     closing: HashMap<u64, Instant>,
     certificate: Option<SystemTime>,
@@ -117,7 +114,7 @@ impl Rounds {
     fn run(mut self, sql: &mut Sql) {
         let mut due = Instant::now();
         while !self.member.is_stopped() {
-            self.close_sessions(sql);
+            let is_changing_schema = self.member.schema.running().is_some();
             if Instant::now() >= due {
                 match self.round(sql) {
                     Ok(()) => *self.member.keeper.last_round.lock() = Instant::now(),
@@ -125,8 +122,15 @@ impl Rounds {
                 }
                 sql.reopen();
                 due = Instant::now() + ROUND;
+            } else if is_changing_schema {
+                // The next round reports an error that lasts.
+                let _ = self.blockers.look(self.member, sql);
             }
-            let rest = due.saturating_duration_since(Instant::now());
+            self.close_sessions(sql);
+            let mut rest = due.saturating_duration_since(Instant::now());
+            if is_changing_schema {
+                rest = rest.min(CHANGE_POLL);
+            }
             thread::park_timeout(if self.closing.is_empty() { rest } else { CLOSE_RETRY });
         }
     }
@@ -135,7 +139,7 @@ impl Rounds {
         self.restore_settings(sql)?;
         self.reload_certificate(sql);
         self.measure_flushed(sql)?;
-        self.evict_lock_holders(sql)?;
+        self.blockers.look(self.member, sql)?;
         // This goes through InnoDB, and so stands still if that does.
         sql.query("SELECT COUNT(*) FROM mysql.wsrep_cluster")?;
         if self.member.schema.running().is_some() {
@@ -155,40 +159,6 @@ impl Rounds {
             let durable = if written <= flushed { Some(position) } else { durable };
             keeper.flushed.fetch_max(durable.unwrap_or_default().0, SeqCst);
             self.sample.get_or_insert((position, written));
-        }
-        Ok(())
-    }
-
-    /// The server aborts a transaction that is in the way of a schema change or an applier, but waits for ever for
-    /// `LOCK TABLES` and the like. It does not say whose lock it waits for, so all who may hold one are closed.
-    fn evict_lock_holders(&mut self, sql: &mut Sql) -> Result<(), SqlError> {
-        let (member, changer) = (self.member, self.member.schema.connection());
-        let is_other = |session: &Session| session.is_remote && Some(session.connection) != changer;
-        let mut lockers = Vec::new();
-        if !member.sessions.matching(|it| is_other(it) && it.is_busy()).is_empty() {
-            lockers = sql.query(WAITING_LOCKERS)?.concat();
-        }
-        let is_locker =
-            |session: &Session| lockers.contains(&Some(session.connection.to_string().into_bytes()));
-        let holders = member.sessions.matching(|it| is_other(it) && (it.holds_locks() || is_locker(it)));
-        let waiters = format!(
-            "SELECT ID FROM information_schema.PROCESSLIST \
-             WHERE STATE LIKE 'Waiting%' AND STATE NOT LIKE '%backup%' AND (USER = 'system user' OR ID = {})",
-            changer.unwrap_or(u64::MAX)
-        );
-        let is_blocked = !holders.is_empty() && !sql.query(&waiters)?.is_empty();
-        let blocked_at = is_blocked.then(|| member.order.position());
-        if std::mem::replace(&mut self.blocked_at, blocked_at) == blocked_at && is_blocked {
-            for session in holders.iter().filter(|it| !it.is_evicted()) {
-                tracing::warn!(
-                    "closing session {} of {}: a table lock holds up the log",
-                    session.connection,
-                    session.user
-                );
-                session.evict();
-                member.counters.evicted.inc();
-            }
-            self.close_sessions(sql);
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ mod apply;
 mod audit;
 mod awaited;
 mod before_images;
+mod blockers;
 mod committer;
 mod conflicts;
 mod context;

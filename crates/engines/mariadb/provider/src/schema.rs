@@ -52,6 +52,8 @@ pub struct Schema {
     last_begun: AtomicU64,
     /// The position of the last change that a crash could have split, or of a later one, or 0.
     last_non_atomic: AtomicU64,
+    /// The position of the change that waits for other sessions to close its tables, or 0.
+    needs_tables: AtomicU64,
     spacing: Spacing,
     pub awaited: Awaited,
 }
@@ -79,6 +81,7 @@ impl Schema {
             is_known_to_succeed: false.into(),
             unacknowledged: Mutex::default(),
             last_begun: 0.into(),
+            needs_tables: 0.into(),
         }
     }
 
@@ -93,6 +96,15 @@ impl Schema {
     /// The connection that runs a change now.
     pub fn connection(&self) -> Option<u64> {
         self.running().map(|_| self.connection.load(SeqCst))
+    }
+
+    pub fn set_needs_tables(&self, change: Option<Position>) {
+        self.needs_tables.store(change.unwrap_or_default().0, SeqCst);
+    }
+
+    /// Whether the change at `position` waits for other sessions to close its tables.
+    pub fn needs_tables(&self, position: Position) -> bool {
+        self.needs_tables.load(SeqCst) == position.0
     }
 
     pub fn note_drop(&self, thread: &Thread, names: [&[u8]; 2]) {
@@ -158,6 +170,7 @@ pub fn begin(
     start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     member.schema.connection.store(thread.connection(), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
+    member.keeper.wake();
     // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
     thread.ignore_interruptions();
     Ok(tip)

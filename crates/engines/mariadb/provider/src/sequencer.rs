@@ -226,6 +226,10 @@ impl Sequencer {
                     "a schema change is holding up writes; try again",
                 ));
             }
+            let may_be_in_the_way = state.schema_change.is_some_and(|it| self.member.schema.needs_tables(it));
+            if may_be_in_the_way && transaction.is_some() {
+                return Err(Failure::aborted());
+            }
             self.gate.wait_for(&mut state, PATIENCE);
             drop(state);
             if transaction.is_some_and(|it| self.member.victims.is_aborted(it)) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{as_owner, ask, error_of, mariadb};
-use crate::support::{Cluster, log, run, store, wait_until};
+use crate::support::{Cluster, PATIENCE, log, run, store, wait_until};
 
 const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 1), (2, 2)";
 
@@ -248,6 +248,34 @@ async fn a_session_whose_table_lock_holds_up_the_log_is_closed() {
     }
     // This is how a dump is restored.
     bystander.query("LOCK TABLES t WRITE; ALTER TABLE t DISABLE KEYS; UNLOCK TABLES").await.unwrap();
+    assert_members_agree(&cluster).await;
+}
+
+/// `OPTIMIZE` leaves its table to be closed, and the next one waits for that. So it waits for any insert that has opened
+/// the table meanwhile, and that insert waits to commit after it.
+#[tokio::test]
+async fn a_schema_change_and_a_commit_do_not_wait_for_each_other() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, v INT)").await;
+    let insert = async || {
+        let mut session = cluster.connect_primary().await;
+        loop {
+            if let Err(error) = session.query("INSERT INTO t (v) VALUES (SLEEP(0.05))").await {
+                assert_eq!(error.code(), Some(1213), "{error}");
+            }
+        }
+    };
+    let changes = async {
+        let mut session = cluster.connect_primary().await;
+        for _ in 0..100 {
+            let change = session.query("OPTIMIZE TABLE t");
+            tokio::time::timeout(PATIENCE, change).await.expect("all writes hang").unwrap();
+        }
+    };
+    tokio::select! {
+        () = changes => {}
+        _ = async { tokio::join!(insert(), insert(), insert()) } => {}
+    }
     assert_members_agree(&cluster).await;
 }
 
