@@ -34,6 +34,12 @@ Three runs each, in turn, on a busy machine:
 | `UPDATE` of those | 0.71, 0.79, 0.76 s | 0.88, 0.88, 1.05 s |
 | a transaction of 3,000 inserts, each inside a savepoint | 0.92, 0.87, 0.86 s | 0.35, 0.34, 0.45 s |
 
+## A column `FTS_DOC_ID`
+
+With such a column the user numbers the documents, and InnoDB refuses a number below one that has committed. One session inserted 4, another
+inserted 5 and committed, and the first committed a second later. Both replicas refused 4, which stopped all writes. Failing that commit on the
+primary would fail ordinary concurrent inserts, and the column only saves a rebuild when the first index is added. So it is refused.
+
 ## What I got wrong
 
 - In two seeds several members had crashed, and we took that for appliers. Each had been primary in its turn, and had met the same procedure.

@@ -5,7 +5,7 @@ use std::{fmt, io};
 use crate::session::{CASCADES, NOT_THE_SERVERS, Session, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
-const TABLE_PROBLEMS: [(&str, &str); 6] = [
+const TABLE_PROBLEMS: [(&str, &str); 7] = [
     (
         "FROM information_schema.tables WHERE table_type <> 'VIEW' AND engine <> 'InnoDB'",
         "it is not an InnoDB table; convert it with ALTER TABLE ... ENGINE = InnoDB",
@@ -29,6 +29,10 @@ const TABLE_PROBLEMS: [(&str, &str); 6] = [
     (
         "FROM information_schema.columns WHERE column_default RLIKE '^[^'']*(next|last|set)val[(]'",
         "a default from a sequence can corrupt the server's memory; drop it, and name NEXTVAL() in a trigger",
+    ),
+    (
+        "FROM information_schema.columns WHERE column_name = 'FTS_DOC_ID'",
+        "replicas would refuse an FTS_DOC_ID that commits after a higher one; rename that column with ALGORITHM = COPY",
     ),
 ];
 

@@ -35,6 +35,12 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
     if table.has_data_directory {
         return Err(Failure::unrepeatable("DATA DIRECTORY names a folder of one member"));
     }
+    // InnoDB takes no number below one that has committed, and transactions do not commit in the order of their inserts.
+    if definition.has_document_id {
+        return Err(Failure::unrepeatable(
+            "replicas would refuse an FTS_DOC_ID that commits after a higher one; rename that column, and InnoDB keeps its own",
+        ));
+    }
     if definition.has_hashed_key && !definition.partitioning.is_empty() {
         return Err(Failure::unrepeatable(
             "the server checks a hashed UNIQUE key in only some of the partitions; use an ordinary key",

@@ -25,6 +25,8 @@ pub struct Definition {
     pub has_primary_key: bool,
     /// Whether it has a unique key that the server checks by a hash, as for `USING HASH` or on a `BLOB`.
     pub has_hashed_key: bool,
+    /// Whether it has a column `FTS_DOC_ID`, from which InnoDB takes a row's number in a `FULLTEXT` index.
+    pub has_document_id: bool,
     /// Whether it is a sequence, which has one row and no key.
     pub is_sequence: bool,
     /// How it keeps past rows, if it does.
@@ -54,7 +56,8 @@ impl Definition {
         let summary = file.get(number(file, HEADER_BYTES + extensions.len(), 4)?..)?;
         let columns = part(summary, SUMMARY_BYTES, number(summary, 258, 2)? * COLUMN_BYTES)?;
         // The columns' names, the values of their `ENUM`s, and their comments lie before the expressions.
-        let texts = number(summary, 268, 2)? + number(summary, 274, 2)? + number(summary, 284, 2)?;
+        let names = part(summary, SUMMARY_BYTES + columns.len(), number(summary, 268, 2)?)?;
+        let texts = names.len() + number(summary, 274, 2)? + number(summary, 284, 2)?;
         let expressions = part(summary, SUMMARY_BYTES + columns.len() + texts, number(summary, 286, 2)?)?;
 
         let versioning = match extension(extensions, SYSTEM_TIME) {
@@ -68,6 +71,7 @@ impl Definition {
         Some(Self {
             has_primary_key: key_names.starts_with(b"\xffPRIMARY\xff"),
             has_hashed_key: algorithms.contains(&LONG_HASH),
+            has_document_id: names.split(|&byte| byte == 255).any(|name| name == b"FTS_DOC_ID"),
             is_sequence: number(file, 39, 1)? >> 4 & 3 == 2,
             versioning,
             partitioning: partitioning(file)?.to_vec(),

@@ -256,7 +256,8 @@ async fn an_ordinary_servers_backup_is_adopted_once_its_tables_are_fit() {
     let script = "CREATE DATABASE shop; USE shop; CREATE USER clerk IDENTIFIED BY 'pen'; GRANT ALL ON shop.* TO clerk;
         CREATE TABLE orders (id INT AUTO_INCREMENT PRIMARY KEY, total INT) SELECT seq AS total FROM seq_1_to_1000;
         CREATE TRIGGER doubled BEFORE INSERT ON orders FOR EACH ROW SET NEW.total = 2 * NEW.total;
-        CREATE TABLE notes (body TEXT)";
+        CREATE TABLE notes (body TEXT);
+        CREATE TABLE pages (FTS_DOC_ID BIGINT UNSIGNED PRIMARY KEY, body TEXT, FULLTEXT (body))";
     let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
     let dir = home.path().join("cluster");
     let adopt = async |name: &str| {
@@ -269,6 +270,9 @@ async fn an_ordinary_servers_backup_is_adopted_once_its_tables_are_fit() {
     adopt("unfit").await.fails(1, "shop.notes: it has no primary key");
     assert_eq!(dir.read_dir().unwrap().count(), 0);
     server.connect().await.query("DROP TABLE shop.notes").await.unwrap();
+    adopt("numbered").await.fails(1, "shop.pages: replicas would refuse an FTS_DOC_ID");
+    let mend = "ALTER TABLE shop.pages RENAME COLUMN FTS_DOC_ID TO id, ALGORITHM = COPY";
+    server.connect().await.query(mend).await.unwrap();
     let adopted = adopt("fit").await;
     assert!(
         adopted.stderr.contains("'root'@'localhost'") && !adopted.stderr.contains("clerk"),
