@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use synod_config::{Config, ConfigFile};
-use synod_mariadb_server::{BINARY_VARIABLE, CONFIG_VARIABLE, Feed, Marker};
+use synod_mariadb_server::{BINARY_VARIABLE, CONFIG_VARIABLE, Feed, Marker, stop_preloading};
 use synod_runtime::{Admission, Fault, Role, Runtime};
 use synod_telemetry::{Counter, Histogram, Metrics, logging};
 use synod_types::Tip;
@@ -93,6 +93,7 @@ impl Member {
         exit_on_panic();
         let variable = |name| std::env::var_os(name).map(PathBuf::from).ok_or("start it with `synod store`");
         let paths = [variable(BINARY_VARIABLE)?, variable(CONFIG_VARIABLE)?];
+        wsrep::prove_preloading()?;
         let config = Config::load(&paths[1]).map_err(|error| error.to_string())?;
         let marker = Marker::read(".".as_ref()).map_err(|error| error.to_string())?;
         let feed = Feed::of_this_server().map_err(|error| error.to_string())?;
@@ -285,6 +286,7 @@ impl Member {
         logging::flush();
         let [binary, config] = &self.paths;
         let mut command = Command::new(binary);
+        stop_preloading(&mut command);
         let error = wsrep::replace_process(command.args(["store", "--config"]).arg(config).current_dir("/"));
         exit(&format!("cannot run {} ({error}); start the store again", binary.display()))
     }

@@ -12,6 +12,7 @@ use synod_types::Position;
 
 use crate::error::at;
 use crate::launch::owner;
+use crate::preload::stop_preloading;
 use crate::{Error, Founding, Marker, Stamp, definitions, options, programs};
 
 /// Where `--prepare` leaves the position of the rows, if they have one.
@@ -104,6 +105,7 @@ fn command(config: &Config, action: &str, dir: &Path) -> Result<Command, Error> 
     };
     command.args([action, &format!("--target-dir={}", dir.display())]);
     command.env_remove("MYSQL_PWD").env_remove("MYSQL_HOST").stdin(Stdio::null());
+    stop_preloading(&mut command);
     Ok(command)
 }
 

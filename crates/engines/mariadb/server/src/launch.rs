@@ -9,6 +9,7 @@ use synod_config::Config;
 use synod_runtime::{Folder, sync_tree};
 
 use crate::error::at;
+use crate::preload::{preload, stop_preloading};
 use crate::programs::LIBRARY;
 use crate::{Error, Founding, Marker, Options, Programs, Stamp, definitions, options, settings, users};
 
@@ -173,6 +174,7 @@ impl Launcher<'_> {
             }
             founding => founding.map_err(at(dir))?,
         };
+        sync_folders(dir).map_err(at(dir))?;
         let mut server = self.server(programs);
         server.arg(format!("--datadir={}", dir.display()));
         server.args(["--wsrep-recover", "--skip-networking", "--skip-log-error", "--log-warnings=2"]);
@@ -236,6 +238,7 @@ impl Launcher<'_> {
         server.args(["--bootstrap", "--wsrep-on=OFF", "--skip-log-error", "--enforce-storage-engine="]);
         // One pass of fsyncs at the end takes the place of several for each table.
         server.arg("--debug-no-sync").stdin(File::open(&script).map_err(at(&script))?);
+        stop_preloading(&mut server);
         succeed("make a data directory", self.run(server)?)?;
         sync_tree(dir).map_err(at(dir))
     }
@@ -245,6 +248,7 @@ impl Launcher<'_> {
         server.arg(format!("--defaults-file={}", self.path("my.cnf").display())).stdin(Stdio::null());
         // A schema change in the zone `SYSTEM` must compute the same times on every member's machine.
         server.env("TZ", "UTC");
+        preload(&mut server, &self.config.store.dir);
         server
     }
 
@@ -294,6 +298,17 @@ fn without_value(complaint: &str) -> String {
         Some((start, _)) if start.contains("unknown variable") => format!("{start}'"),
         _ => complaint.into(),
     }
+}
+
+/// A server may have been killed between renaming a file and syncing its folder, and the recovery will build on the new name.
+fn sync_folders(dir: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            File::open(path)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 fn make_empty(dir: &Path) -> Result<(), Error> {

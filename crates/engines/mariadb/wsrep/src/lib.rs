@@ -1,12 +1,13 @@
 //! The boundary between MariaDB and a wsrep provider written in safe Rust. All of the unsafe code of Synod's
 //! MariaDB engine is here, and none of its decisions.
 //!
-//! One library plays three parts in the server:
+//! One library plays four parts in the server:
 //!
 //! - It is the wsrep provider (interface 26), which is asked before each commit, and feeds the appliers.
 //! - It is an audit plugin, which is how it hears that sessions and their requests begin and end. As that starts,
 //!   it also puts itself between the server and InnoDB, in order to guard snapshots and to keep account of changes.
 //! - It exports SQL functions.
+//! - It takes the place of `open64`, `rename` and `unlink`, so that a power cut is no worse than a kill. See `durable`.
 //!
 //! The first two reach the [`Provider`] that [`export_provider!`] names, and [`export_function!`] makes the
 //! third. In the other direction, [`Server`], [`Applier`], [`Thread`] and [`Sql`] call the server.
@@ -50,6 +51,7 @@ mod command;
 mod cork;
 mod defaults;
 mod definition;
+mod durable;
 mod entry;
 mod fields;
 mod fulltext;
@@ -80,6 +82,7 @@ pub use alarm::Pass;
 pub use command::Subject;
 pub use cork::Cork;
 pub use definition::{ColumnChange, NewTable, Step, prove_definitions};
+pub use durable::prove_preloading;
 #[doc(hidden)]
 pub use entry::load;
 pub use fields::{Dialect, find_fields};

@@ -12,6 +12,7 @@ mod generated;
 mod hostile;
 mod ids;
 mod outcomes;
+mod power_cuts;
 mod schema;
 mod sequences;
 mod sessions;

@@ -63,7 +63,7 @@ async fn a_failure_that_changed_nothing_is_skipped_even_by_a_replica_that_lags()
 }
 
 /// File systems of their own for the stores, which can lose power.
-struct Disks(Vec<Disk>);
+pub struct Disks(pub Vec<Disk>);
 
 impl Disks {
     fn cut_power(&self, cluster: &Cluster) {

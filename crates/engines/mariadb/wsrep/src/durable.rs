@@ -1,0 +1,90 @@
+//! Takes the place of three functions of the C library, so that a power cut leaves the data directory as a kill would.
+//!
+//! The server recovers from a kill with InnoDB's redo log and its own log of schema changes. Both take it for granted
+//! that each rename and removal of a file has happened before the next is logged, but the server never syncs a folder
+//! for that. After a power cut the logs could be several steps ahead of the folders, and InnoDB would then refuse to
+//! start, or lose a table. The server also acts on some entries of the second log before it has synced them.
+//!
+//! The server calls these only if the library is in `LD_PRELOAD`.
+
+use std::ffi::{CStr, OsStr, c_char, c_int};
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::ptr::null;
+
+use libc::AT_FDCWD;
+
+use crate::exit;
+
+const SCHEMA_CHANGE_LOG: &CStr = c"./ddl_recovery.log";
+
+/// Checks that the library was loaded ahead of the C library. The system ignores `LD_PRELOAD` for a privileged program.
+pub fn prove_preloading() -> Result<(), String> {
+    // SAFETY: these only look a name up. They search what was loaded with the program, and not what it has opened since.
+    let found = unsafe { libc::dlsym(libc::dlopen(null(), libc::RTLD_NOW), c"wsrep_loader".as_ptr()) };
+    if found.is_null() {
+        return Err("it has ignored LD_PRELOAD; use a mariadbd that has no file capabilities".into());
+    }
+    Ok(())
+}
+
+/// The original takes `mode` as an optional argument, which Linux passes like any other.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are those of the original.
+    unsafe {
+        let is_log = !path.is_null() && CStr::from_ptr(path) == SCHEMA_CHANGE_LOG;
+        libc::openat64(AT_FDCWD, path, if is_log { flags | libc::O_DSYNC } else { flags }, mode)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
+    // SAFETY: the arguments are those of the original, and it succeeds only if they are C strings.
+    unsafe {
+        let result = libc::renameat(AT_FDCWD, from, AT_FDCWD, to);
+        if result == 0 {
+            let [source, target] = [from, to].map(|path| folder_of(CStr::from_ptr(path)));
+            sync(target);
+            if source != target {
+                sync(source);
+            }
+        }
+        result
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    // SAFETY: as for `rename`.
+    unsafe {
+        let result = libc::unlinkat(AT_FDCWD, path, 0);
+        if result == 0 {
+            sync(folder_of(CStr::from_ptr(path)));
+        }
+        result
+    }
+}
+
+fn folder_of(path: &CStr) -> &Path {
+    Path::new(OsStr::from_bytes(path.to_bytes())).parent().unwrap_or(Path::new(""))
+}
+
+/// The server names the files of tables from `.`, which is its data directory. Temporary files have absolute paths, and
+/// queries must not wait for the disk because of those.
+fn sync(folder: &Path) {
+    if !folder.starts_with(".") {
+        return;
+    }
+    match File::open(folder).and_then(|folder| folder.sync_all()) {
+        // The name has changed, so the server can be told neither that the call has failed nor that it has succeeded.
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            eprintln!("error: cannot sync {} in the data directory: {error}", folder.display());
+            exit(1)
+        }
+        // A `DROP DATABASE` may have removed the folder meanwhile.
+        _ => {}
+    }
+}

@@ -1,0 +1,101 @@
+//! A replica loses power at one step of a schema change after another.
+
+use synod_cluster::disk::Disk;
+use synod_cluster::{Knob, Process, Shim};
+
+use super::mariadb;
+use super::outcomes::Disks;
+use crate::filling_disks::SmallDisk;
+use crate::support::{Cluster, store, wait_until};
+
+const VICTIM: u8 = 3;
+const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, memo TEXT)";
+
+struct Scene {
+    disks: Disks,
+    cluster: Cluster,
+    shim: Shim,
+}
+
+impl Scene {
+    async fn start() -> Self {
+        let cluster = mariadb(3).create();
+        let disks = Disks(vec![Disk(cluster.data(store(VICTIM)))]);
+        disks.0[0].format().unwrap();
+        let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+        let scene = Self { disks, cluster, shim };
+        let others = scene.cluster.folder.processes().into_iter().filter(|process| *process != store(VICTIM));
+        others.for_each(|process| scene.cluster.spawn(process));
+        scene.cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+        scene.start_victim().await;
+        scene
+    }
+
+    async fn start_victim(&self) {
+        let preload = |command: &mut _| self.shim.preload(Process::Store(VICTIM), command).unwrap();
+        self.cluster.spawn_with(store(VICTIM), preload);
+        self.cluster.wait_until_settled().await;
+    }
+
+    /// Runs `change` again and again on a new `table`, and cuts the power `stride` disk operations later each time.
+    /// The replica must never say `alarm`.
+    async fn sweep(&self, table: &str, change: &str, stride: usize, alarm: &str) {
+        let cluster = &self.cluster;
+        for operations in (1..).step_by(stride) {
+            eprintln!("{change}: cutting the power after {operations} operations");
+            cluster
+                .write(&format!("DROP TABLE IF EXISTS t, u; {table}; INSERT t (id) VALUES (1), (2)"))
+                .await;
+            cluster.wait_until_settled().await;
+            let has_finished = self.kill_victim_during(change, operations).await;
+            self.disks.0[0].cut_power().unwrap();
+            self.disks.0[0].remount(|_| Ok(())).unwrap();
+            self.start_victim().await;
+            let output = cluster.output(store(VICTIM));
+            assert_eq!(
+                output.lines().find(|line| line.contains(alarm) || line.contains("cannot apply")),
+                None
+            );
+            cluster.synod("verify").await.ok();
+            if has_finished {
+                return;
+            }
+        }
+    }
+
+    /// Says whether the change needed fewer operations than that.
+    async fn kill_victim_during(&self, change: &str, operations: i32) -> bool {
+        let cluster = &self.cluster;
+        let is_dead = || cluster.pid(store(VICTIM)).is_none();
+        self.shim.set(Process::Store(VICTIM), Knob::OperationsLeft, operations).unwrap();
+        cluster.write(change).await;
+        wait_until("the replica to die or to finish", async || {
+            let members = cluster.status().await.members;
+            is_dead() || members.iter().all(|member| member.applied == members[0].chosen)
+        })
+        .await;
+        let has_finished = !is_dead();
+        cluster.kill(store(VICTIM));
+        self.shim.set(Process::Store(VICTIM), Knob::OperationsLeft, 0).unwrap();
+        has_finished
+    }
+}
+
+async fn assert_no_cut_costs_rows(change: &str, stride: usize) {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    Scene::start().await.sweep(TABLE, change, stride, "rebuilding them").await;
+}
+
+/// The server has InnoDB drop the table before its own record of that is synced.
+#[tokio::test]
+async fn a_power_cut_inside_a_drop_costs_no_rows() {
+    assert_no_cut_costs_rows("DROP TABLE t", 2).await;
+}
+
+/// The old table's file is renamed, and the copy's takes its name.
+#[tokio::test]
+async fn a_power_cut_inside_the_copy_of_a_table_costs_no_rows() {
+    assert_no_cut_costs_rows("ALTER TABLE t ADD v INT, ALGORITHM = COPY", 3).await;
+}

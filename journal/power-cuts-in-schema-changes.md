@@ -1,0 +1,37 @@
+# A power cut inside a schema change
+
+Decided on 2027-01-05, and it holds: the library is preloaded, and makes each rename and removal of a table's file durable before the server goes on.
+
+**The problem.** In about 2% of the SQL fuzzer's seeds, InnoDB refused to start after a power cut: "Missing FILE_CREATE, FILE_DELETE or FILE_MODIFY
+before FILE_CHECKPOINT". 1,310 kills of a stock server had not reproduced it, and nothing kept it from striking every member in one blow.
+
+## The cause
+
+`TRUNCATE t` renames `t.ibd`, and makes a new file of that name. InnoDB syncs a redo record before each step, but never the folder. So after a power cut the redo
+can hold both steps, and the folder neither. Recovery finds no file under the new name, and so keeps the old tablespace under `t.ibd`. It then reads that a later
+tablespace has that name, blanks the first one's name (`deferred_spaces.add`), and takes the blank for a missing record. That needs a first page that was never
+flushed, and so a young table. After a kill the folder is at most one step behind, which recovery allows for.
+
+To see it at will, we stopped a stock 10.11.19 before and after each sync, and after each rename and removal, of 22 statements on an ext4 image. The table counts the stops
+after which the server did not start, or could not read a table, in the 14 statements on tables without partitions:
+
+| | stops | did not start | could not read a table |
+|---|--:|--:|--:|
+| a kill | 594 | 0 | 0 |
+| a power cut | 594 | 18 | 26 |
+| a power cut, with the folder synced after each rename and removal | 594 | 0 | 3 |
+
+The last three are in `DROP TABLE`. The server links its entry into `ddl_recovery.log` without a sync, and then has InnoDB drop the table. The definition stays, and gives 1932.
+
+## Options
+
+| option | against |
+|---|---|
+| `innodb_force_recovery`, or mending the folder before a start | It would have to read the redo log, and guess. Most of the damage was not this message, but a table that was silently gone |
+| Mount with `dirsync`, or `chattr +D` | The first is the operator's to forget, and XFS lacks the second. Neither helps `DROP TABLE` |
+| Sync from the provider's hooks into InnoDB | One call of a hook takes several steps. A recovery renames files too, and runs without the provider |
+| **Preload the library, and take the place of `rename`, `unlink` and `open64`** | One more fsync for each, and the system ignores `LD_PRELOAD` for a program with file capabilities. The provider checks that |
+
+A new file's name is not synced, since InnoDB's recovery makes a missing file anew from its redo record.
+
+The first guesses were FULLTEXT's auxiliary tables, our starting the server more than once, and the harness. A stock server shows it without any of them.
