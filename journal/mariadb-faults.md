@@ -32,7 +32,7 @@ finished change. The marker now takes the statement's errors before the position
 
 What is left: accounts, routines, triggers, views, databases, partitions and a `DROP` of several tables still cost a rebuild. We guessed
 that a crash between the position and the marker of a statement without effect would be rare. The server writes the position out at once,
-and `returning-primary` found that gap. Recovery now reads the marker's draft too, which leaves only the instant before that is written.
+and `returning-primary` found that gap. The library now holds the position back until the marker is durable.
 
 ## Snapshots that never were
 

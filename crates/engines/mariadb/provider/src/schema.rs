@@ -205,7 +205,7 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     if ending.is_void {
         forget(member, tip.position);
     } else {
-        finish(member, tip.position, outcome, || thread.store_deferred_position());
+        finish(member, tip.position, outcome);
     }
     *member.schema.running.lock() = None;
     member.queue.end_own_change(tip.position, !ending.is_void);
@@ -263,7 +263,7 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
         _ => run(),
     };
     member.schema.is_known_to_succeed.store(false, SeqCst);
-    finish(member, tip.position, member.schema.observer.end(member, errors), || ());
+    finish(member, tip.position, member.schema.observer.end(member, errors));
     member.order.advance(tip.position.previous(), tip);
 }
 
@@ -321,12 +321,12 @@ fn statement_of(events: &[u8]) -> Vec<u8> {
 
 /// Records how the change has ended, and then makes its position durable. In the other order, a crash in between would
 /// leave a position beyond a change whose errors are lost.
-fn finish(member: &Member, position: Position, outcome: Outcome, store_position: impl FnOnce()) {
+fn finish(member: &Member, position: Position, outcome: Outcome) {
     // This member may have to log the result after a restart. Binlog readers are then sent a failure only if it has a digest.
     let digest = outcome.digest.filter(|_| !outcome.is_without_effect);
     let dropped = if outcome.errors.is_empty() { Vec::new() } else { member.schema.dropped.lock().clone() };
     mark(member, &Marker::Finished(position, outcome.errors.clone(), digest, dropped));
-    store_position();
+    wsrep::store_deferred_position();
     if let Err(why) = member.keeper.flush_now(member, position) {
         member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
     }

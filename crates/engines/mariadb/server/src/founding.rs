@@ -8,7 +8,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use synod_types::Tip;
 
@@ -52,15 +52,10 @@ impl Founding {
 
 /// Replaces a file of the data directory `dir`, atomically and durably.
 pub(crate) fn replace_file(dir: &Path, name: &str, text: &str) -> io::Result<()> {
-    let draft = draft_of(dir, name);
+    let draft = dir.join(name).with_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, dir.join(name))?;
     File::open(dir)?.sync_all()
-}
-
-/// Where [`replace_file`] writes first.
-pub(crate) fn draft_of(dir: &Path, name: &str) -> PathBuf {
-    dir.join(name).with_extension("draft")
 }

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use synod_types::Position;
 
-use crate::founding::{draft_of, replace_file};
+use crate::founding::replace_file;
 use crate::{Footprint, Founding, Stamp};
 
 const FILE: &str = "synod-schema-change";
@@ -76,27 +76,20 @@ impl Marker {
                 effect += &format!("dropped {}\n", name.replace('\n', "\0"));
             }
         }
-        // The footprint comes last, since its checksum shows that a draft is whole.
         replace_file(dir, FILE, &format!("{text}\n{effect}{footprint}"))
     }
 
     /// Durably removes the marker, if there is one, because its change counts as not run or the rows are to follow another log.
     pub fn remove(dir: &Path) -> io::Result<()> {
-        let files = [dir.join(FILE), draft_of(dir, FILE)];
-        files.iter().filter(|file| file.exists()).try_for_each(fs::remove_file)?;
+        if dir.join(FILE).exists() {
+            fs::remove_file(dir.join(FILE))?;
+        }
         File::open(dir)?.sync_all()
     }
 
     /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
     /// schema change was cut short, and nobody can tell how far it got.
     pub fn settle(dir: &Path, recovered: Stamp) -> io::Result<Option<Stamp>> {
-        // The server stores the position just before the marker is replaced. A draft that is whole is as true as the marker
-        // would have been, and nothing else tells how a statement that changed no definition has ended.
-        if let Ok(Some((finished @ Self::Finished(..), Some(footprint)))) =
-            Self::read_with_footprint(&draft_of(dir, FILE))
-        {
-            finished.write(dir, Some(&footprint))?;
-        }
         let (marker, footprint) = match Self::read_with_footprint(&dir.join(FILE))? {
             Some((marker, _)) if marker.vouches_for(recovered.position) => return Ok(Some(recovered)),
             Some((marker, Some(footprint))) => (marker, footprint),
@@ -132,29 +125,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crash_while_a_change_without_effect_is_recorded_costs_no_rows() {
-        let dir = tempfile::tempdir().unwrap();
-        let (dir, stamp) = (dir.path(), Stamp { position: Position(7), ..Stamp::default() });
-        let footprint = Footprint::take(dir, stamp, b"DROP TABLE missing").unwrap();
-        let finished = Marker::Finished(Position(7), vec![1051], Some(9), vec![["a".into(), "b\nc".into()]]);
-        finished.write(dir, footprint.as_ref()).unwrap();
-        let draft = fs::read(dir.join(FILE)).unwrap();
-        Marker::Started(Position(7)).write(dir, footprint.as_ref()).unwrap();
-
-        fs::write(draft_of(dir, FILE), &draft[..draft.len() / 2]).unwrap();
-        assert_eq!(Marker::settle(dir, stamp).unwrap(), None);
-        fs::write(draft_of(dir, FILE), draft).unwrap();
-        assert_eq!(Marker::settle(dir, stamp).unwrap(), Some(stamp));
-        assert_eq!(Marker::read(dir).unwrap(), Some(finished));
-    }
-
-    #[test]
     fn only_a_finished_change_at_or_below_the_rows_lets_them_be_used() {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(Marker::read(dir.path()).unwrap(), None);
         for (marker, is_usable) in [
             (Marker::Started(Position(7)), false),
             (Marker::Finished(Position(7), vec![], Some(9), vec![]), true),
+            (Marker::Finished(Position(7), vec![1051], Some(9), vec![["a".into(), "b\nc".into()]]), true),
             (Marker::Finished(Position(6), vec![1051, 1050], None, vec![]), true),
             (Marker::Finished(Position(8), vec![], None, vec![]), false),
         ] {

@@ -93,6 +93,7 @@ pub use generated::prove_generated_columns;
 pub use images::{checking_rows, prove_row_checks};
 pub use loan::{Finished, Lending, Loan, end_loan};
 pub use provider::{Event, Flags, Gtid, Provider, Refusal};
+pub use retry::store_deferred_position;
 pub use server::{Applier, Server, exit, never_preempt, replace_process};
 pub use snapshot::prove_snapshots;
 pub use sql::{Sql, SqlError};

@@ -1,8 +1,8 @@
 //! Lets an applier try a write set again, or a schema change that a session has failed.
 //!
 //! When an applier has rolled back, the server's `log_dummy_write_set` has InnoDB store the position without the rows,
-//! since Galera goes on without them. This module can hold that one call back. `wsrep_TOI_end` stores a session's
-//! position however its schema change has ended, so that call is always put off until the provider wants it.
+//! since Galera goes on without them. This module can hold that one call back. The server also stores a schema change's
+//! position however that has ended, so that call is always put off until the provider wants it.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -25,14 +25,13 @@ impl Thread {
     pub fn withhold_position(&self) {
         IS_WITHHELD.set(true);
     }
+}
 
-    /// Has InnoDB store the position of the schema change that this session is ending.
-    pub fn store_deferred_position(&self) {
-        let mut position =
-            DEFERRED.take().expect("the server stores a position before it ends a schema change");
-        // SAFETY: InnoDB gets its own description, and a copy of what the server had passed.
-        unsafe { innodb().store_position.expect("it was checked")(engine(), position.as_mut_ptr().cast()) };
-    }
+/// Has InnoDB store the position of the schema change that this thread is ending.
+pub fn store_deferred_position() {
+    let mut position = DEFERRED.take().expect("the server stores a position before it ends a schema change");
+    // SAFETY: InnoDB gets its own description, and a copy of what the server had passed.
+    unsafe { innodb().store_position.expect("it was checked")(engine(), position.as_mut_ptr().cast()) };
 }
 
 /// The thread is leaving the commit order.
@@ -48,7 +47,7 @@ pub(crate) unsafe extern "C" fn store_position(engine: *mut StorageEngine, posit
     // SAFETY: the current thread is alive if there is one, the server passes an `XID`, and its arguments are passed on.
     guarded(|| unsafe {
         let thread = (symbols()._current_thd)();
-        if !thread.is_null() && (symbols().wsrep_thd_is_local_toi)(thread) != 0 {
+        if !thread.is_null() && (symbols().wsrep_thd_is_toi)(thread) != 0 {
             DEFERRED.set(Some(position.cast::<StoredPosition>().read()));
             return 0;
         }

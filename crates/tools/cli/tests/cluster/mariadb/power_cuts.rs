@@ -99,3 +99,9 @@ async fn a_power_cut_inside_a_drop_costs_no_rows() {
 async fn a_power_cut_inside_the_copy_of_a_table_costs_no_rows() {
     assert_no_cut_costs_rows("ALTER TABLE t ADD v INT, ALGORITHM = COPY", 3).await;
 }
+
+/// No definition changes, so only the marker can say whether it has run.
+#[tokio::test]
+async fn a_power_cut_inside_a_truncation_costs_no_rows() {
+    assert_no_cut_costs_rows("TRUNCATE t", 1).await;
+}
