@@ -35,3 +35,10 @@ The last three are in `DROP TABLE`. The server links its entry into `ddl_recover
 A new file's name is not synced, since InnoDB's recovery makes a missing file anew from its redo record.
 
 The first guesses were FULLTEXT's auxiliary tables, our starting the server more than once, and the harness. A stock server shows it without any of them.
+
+## Partitioned tables
+
+The other 8 statements were on a partitioned table, and did not say so. There even a kill left a table unreadable (1696, 1932 or 1194) after 76 of 286 stops,
+with its definition old or new. A `TRUNCATE` could be left done for one partition. Nothing in the files tells all of those states from a whole one, since
+an instant `ALTER TABLE` commits in InnoDB before any file changes. So a statement that names such a table counts as one that a crash can split: it waits until a replica
+is past the last of those, and a crash inside it costs that member its rows.

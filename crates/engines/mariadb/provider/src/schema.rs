@@ -159,8 +159,7 @@ pub fn begin(
     if thread.is_creating_table() || thread.is_creating_sequence() {
         rehearsal::check(member, thread, events)?;
     }
-    let _turn =
-        member.schema.spacing.wait_for_turn(member, thread, Footprint::covers(&statement_of(events)))?;
+    let _turn = member.schema.spacing.wait_for_turn(member, thread, || is_atomic(member, events))?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
     let mut draft = Draft::default();
     draft.append(&exact.expect("the server's own events are well formed"));
@@ -174,6 +173,12 @@ pub fn begin(
     // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
     thread.ignore_interruptions();
     Ok(tip)
+}
+
+/// Whether a crash will leave the next change either whole or undone. One that runs now may be giving its table partitions.
+fn is_atomic(member: &Member, events: &[u8]) -> bool {
+    member.schema.running() != Some(member.schema.last_non_atomic())
+        && Footprint::covers(".".as_ref(), &statement_of(events)).unwrap_or(false)
 }
 
 /// The change that a session or an applier runs is about to make `table`.
@@ -303,14 +308,14 @@ fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool
     member.schema.dropped.lock().clear();
     member.schema.last_begun.store(tip.position.0, SeqCst);
     member.schema.observer.begin(member, may_write_system_tables);
-    let statement = statement_of(events);
-    if !Footprint::covers(&statement) {
+    let footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement_of(events)) {
+        Ok(footprint) => footprint,
+        Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
+    };
+    if footprint.is_none() {
         member.schema.last_non_atomic.store(tip.position.0, SeqCst);
     }
-    match Footprint::take(".".as_ref(), Stamp::of(tip), &statement) {
-        Ok(footprint) => *member.schema.footprint.lock() = footprint,
-        Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
-    }
+    *member.schema.footprint.lock() = footprint;
     mark(member, &Marker::Started(tip.position));
 }
 

@@ -60,11 +60,11 @@ impl Spacing {
         &self,
         member: &Member,
         thread: &Thread,
-        is_atomic: bool,
+        is_atomic: impl Fn() -> bool,
     ) -> Result<Option<MutexGuard<'_, Pace>>, Failure> {
         // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
         let holds_locks = session::with(thread, |local| local.session.holds_locks());
-        if holds_locks && is_atomic {
+        if holds_locks && is_atomic() {
             return Ok(None);
         }
         let began = Instant::now();
@@ -91,7 +91,7 @@ impl Spacing {
             // Waiting does not help a store whose disk is full.
             stores.retain(|store| !store.report.is_full);
             let is_early = pace.is_too_fast(Instant::now(), &stores, member.schema.last_begun());
-            if !is_early && (is_atomic || !are_all_before(&stores, member.schema.last_non_atomic())) {
+            if !is_early && (!are_all_before(&stores, member.schema.last_non_atomic()) || is_atomic()) {
                 pace.pass(Instant::now());
                 return Ok(Some(pace));
             }

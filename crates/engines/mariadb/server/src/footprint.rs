@@ -38,39 +38,28 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    /// Whether a crash leaves `statement` either whole or undone, in a way that a footprint shows.
-    pub fn covers(statement: &[u8]) -> bool {
-        let start: Vec<u8> = tokens(statement).take(3).flat_map(|it| [it, b" "].concat()).collect();
-        let start = start.to_ascii_lowercase();
-        let drops_several = start.starts_with(b"drop table ") && statement.contains(&b',');
-        let is_unseen = words(statement).iter().any(|word| UNSEEN.contains(&word.as_str()));
-        ATOMIC.iter().any(|it| start.starts_with(it.as_bytes())) && !drops_several && !is_unseen
+    /// Whether a crash leaves `statement` either whole or undone in the data directory `dir`, in a way that a footprint shows.
+    pub fn covers(dir: &Path, statement: &[u8]) -> io::Result<bool> {
+        Ok(Self::take(dir, Stamp::default(), statement)?.is_some())
     }
 
     /// Looks at the data directory `dir` before `statement` runs. Gives `None` if a crash could leave half of it.
     pub fn take(dir: &Path, stamp: Stamp, statement: &[u8]) -> io::Result<Option<Self>> {
+        if !is_of_atomic_kind(statement) {
+            return Ok(None);
+        }
         let words = words(statement);
-        Self::covers(statement).then(|| Ok(Self { stamp, sum: sum(dir, &words)?, words })).transpose()
+        let tables = named(dir, &words)?;
+        // The server's recovery leaves any change of a partitioned table half done, even after a kill.
+        if tables.iter().any(|table| table.with_extension("par").exists()) {
+            return Ok(None);
+        }
+        Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words }))
     }
 
     /// Whether any of the definitions has changed, come or gone.
     pub fn has_changed(&self, dir: &Path) -> io::Result<bool> {
-        Ok(sum(dir, &self.words)? != self.sum)
-    }
-
-    /// Syncs the tables' lists of partitions, which the server does not. Gives false if a power cut has shortened one.
-    pub(crate) fn secure_partitions(&self, dir: &Path) -> io::Result<bool> {
-        let lists = named(dir, &self.words)?.into_iter().map(|path| path.with_extension("par"));
-        for list in lists.filter(|list| list.exists()) {
-            // It begins with its length in words.
-            let bytes = fs::read(&list)?;
-            let words = bytes.first_chunk().map_or(0, |start| u32::from_le_bytes(*start) as usize);
-            if words == 0 || bytes.len() < 4 * words {
-                return Ok(false);
-            }
-            fs::File::open(list)?.sync_all()?;
-        }
-        Ok(true)
+        Ok(sum(dir, &named(dir, &self.words)?)? != self.sum)
     }
 
     /// Undoes `to_string`, unless the line is damaged.
@@ -90,6 +79,14 @@ impl fmt::Display for Footprint {
     }
 }
 
+fn is_of_atomic_kind(statement: &[u8]) -> bool {
+    let start: Vec<u8> = tokens(statement).take(3).flat_map(|it| [it, b" "].concat()).collect();
+    let start = start.to_ascii_lowercase();
+    let drops_several = start.starts_with(b"drop table ") && statement.contains(&b',');
+    let is_unseen = words(statement).iter().any(|word| UNSEEN.contains(&word.as_str()));
+    ATOMIC.iter().any(|it| start.starts_with(it.as_bytes())) && !drops_several && !is_unseen
+}
+
 /// Includes those in quotes and comments, since one too many does no harm.
 fn words(statement: &[u8]) -> BTreeSet<String> {
     let text = String::from_utf8_lossy(statement).to_ascii_lowercase();
@@ -107,10 +104,10 @@ fn named(dir: &Path, words: &BTreeSet<String>) -> io::Result<Vec<PathBuf>> {
     Ok(definitions::all(dir)?.into_iter().filter(is_named).collect())
 }
 
-fn sum(dir: &Path, words: &BTreeSet<String>) -> io::Result<u64> {
+fn sum(dir: &Path, tables: &[PathBuf]) -> io::Result<u64> {
     let mut sum = Xxh3::new();
-    for path in named(dir, words)? {
-        let bytes = match fs::read(&path) {
+    for path in tables {
+        let bytes = match fs::read(path) {
             // It was the draft of another session's statement, which has been refused.
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             bytes => bytes?,

@@ -101,9 +101,7 @@ impl Marker {
             // It is still to be run.
             false if recovered.position < change => Self::remove(dir).map(|()| Some(recovered)),
             // It is whole, so it has succeeded, and only its position may be missing.
-            true if [change.previous(), change].contains(&recovered.position)
-                && footprint.secure_partitions(dir)? =>
-            {
+            true if [change.previous(), change].contains(&recovered.position) => {
                 Founding(footprint.stamp).write(dir)?;
                 if matches!(marker, Self::Started(_)) {
                     Self::Finished(change, Vec::new(), None, Vec::new()).write(dir, None)?;

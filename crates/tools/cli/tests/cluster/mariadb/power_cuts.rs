@@ -105,3 +105,13 @@ async fn a_power_cut_inside_the_copy_of_a_table_costs_no_rows() {
 async fn a_power_cut_inside_a_truncation_costs_no_rows() {
     assert_no_cut_costs_rows("TRUNCATE t", 1).await;
 }
+
+/// Nothing in the statement says that the table has partitions, and the server's recovery leaves those half renamed.
+#[tokio::test]
+async fn a_power_cut_inside_a_change_of_a_partitioned_table_never_leaves_half_of_it() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let table = format!("{TABLE} PARTITION BY HASH (id) PARTITIONS 2");
+    Scene::start().await.sweep(&table, "RENAME TABLE t TO u", 4, "diverged").await;
+}
