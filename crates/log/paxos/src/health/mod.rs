@@ -25,10 +25,6 @@ pub(crate) use self::rehearsal::Rehearsal;
 use crate::local::Local;
 use crate::{Config, Core, Time};
 
-/// No commit syncs the store's disk, and an engine may keep it busy for a long time, as when it
-/// rebuilds a table. So that disk must be this many times slower than anything else to count the same.
-const STORE_DISK_ALLOWANCE: u32 = 5;
-
 /// For how many lease periods a member that has handed over counts as sick. It doubles with each relapse,
 /// because a member that is sick only under a primary's load looks well as soon as it has handed over.
 const PROBATION_PERIODS: u32 = 20;
@@ -115,8 +111,7 @@ impl Health {
 
     /// How long this node waits for one thing, at least that often.
     pub fn wait_for(&self, symptom: Symptom, now: Time, config: &Config, frequency: Frequency) -> Duration {
-        let wait = self.meters[symptom as usize].level(now, config, frequency);
-        if symptom == Symptom::StoreDisk { wait / STORE_DISK_ALLOWANCE } else { wait }
+        self.meters[symptom as usize].level(now, config, frequency)
     }
 
     /// The longest delay that this node has at least that often.

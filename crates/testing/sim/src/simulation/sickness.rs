@@ -27,7 +27,7 @@ pub enum Sickness {
     Starved,
     /// Each of its log's syncs takes this long.
     SlowLogDisk(Duration),
-    /// Its store says that each of its syncs takes this long.
+    /// Each of its store's syncs takes this long. The store keeps its disk busy, and so reports a fifth of that.
     SlowStoreDisk(Duration),
 }
 
@@ -101,10 +101,9 @@ impl World {
     pub(super) fn report_store_delay(&mut self, member: MemberId) {
         let now = self.now;
         let machine = self.machine(member);
-        if let (Some(Sickness::SlowStoreDisk(sync)), Some(process)) =
-            (machine.condition.at(now), &mut machine.process)
-        {
-            process.core.handle_store_delay(machine.clock.read(now), Symptom::StoreDisk, sync);
+        let Some(process) = &mut machine.process else { return };
+        if let Some(Sickness::SlowStoreDisk(sync)) = machine.condition.at(now) {
+            process.core.handle_store_delay(machine.clock.read(now), Symptom::StoreDisk, sync / 5);
         }
     }
 
