@@ -162,6 +162,36 @@ fn a_successor_does_not_fetch_over_the_link_that_made_the_primary_sick() -> Verd
     })
 }
 
+/// On such a link TCP now and then backs off for longer than a follower counts as live.
+#[test]
+fn a_primary_that_loses_packets_hands_over_though_its_followers_fall_silent_by_turns() -> Verdict {
+    play(|world, members| {
+        world.sicken(members[0], Lossy, FOR_GOOD);
+        let halves: Vec<_> = members[1..].chunks(members.len() / 2).collect();
+        for half in halves.iter().cycle().take(3) {
+            half.iter().try_for_each(|&to| world.inject(members[0], Fault::CutTo(to, LEASE * 11 / 20)))?;
+            world.run_for(LEASE * 9 / 10)?;
+        }
+        assert_ne!(world.primary(), Some(members[0]));
+        assert_eq!(world.counts.handovers, 1);
+        Ok(())
+    })
+}
+
+/// The first rehearsal begins long before the primary can be called sick.
+#[test]
+fn a_primary_that_is_slow_at_times_hands_over_once_it_is_slow_all_the_time() -> Verdict {
+    play(|world, members| {
+        for _ in 0..5 {
+            world.sicken(members[0], Delay(LEASE / 10), LEASE * 7 / 20);
+            keeps_its_primary(world, 1)?;
+        }
+        world.sicken(members[0], Delay(LEASE / 5), FOR_GOOD);
+        assert_ne!(next_primary(world, 3 * LEASE)?, members[0]);
+        Ok(())
+    })
+}
+
 #[test]
 fn nothing_happens_when_no_healthy_majority_would_remain() -> Verdict {
     with_each_sickness(|world, members, sickness, _| {

@@ -15,8 +15,8 @@ use crate::health::{Delay, Frequency};
 use crate::local::Local;
 use crate::{Time, quorum};
 
-/// A padded rehearsal that has found no better member within the first number of periods pauses for the second.
-/// It adds to the load on a network that may be slow for everybody.
+/// A padded rehearsal that has lasted for the first number of periods pauses for the second, unless some follower
+/// finds it quick. It adds to the load on a network that may be slow for everybody.
 const REHEARSAL_PERIODS: [u32; 2] = [3, 6];
 
 /// Whether the followers are asked to rehearse.
@@ -48,7 +48,8 @@ impl Leader {
             }
         }
         let own = local.health.vitals(now, &local.config).probation.map(|symptom| (local.member(), symptom));
-        let peers = self.peers.iter().filter_map(|peer| Some((peer.member, peer.symptom(now)?)));
+        let peers =
+            self.peers.iter().filter_map(|peer| Some((peer.member, peer.symptom(now, &local.config)?)));
         local.health.sick = own.into_iter().chain(peers).collect();
     }
 
@@ -110,9 +111,13 @@ impl Leader {
             false => self.own_delay(local, now, Frequency::Occasionally).map(|delay| delay.symptom),
         };
         let [running, paused] = REHEARSAL_PERIODS.map(|periods| now + local.config.lease * periods);
+        let is_quick = |peer: &Progress| {
+            peer.is_live(now) && peer.vitals.rehearsed.is_some_and(|it| it < local.config.sick_delay())
+        };
+        let is_harmless = self.peers.iter().any(is_quick);
         self.rehearsals = match (symptom, self.rehearsals) {
             (None, _) => Rehearsals::Off,
-            (Some(Symptom::Network), Rehearsals::Padded { until }) if now >= until => {
+            (Some(Symptom::Network), Rehearsals::Padded { until }) if now >= until && !is_harmless => {
                 Rehearsals::Paused { until: paused }
             }
             (

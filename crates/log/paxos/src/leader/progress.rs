@@ -65,8 +65,8 @@ pub(crate) struct Progress {
     /// For how long no entries had reached it when it last answered, beyond what their size explains.
     pub stall: Duration,
     congested_until: Time,
-    /// Until when a silence is put down to sickness.
-    answers_until: Time,
+    /// When it last answered, whether or not entries had reached it.
+    heard_at: Option<Time>,
     live_until: Time,
 }
 
@@ -100,7 +100,7 @@ impl Progress {
             reached_at: Time::ZERO,
             stall: Duration::ZERO,
             congested_until: Time::ZERO,
-            answers_until: Time::ZERO,
+            heard_at: None,
             live_until,
         }
     }
@@ -125,10 +125,13 @@ impl Progress {
     }
 
     /// Records how long an answer or an acceptance is overdue, just before heartbeat `round` is sent. A
-    /// follower that is not live is down, and its waits are not held against it when it returns.
+    /// follower that has been silent for a period is down, and its waits are not held against it when it returns.
+    /// A shorter silence must not erase them, since a link that loses packets has one every few seconds.
     pub fn measure(&mut self, now: Time, config: &Config, round: u64) {
-        if !self.is_live(now) {
+        if self.is_silent_for(config.lease, now) {
             (self.waits, self.vitals.usual, self.timed_round) = Default::default();
+        }
+        if !self.is_live(now) {
             return;
         }
         self.timed_round.take_if(|(timed, _)| *timed <= self.round);
@@ -144,15 +147,20 @@ impl Progress {
 
     /// What it is sick of, by its own account or by the leader's. A member that has long been silent is down, and
     /// not sick. One that answers may be sick even if no entries reach it.
-    pub fn symptom(&self, now: Time) -> Option<Symptom> {
+    pub fn symptom(&self, now: Time, config: &Config) -> Option<Symptom> {
         let found = self.sick.filter(|&(_, until)| now < until).map(|(symptom, _)| symptom);
-        self.vitals.probation.or(found).filter(|_| self.is_live(now) || now < self.answers_until)
+        self.vitals.probation.or(found).filter(|_| !self.is_silent_for(config.lease * SICK_FOR_PERIODS, now))
+    }
+
+    /// Whether it is not live, and has not even answered for so long.
+    pub fn is_silent_for(&self, time: Duration, now: Time) -> bool {
+        !self.is_live(now) && self.heard_at.is_none_or(|at| now >= at + time)
     }
 
     /// Whether it is not sick, and does not wait for as long as a sick member either. It may do that without being
     /// called sick, if the leader is slow too.
     pub fn is_well(&self, now: Time, config: &Config) -> bool {
-        self.symptom(now).is_none()
+        self.symptom(now, config).is_none()
             && self.vitals.usual.is_none_or(|delay| delay.length < config.sick_delay())
     }
 
@@ -240,7 +248,7 @@ impl Progress {
 
     /// Notes what an answer shows of the oldest slice that had not arrived.
     fn watch_link(&mut self, now: Time, matched: Slot, config: &Config) {
-        self.answers_until = now + config.lease * SICK_FOR_PERIODS;
+        self.heard_at = Some(now);
         let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
         let Some(&(end, bytes, sent_at)) = awaited else { return };
         let patience = config.lease * CONGESTED_PERIODS;

@@ -72,8 +72,9 @@ impl Leader {
     /// Begins a handover if there is cause for one, and nobody has begun one yet.
     pub(super) fn consider_handover(&mut self, local: &mut Local, now: Time) {
         for peer in &mut self.peers {
-            let is_fit = can_write(peer) && peer.is_ready(local, now);
-            peer.fit_since = (is_fit && peer.symptom(now).is_none()).then(|| peer.fit_since.unwrap_or(now));
+            let is_fit =
+                can_write(peer) && peer.is_ready(local, now) && peer.symptom(now, &local.config).is_none();
+            peer.fit_since = is_fit.then(|| peer.fit_since.unwrap_or(now));
         }
         if !matches!(self.lease, Lease::Held { .. }) || self.handover_by.is_some() {
             return;

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use rand::rngs::SmallRng;
 use synod_paxos::{Change, Envelope, Message};
 use synod_types::{Entry, MemberId, Preference, Symptom};
 
@@ -16,6 +17,9 @@ use crate::Verdict;
 /// How long a starved machine stands still, and then runs.
 const STARVATION: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(20)];
 
+/// How long TCP waits before it sends a lost packet again.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
 /// What makes a member slow.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sickness {
@@ -23,6 +27,8 @@ pub enum Sickness {
     Delay(Duration),
     /// Each of its connections for entries carries so many bytes a second, in order. Other messages are not held up.
     ThinLink(u32),
+    /// A tenth of the packets that it sends is lost. Each holds up its connection until TCP has sent it again.
+    Lossy,
     /// It runs for 20 ms in every 320.
     Starved,
     /// Each of its log's syncs takes this long.
@@ -35,8 +41,8 @@ pub enum Sickness {
 #[derive(Default)]
 pub(super) struct Condition {
     sickness: Option<(Sickness, Duration)>,
-    /// When a thin link to each member has sent all that it has been given.
-    link_free_at: [Duration; MemberId::MAX as usize + 1],
+    /// When each of the two connections to each member has sent all that it has been given.
+    link_free_at: [[Duration; 2]; MemberId::MAX as usize + 1],
 }
 
 impl Condition {
@@ -45,18 +51,33 @@ impl Condition {
     }
 
     /// How long this message takes, where a healthy machine's would take `usual`.
-    pub fn delay(&mut self, now: Duration, to: MemberId, envelope: &Envelope, usual: Duration) -> Duration {
+    pub fn delay(
+        &mut self,
+        now: Duration,
+        to: MemberId,
+        envelope: &Envelope,
+        usual: Duration,
+        random: &mut SmallRng,
+    ) -> Duration {
         let bytes = match &envelope.message {
             Message::Accept(accept) => accept.slice.entries.iter().map(Entry::bytes).sum(),
             Message::Ping { padding, .. } => padding.len(),
             _ => 0,
         };
-        match self.at(now) {
+        let sickness = self.at(now);
+        let free_at = &mut self.link_free_at[usize::from(to.get())][usize::from(envelope.message.is_bulk())];
+        match sickness {
             Some(Sickness::Delay(delay)) => usual + delay,
             Some(Sickness::ThinLink(rate)) if envelope.message.is_bulk() => {
-                let free_at = &mut self.link_free_at[usize::from(to.get())];
                 *free_at = (now + usual).max(*free_at) + Duration::from_secs(bytes as u64) / rate;
                 *free_at - now
+            }
+            // What queues up behind a lost packet leaves together with its repetition.
+            Some(Sickness::Lossy) => {
+                if *free_at <= now && random.random_bool(0.1) {
+                    *free_at = now + RETRANSMISSION;
+                }
+                usual + free_at.saturating_sub(now)
             }
             _ => usual,
         }

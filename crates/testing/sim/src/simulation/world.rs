@@ -422,7 +422,8 @@ impl World {
             Output::Send { to, envelope } if self.network.carries(self.now, &envelope, to) => {
                 for delay in delays(&self.plan, &mut self.random) {
                     let now = self.now;
-                    let delay = self.machine(member).condition.delay(now, to, &envelope, delay);
+                    let condition = &mut self.machines[usize::from(member.get() - 1)].condition;
+                    let delay = condition.delay(now, to, &envelope, delay, &mut self.random);
                     self.schedule(
                         now + delay,
                         Step::Input(to, None, Input::Deliver(envelope.clone().into())),
