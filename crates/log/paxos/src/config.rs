@@ -109,6 +109,12 @@ impl Config {
         (self.lease / 25).max(Duration::from_millis(40))
     }
 
+    /// How long a leader must fail to hear a voter that a follower reaches, before it hands over. When a partition
+    /// heals, one link may be back a second before another, since TCP repeats a SYN no sooner.
+    pub(crate) fn deaf_after(&self) -> Duration {
+        self.lease.max(Duration::from_secs(1)) * 3 / 2
+    }
+
     /// Whether one wait is so much shorter than another that neither noise nor a primary's load explains it.
     pub(crate) fn is_clearly_quicker(&self, wait: Duration, than: Duration) -> bool {
         wait <= than / 4

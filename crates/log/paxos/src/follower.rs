@@ -7,7 +7,7 @@
 use synod_types::planted::{self, Bug};
 use synod_types::{Base, Entry, Epoch, Mark, MemberId, Slot, Write};
 
-use crate::health::Rehearsal;
+use crate::health::{Reach, Rehearsal};
 use crate::log::Log;
 use crate::state::State;
 use crate::timeline::Timeline;
@@ -27,6 +27,7 @@ pub(crate) struct FollowerState {
     acked: Slot,
     owes_ack: bool,
     pub rehearsal: Option<Rehearsal>,
+    pub reach: Reach,
 }
 
 /// Why a slice was not taken.
@@ -77,6 +78,7 @@ impl Core {
         self.local.health.sick = heartbeat.sick;
         self.follower.rehearsal =
             Rehearsal::follow(self.follower.rehearsal.take(), heartbeat.rehearse, now, &self.local.config);
+        Reach::ping(&mut self.local, &heartbeat.unheard);
         self.learn(now, heartbeat.chosen);
         if !self.may_be_given_up() {
             self.local.retained.allow(heartbeat.retention, self.local.log.base().tip.position);
@@ -240,6 +242,7 @@ impl Core {
             self.follower.acked = accepted;
             let rehearsed =
                 self.follower.rehearsal.as_ref().and_then(|it| it.result(now, &self.local.config));
+            let reaches = self.follower.reach.members(now, &self.local.config);
             let ack = Ack {
                 epoch: self.local.promised,
                 round: self.follower.round,
@@ -248,7 +251,7 @@ impl Core {
                 kept_after: self.local.retained.kept_after(),
                 headroom: self.local.headroom,
                 store: self.local.store.progress(now),
-                vitals: Vitals { rehearsed, ..self.local.health.vitals(now, &self.local.config) },
+                vitals: Vitals { rehearsed, reaches, ..self.local.health.vitals(now, &self.local.config) },
             };
             // The witnesses go along, so that the leader discards any vote that an old disk has
             // forgotten.

@@ -189,6 +189,9 @@ pub struct Heartbeat {
     pub sick: Vec<(MemberId, Symptom)>,
     /// Set while the leader is slow. It asks the followers to time rounds of this many bytes among themselves.
     pub rehearse: Option<u32>,
+    /// The voters that the leader does not hear. It asks the followers to ping them.
+    #[serde(default, with = "Added::<111>")]
+    pub unheard: Vec<MemberId>,
 }
 
 /// A follower's progress in one epoch. Sending it also says that the follower has promised no higher

@@ -132,7 +132,10 @@ impl Core {
             // Every message below is a vote of some kind or leads to one, so a disk that may be old
             // ignores it.
             _ if !self.verified => self.survey_stranger(peer),
-            Message::Probe { vacant } => self.handle_probe(now, peer, vacant),
+            Message::Probe { vacant } => {
+                self.if_leading(|leader, _| leader.note_probe());
+                self.handle_probe(now, peer, vacant);
+            }
             Message::ProbeGranted { summary } => {
                 self.if_candidate(|candidate, _| candidate.handle_probe_granted(from, summary));
             }
@@ -155,6 +158,7 @@ impl Core {
             }
             Message::Ping { round, .. } => self.local.send(peer, Message::Pong { round }),
             Message::Pong { round } => {
+                self.follower.reach.handle_pong(now, peer);
                 self.follower.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.handle_pong(peer, round));
             }
             // These answer an earlier boot, or carry only witnesses, which were recorded above.

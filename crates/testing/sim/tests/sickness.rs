@@ -193,6 +193,50 @@ fn a_primary_that_is_slow_at_times_hands_over_once_it_is_slow_all_the_time() -> 
 }
 
 #[test]
+fn a_primary_that_cannot_hear_one_follower_hands_over_to_a_member_that_can() -> Verdict {
+    play(|world, members| {
+        world.inject(members[1], Fault::CutTo(members[0], FOR_GOOD))?;
+        assert!(members[2..].contains(&next_primary(world, 3 * LEASE)?));
+        keeps_its_primary(world, 2)?;
+        assert_eq!(sick_members(world), [(members[0], Symptom::Network)]);
+        keeps_its_primary(world, 30)
+    })
+}
+
+#[test]
+fn a_primary_that_cannot_hear_one_follower_does_not_hand_over_to_a_barred_member() -> Verdict {
+    play(|world, members| {
+        members[2..]
+            .iter()
+            .try_for_each(|&member| order(world, Change::Prefer(member, Preference::Barred)))?;
+        world.inject(members[1], Fault::CutTo(members[0], FOR_GOOD))?;
+        keeps_its_primary(world, 10)
+    })
+}
+
+#[test]
+fn a_partition_that_heals_last_on_the_link_to_the_primary_causes_no_failover() -> Verdict {
+    play(|world, members| {
+        world.inject(members[1], Fault::Isolate(5 * LEASE))?;
+        world.inject(members[1], Fault::CutTo(members[0], 6 * LEASE))?;
+        keeps_its_primary(world, 10)
+    })
+}
+
+/// The followers that it hears are no majority, and the other one cannot say that it is well.
+#[test]
+fn a_sick_primary_hands_over_though_its_messages_do_not_reach_one_follower() -> Verdict {
+    play(|world, members| {
+        for &member in &members[1..=members.len() / 2] {
+            world.inject(members[0], Fault::CutTo(member, FOR_GOOD))?;
+        }
+        world.sicken(members[0], SlowLogDisk(SLOW_SYNC), FOR_GOOD);
+        assert_ne!(next_primary(world, 3 * LEASE)?, members[0]);
+        Ok(())
+    })
+}
+
+#[test]
 fn nothing_happens_when_no_healthy_majority_would_remain() -> Verdict {
     with_each_sickness(|world, members, sickness, _| {
         for &member in &members[1..=members.len() / 2] {

@@ -6,21 +6,24 @@
 //! sickness. The leader makes that comparison (`leader::diagnosis`), and acts on it (`leader::succession`).
 //!
 //! Followers do not talk to each other, so nothing shows how quick one of them would be as the leader. A
-//! leader that is slow therefore asks them for a `rehearsal`. Until then this module sends no message and
-//! sets no timer.
+//! leader that is slow therefore asks them for a `rehearsal`, and one that cannot hear a voter asks whether they
+//! `reach` it. Until then this module sends no message and sets no timer.
 //!
 //! None of this bears on safety. A wrong measurement, or a wrong clock, can only end a lease early or change
 //! the order in which members stand.
 
 mod meter;
+mod reach;
 mod rehearsal;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use synod_types::codec::Added;
 use synod_types::{MemberId, Symptom};
 
 pub(crate) use self::meter::{DelayMeter, Frequency};
+pub(crate) use self::reach::Reach;
 pub(crate) use self::rehearsal::Rehearsal;
 use crate::local::Local;
 use crate::{Config, Core, Time};
@@ -54,7 +57,7 @@ impl Delay {
 }
 
 /// A node's account of its own health.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vitals {
     /// What it waits for most of the time, if anything. This can show that it is sick.
     pub usual: Option<Delay>,
@@ -64,6 +67,9 @@ pub struct Vitals {
     pub rehearsed: Option<Duration>,
     /// Why it gave up the lease, if that was lately and because it was sick.
     pub probation: Option<Symptom>,
+    /// The members that have just answered its pings.
+    #[serde(default, with = "Added::<110>")]
+    pub reaches: Vec<MemberId>,
 }
 
 /// What a node has measured of itself.
@@ -126,8 +132,8 @@ impl Health {
             occasional: self
                 .delay(now, config, Frequency::Occasionally)
                 .map_or(Duration::ZERO, |it| it.length),
-            rehearsed: None,
             probation: self.probation.filter(|it| now < it.until).map(|it| it.symptom),
+            ..Vitals::default()
         }
     }
 

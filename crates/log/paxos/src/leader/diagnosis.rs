@@ -42,6 +42,9 @@ impl Leader {
             peer.measure(now, &local.config, self.round + 1);
         }
         self.schedule_rehearsals(local, now);
+        self.unheard = self.unheard_voters(local, now).map(|peer| peer.member).collect();
+        let is_deaf = self.peers.iter().any(|peer| self.hears_more(peer, local, now));
+        self.deaf_since = is_deaf.then(|| self.deaf_since.unwrap_or(now));
         for index in 0..self.peers.len() {
             if let Some(symptom) = self.symptom_of(&self.peers[index], local, now) {
                 self.peers[index].record_symptom(now, &local.config, symptom);
@@ -70,7 +73,7 @@ impl Leader {
         let is_better = |peer: &Progress| {
             peer.vitals.probation != Some(delay.symptom) && peer.would_do_better(delay, now, &local.config)
         };
-        self.is_true_of_a_majority(local, is_better).then_some(delay)
+        self.is_true_of_a_majority(local, now, is_better).then_some(delay)
     }
 
     /// Whether a majority answers heartbeats and gets no entries, and has shown that it could carry them itself.
@@ -79,7 +82,7 @@ impl Leader {
     pub(super) fn is_blocked(&self, local: &Local, now: Time) -> bool {
         let delay = Delay { symptom: Symptom::Network, length: local.config.liveness_timeout() };
         self.stall(local, now) >= delay.length
-            && self.is_true_of_a_majority(local, |peer| peer.would_do_better(delay, now, &local.config))
+            && self.is_true_of_a_majority(local, now, |peer| peer.would_do_better(delay, now, &local.config))
     }
 
     /// Names this member as sick to the followers, so that it stands last in the election that follows.
@@ -90,9 +93,40 @@ impl Leader {
         }
     }
 
-    /// Whether the followers that pass a test are a majority without this leader.
-    fn is_true_of_a_majority(&self, local: &Local, test: impl Fn(&Progress) -> bool) -> bool {
-        quorum::holds(local.log.membership(), |voter| self.progress_of(voter).is_some_and(&test))
+    /// For how long a follower has reached a voter that this leader does not hear, if that is long enough to matter.
+    pub(super) fn deafness(&self, local: &Local, now: Time) -> Option<Delay> {
+        let length = now - self.deaf_since?;
+        (length >= local.config.deaf_after()).then_some(Delay { symptom: Symptom::Network, length })
+    }
+
+    /// A follower that probes does not hear this leader, though the leader hears it. So it is that one which is deaf.
+    pub(crate) fn note_probe(&mut self) {
+        self.deaf_since = None;
+    }
+
+    /// Whether `peer` reaches a voter that this leader does not hear. The silence of a sick voter is its own fault.
+    pub(super) fn hears_more(&self, peer: &Progress, local: &Local, now: Time) -> bool {
+        let mut well = self.unheard_voters(local, now).filter(|it| it.symptom(now, &local.config).is_none());
+        peer.is_live(now) && well.any(|unheard| peer.vitals.reaches.contains(&unheard.member))
+    }
+
+    fn unheard_voters(&self, local: &Local, now: Time) -> impl Iterator<Item = &Progress> {
+        self.peers.iter().filter(move |peer| {
+            peer.is_silent_for(local.config.liveness_timeout(), now)
+                && local.log.membership().voters().any(|voter| voter.member == peer.member)
+        })
+    }
+
+    /// Whether the followers that pass a test are a majority without this leader. One that the leader does not hear
+    /// cannot speak for itself, so it counts if one that passes reaches it.
+    fn is_true_of_a_majority(&self, local: &Local, now: Time, test: impl Fn(&Progress) -> bool) -> bool {
+        let is_spoken_for = |member| {
+            self.unheard_voters(local, now).any(|peer| peer.member == member)
+                && self.peers.iter().any(|peer| test(peer) && peer.vitals.reaches.contains(&member))
+        };
+        quorum::holds(local.log.membership(), |voter| {
+            self.progress_of(voter).is_some_and(&test) || is_spoken_for(voter.member)
+        })
     }
 
     /// For how long no majority has got any entries, though it has answered.

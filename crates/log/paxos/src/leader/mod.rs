@@ -43,6 +43,10 @@ pub(crate) struct Leader {
     /// When the lease ends at the latest, if this leader has decided to hand over.
     handover_by: Option<Time>,
     rehearsals: Rehearsals,
+    /// Since when some follower has reached a voter that this leader does not hear.
+    deaf_since: Option<Time>,
+    /// The voters that the next heartbeat names as unheard. Only periodic ones do, since strong reads send thousands.
+    unheard: Vec<MemberId>,
     heartbeat_at: Time,
     /// When followers are told the chosen point, if no entries have carried it by then.
     notice_at: Option<Time>,
@@ -74,6 +78,8 @@ impl Core {
             nominee: None,
             handover_by: None,
             rehearsals: Rehearsals::Off,
+            deaf_since: None,
+            unheard: Vec::new(),
             heartbeat_at: now,
             notice_at: None,
             recently_chosen: [self.local.log.end().next(); _],
@@ -214,6 +220,7 @@ impl Leader {
             retention: local.retained.retention(),
             sick: local.health.sick.clone(),
             rehearse: self.rehearsal_bytes(now),
+            unheard: std::mem::take(&mut self.unheard),
         };
         let followers: Vec<_> = self.peers.iter().map(|peer| peer.member).collect();
         local.leader_lease.observe(now, &local.config, local.me.node.member, heartbeat.lease);

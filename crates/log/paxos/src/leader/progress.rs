@@ -232,7 +232,7 @@ impl Progress {
         }
         // An acknowledgement that was overtaken may be from before a skip, and know nothing of the hole.
         if (ack.matched, ack.round) >= (self.matched, self.round) {
-            (self.kept_after, self.store, self.vitals) = (ack.kept_after, ack.store, ack.vitals);
+            (self.kept_after, self.store, self.vitals) = (ack.kept_after, ack.store, ack.vitals.clone());
         }
         self.matched = self.matched.max(ack.matched);
         if ack.accepted > self.accepted {

@@ -97,6 +97,18 @@ impl Leader {
             return Some((self.best_of(better, local, now)?.member, HandoverCause::Sick(delay)));
         }
         let wish = |member| local.log.base().membership.candidacy(member).in_effect();
+        // The cluster still commits at full speed, so this is no reason to go against the operator's wishes.
+        if let Some(delay) = self.deafness(local, now) {
+            let better = self.ready_peers(local, now).filter(|peer| {
+                can_write(peer)
+                    && peer.is_well(now, &local.config)
+                    && wish(peer.member) >= wish(local.member())
+                    && self.hears_more(peer, local, now)
+            });
+            if let Some(peer) = self.best_of(better, local, now) {
+                return Some((peer.member, HandoverCause::Sick(delay)));
+            }
+        }
         let is_proven = |peer: &Progress| {
             peer.is_close(local, now)
                 && peer.fit_since.is_some_and(|since| {
