@@ -117,7 +117,12 @@ impl Core {
         let (peer, my_nonce) = (from.node.member, self.local.me.nonce);
         self.notice_force(&message);
         match message {
-            Message::Survey => self.handle_survey(now, from),
+            Message::Survey => {
+                // If it was the leader, it has rebooted. Were its lease left to run out, it would be the first to
+                // stand, and a machine that keeps rebooting would always be the primary.
+                self.handle_peer_down(now, peer);
+                self.handle_survey(now, from);
+            }
             Message::Fetch { epoch, hint } => self.handle_fetch(from, epoch, hint),
             Message::Surveyed { nonce, promised, summary, unverified } if nonce == my_nonce => {
                 self.handle_surveyed(from, promised, summary, unverified);

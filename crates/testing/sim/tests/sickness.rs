@@ -236,6 +236,16 @@ fn a_sick_primary_hands_over_though_its_messages_do_not_reach_one_follower() -> 
     })
 }
 
+/// It is back before its lease has run out at the others.
+#[test]
+fn a_primary_that_reboots_quickly_does_not_take_the_lease_again() -> Verdict {
+    play(|world, members| {
+        world.inject(members[0], Fault::PowerCut(LEASE / 10))?;
+        assert_ne!(next_primary(world, LEASE)?, members[0]);
+        Ok(())
+    })
+}
+
 #[test]
 fn nothing_happens_when_no_healthy_majority_would_remain() -> Verdict {
     with_each_sickness(|world, members, sickness, _| {
