@@ -2,7 +2,8 @@
 
 use synod_sim::model::{self, Bounds};
 use synod_sim::simulation::{
-    self, ARCHIVING_SEEDS, Counts, INHERITING_SEEDS, REGROUPING_SEEDS, SICK_SEEDS, TURBULENT_SEEDS,
+    self, ARCHIVING_SEEDS, Counts, INHERITING_SEEDS, LASTING_SEEDS, REGROUPING_SEEDS, SICK_SEEDS,
+    TURBULENT_SEEDS,
 };
 
 fn threads() -> usize {
@@ -35,6 +36,13 @@ fn a_thousand_seeds_with_sick_members_are_safe_and_make_progress() {
     let counts = simulation::run_many(SICK_SEEDS..SICK_SEEDS + 1000, threads())
         .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
     assert!(counts.handovers >= 100, "primaries hardly hand over any more: {counts:?}");
+}
+
+#[test]
+fn three_hundred_seeds_with_faults_that_last_make_progress() {
+    let counts = simulation::run_many(LASTING_SEEDS.start..LASTING_SEEDS.start + 300, threads())
+        .unwrap_or_else(|(seed, why)| panic!("{why}\nreplay it with: {}", simulation::replay_command(seed)));
+    assert!(counts.handovers >= 30, "primaries hardly hand over any more: {counts:?}");
 }
 
 #[test]

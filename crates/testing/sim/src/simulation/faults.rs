@@ -107,7 +107,10 @@ impl World {
             }),
             Fault::CutTo(peer, time) => self.network.cut(member, peer, now + time),
             Fault::SlowDisk(time) => machine.disk_slow_until = now + time,
-            Fault::FreezeDatabase(time) => machine.database_stopped_until = now + time,
+            Fault::FreezeDatabase(time) => {
+                machine.database_stopped_until = now + time;
+                machine.condition.store_frozen_for = time;
+            }
             Fault::BackUp => machine.backup = Some(machine.disk.snapshot()),
             Fault::Move(time) => {
                 let backup = machine.disk.snapshot();

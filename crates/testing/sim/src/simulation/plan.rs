@@ -24,6 +24,9 @@ pub const TURBULENT_SEEDS: Range<u64> = 500_000_000_000..INHERITING_SEEDS;
 /// before that. Other seeds lose a disk only while everybody agrees on three or more voters.
 pub const REGROUPING_SEEDS: Range<u64> = 400_000_000_000..TURBULENT_SEEDS.start;
 
+/// In these seeds a minority has faults that never end, and the majority has none.
+pub const LASTING_SEEDS: Range<u64> = 300_000_000_000..REGROUPING_SEEDS.start;
+
 /// From this seed on, the cluster is founded with rows that its log has never held.
 pub const INHERITING_SEEDS: u64 = 1_000_000_000_000;
 
@@ -150,6 +153,9 @@ impl Plan {
         if let Some(plain) = seed.checked_sub(ARCHIVING_SEEDS) {
             let archive_every = Some(pick(random, &[LEASE / 100, LEASE / 10, LEASE]));
             return Self { archive_every, ..Self::draw(plain % ARCHIVING_SEEDS) };
+        }
+        if LASTING_SEEDS.contains(&seed) {
+            return Self { seed, ..Self::calm(pick(random, &[3, 3, 5])) };
         }
         let kinds: Vec<_> = FaultKind::iter().filter(|_| random.random_bool(0.45)).collect();
         let millis = Duration::from_millis;

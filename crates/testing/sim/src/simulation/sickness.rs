@@ -41,6 +41,8 @@ pub enum Sickness {
 #[derive(Default)]
 pub(super) struct Condition {
     sickness: Option<(Sickness, Duration)>,
+    /// A freeze that the store has yet to report.
+    pub store_frozen_for: Duration,
     /// When each of the two connections to each member has sent all that it has been given.
     link_free_at: [[Duration; 2]; MemberId::MAX as usize + 1],
 }
@@ -118,11 +120,13 @@ impl World {
         self.inject(member, Fault::Pause(still, false))
     }
 
-    /// The store tells its log node of a slow disk.
+    /// The store tells its log node of a freeze that is over, and of a slow disk.
     pub(super) fn report_store_delay(&mut self, member: MemberId) {
         let now = self.now;
         let machine = self.machine(member);
         let Some(process) = &mut machine.process else { return };
+        let frozen = std::mem::take(&mut machine.condition.store_frozen_for);
+        process.core.handle_store_delay(machine.clock.read(now), Symptom::Cpu, frozen);
         if let Some(Sickness::SlowStoreDisk(sync)) = machine.condition.at(now) {
             process.core.handle_store_delay(machine.clock.read(now), Symptom::StoreDisk, sync / 5);
         }
