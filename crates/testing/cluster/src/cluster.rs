@@ -16,7 +16,7 @@ use crate::disk::Disk;
 use crate::network::{Network, Rule, relay};
 use crate::shim::Shim;
 use crate::target::Target;
-use crate::{Folder, Knob, MEMBER_NUMBERS, Member, PortBlock, Process, Setup, Supervisor, Verdicts};
+use crate::{Folder, Knob, MEMBER_NUMBERS, Member, PortBlock, Process, Setup, Supervisor, Verdicts, cores};
 
 const USER: &str = "faults";
 const PASSWORD: &str = "only-on-loopback";
@@ -200,6 +200,11 @@ impl Cluster {
         self.supervisor.signal(processes, libc::SIGSTOP);
         let processes = processes.to_vec();
         Undo::new(move || self.supervisor.signal(&processes, libc::SIGCONT))
+    }
+
+    /// Confines a member to a core of its own, which it must share with so many busy threads.
+    pub fn crowd(&self, member: Member, neighbours: usize) -> Undo<'_> {
+        cores::crowd(self.supervisor.pids(&Process::of(&[member])), member.into(), neighbours)
     }
 
     /// Allows processes to exit with an error.

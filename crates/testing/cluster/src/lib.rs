@@ -11,6 +11,7 @@
 
 mod cluster;
 pub mod command;
+mod cores;
 pub mod disk;
 mod engine;
 pub mod files;

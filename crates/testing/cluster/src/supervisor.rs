@@ -97,6 +97,11 @@ impl Supervisor {
         }
     }
 
+    /// The IDs of those of the processes that run.
+    pub(crate) fn pids(&self, processes: &[Process]) -> Vec<libc::pid_t> {
+        processes.iter().filter_map(|&process| self.processes.pid(process)).collect()
+    }
+
     /// Gives the processes a reason to exit with an error, or takes one back.
     pub fn excuse(&self, processes: &[Process], excused: bool) {
         self.update(processes, |slot| {

@@ -33,6 +33,11 @@ const CAPPED_SYNCS: [Duration; 2] = [Duration::from_millis(50), Duration::from_m
 /// Of three members the slow one is in every majority that is left, so a failover waits for these syncs of its: the
 /// one under way, two for its promise, one for the epoch record, and two for the first commit.
 const UNAVOIDABLE_SYNCS: u32 = 6;
+/// For how long a starved process stands still, and then runs.
+const STARVATION: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(20)];
+/// The same for a process that has a twentieth of a core, in the periods by which Linux enforces a quota.
+const QUOTA: [Duration; 2] = [Duration::from_millis(95), Duration::from_millis(5)];
+const NEIGHBOURS: usize = 32;
 
 /// What is wrong with a member.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -43,6 +48,10 @@ pub enum Sickness {
     Delay400,
     /// A tenth of the packets to and from its peers is lost.
     Loss,
+    /// A tenth of the packets that it sends to its peers is lost.
+    LossOutward,
+    /// It hears nothing from one other member.
+    DeafToOne,
     /// Its link to its peers carries 2 Mbit/s each way.
     ThinLink,
     /// Its store runs for 20 ms in every 320.
@@ -51,10 +60,16 @@ pub enum Sickness {
     StarvedLog,
     /// Both do.
     Starved,
+    /// Both run for 5 ms in every 100, as under a small quota.
+    Throttled,
+    /// Both share one core with 32 busy threads.
+    Crowded,
     /// Each of its log node's syncs takes 400 ms.
     SlowLogDisk,
     /// Each of its store's does.
     SlowStoreDisk,
+    /// Each of its store's takes 150 ms.
+    StoreDisk150,
     /// Its log node's syncs take 15 s, which is longer than the trial.
     StuckLogDisk,
     /// Its store's do.
@@ -193,12 +208,23 @@ fn afflict(
             Sickness::Delay200 => links(Condition::Latency(Duration::from_millis(200)), false)?,
             Sickness::Delay400 => links(Condition::Latency(Duration::from_millis(400)), false)?,
             Sickness::Loss => links(Condition::Loss(10), true)?,
+            Sickness::LossOutward => links(Condition::Loss(10), false)?,
+            Sickness::DeafToOne => {
+                cluster.impose(members.iter().map(|&member| deafen(context, member)).collect())?
+            }
             Sickness::ThinLink => links(Condition::Bandwidth { kbit_s: 2000 }, true)?,
-            Sickness::StarvedStore => return starve(cluster, &stores, watch),
-            Sickness::StarvedLog => return starve(cluster, &logs, watch),
-            Sickness::Starved => return starve(cluster, &Process::of(members), watch),
+            Sickness::StarvedStore => return starve(cluster, &stores, STARVATION, watch),
+            Sickness::StarvedLog => return starve(cluster, &logs, STARVATION, watch),
+            Sickness::Starved => return starve(cluster, &Process::of(members), STARVATION, watch),
+            Sickness::Throttled => return starve(cluster, &Process::of(members), QUOTA, watch),
+            Sickness::Crowded => {
+                let _crowds: Vec<_> =
+                    members.iter().map(|&member| cluster.crowd(member, NEIGHBOURS)).collect();
+                return watch();
+            }
             Sickness::SlowLogDisk => cluster.turn(&logs, Knob::SyncDelayMs, 400)?,
             Sickness::SlowStoreDisk => cluster.turn(&stores, Knob::SyncDelayMs, 400)?,
+            Sickness::StoreDisk150 => cluster.turn(&stores, Knob::SyncDelayMs, 150)?,
             Sickness::StuckLogDisk => cluster.turn(&logs, Knob::SyncDelayMs, 15_000)?,
             Sickness::StuckStoreDisk => cluster.turn(&stores, Knob::SyncDelayMs, 15_000)?,
         };
@@ -206,15 +232,26 @@ fn afflict(
     })
 }
 
-fn starve(cluster: &Cluster, processes: &[Process], watch: impl FnOnce() -> Result<()>) -> Result<()> {
+/// Drops all that the next member sends to `member`.
+fn deafen(context: &Context, member: Member) -> Rule {
+    let next = member % context.target.member_list().len() as Member + 1;
+    Rule { from: Process::of(&[next]), to: Process::of(&[member]), condition: Condition::Cut }
+}
+
+fn starve(
+    cluster: &Cluster,
+    processes: &[Process],
+    [still, running]: [Duration; 2],
+    watch: impl FnOnce() -> Result<()>,
+) -> Result<()> {
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
                 let frozen = cluster.freeze(processes);
-                sleep(Duration::from_millis(300));
+                sleep(still);
                 drop(frozen);
-                sleep(Duration::from_millis(20));
+                sleep(running);
             }
         });
         let watched = watch();
