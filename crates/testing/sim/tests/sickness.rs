@@ -247,6 +247,21 @@ fn a_primary_that_reboots_quickly_does_not_take_the_lease_again() -> Verdict {
 }
 
 #[test]
+fn a_primary_that_waits_for_its_store_and_its_network_by_turns_hands_over() -> Verdict {
+    play(|world, members| {
+        for _ in 0..3 {
+            world.inject(members[0], Fault::FreezeDatabase(LEASE * 3 / 10))?;
+            world.run_for(LEASE / 2)?;
+            world.sicken(members[0], Delay(LEASE / 10), LEASE / 4);
+            world.run_for(LEASE / 2)?;
+        }
+        assert_ne!(world.primary(), Some(members[0]));
+        assert_eq!(world.counts.handovers, 1);
+        Ok(())
+    })
+}
+
+#[test]
 fn nothing_happens_when_no_healthy_majority_would_remain() -> Verdict {
     with_each_sickness(|world, members, sickness, _| {
         for &member in &members[1..=members.len() / 2] {

@@ -47,12 +47,23 @@ impl DelayMeter {
         let last = interval_at(now, config);
         let first = interval_at(now.saturating_sub(waited), config).max(last.saturating_sub(MAX_REACH - 1));
         for number in first..=last {
-            match self.intervals.binary_search_by_key(&number, |&(number, _)| number) {
-                Ok(at) => self.intervals[at].1 = self.intervals[at].1.max(waited),
-                Err(at) => self.intervals.insert(at, (number, waited)),
-            }
+            self.raise(number, waited);
         }
         while self.intervals.pop_front_if(|(number, _)| *number + WINDOW <= last).is_some() {}
+    }
+
+    /// A meter that has seen the waits of all of these.
+    pub fn merged<'a>(meters: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Self::default();
+        meters.flat_map(|meter| &meter.intervals).for_each(|&(number, waited)| all.raise(number, waited));
+        all
+    }
+
+    fn raise(&mut self, number: u64, waited: Duration) {
+        match self.intervals.binary_search_by_key(&number, |&(number, _)| number) {
+            Ok(at) => self.intervals[at].1 = self.intervals[at].1.max(waited),
+            Err(at) => self.intervals.insert(at, (number, waited)),
+        }
     }
 
     /// The wait that was reached that often in the window.

@@ -120,6 +120,11 @@ impl Health {
         self.meters[symptom as usize].level(now, config, frequency)
     }
 
+    /// How long this node usually waits for one thing or another, if it also has to wait for `follower`.
+    pub fn usual_wait_with(&self, follower: &DelayMeter, now: Time, config: &Config) -> Duration {
+        DelayMeter::merged(self.meters.iter().chain([follower])).level(now, config, Frequency::Usually)
+    }
+
     /// The longest delay that this node has at least that often.
     pub fn delay(&self, now: Time, config: &Config, frequency: Frequency) -> Option<Delay> {
         let of = |symptom| Delay { symptom, length: self.wait_for(symptom, now, config, frequency) };

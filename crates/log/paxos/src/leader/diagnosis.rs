@@ -69,7 +69,7 @@ impl Leader {
     /// This leader's usual delay, if a majority of the voters have shown that they would clearly do better. Those
     /// that have lately handed over for the same symptom do not count, since it may follow the lease around.
     pub(super) fn own_sickness(&self, local: &Local, now: Time) -> Option<Delay> {
-        let delay = self.own_delay(local, now, Frequency::Usually)?;
+        let delay = self.usual_delay(local, now)?;
         let is_better = |peer: &Progress| {
             peer.vitals.probation != Some(delay.symptom) && peer.would_do_better(delay, now, &local.config)
         };
@@ -131,11 +131,7 @@ impl Leader {
 
     /// For how long no majority has got any entries, though it has answered.
     fn stall(&self, local: &Local, now: Time) -> Duration {
-        let stall = quorum::reached(local.log.membership(), |voter| match voter == local.me.node {
-            true => Some(Reverse(Duration::ZERO)),
-            false => Some(Reverse(self.live_peer(voter, now)?.stall)),
-        });
-        stall.map_or(Duration::ZERO, |Reverse(length)| length)
+        self.wait_for_majority(local, now, |peer| peer.stall).unwrap_or_default()
     }
 
     /// Rehearsals begin well before the leader can be called sick, so that their result is in by then.
@@ -163,14 +159,37 @@ impl Leader {
         };
     }
 
+    /// How long this leader usually waits, whatever for, if that is long enough to matter. Two causes may each hold
+    /// it up for less than half of the time, so the one to blame need only be occasional.
+    fn usual_delay(&self, local: &Local, now: Time) -> Option<Delay> {
+        let occasional = self.own_delay(local, now, Frequency::Occasionally)?;
+        let Delay { symptom, .. } = self.own_delay(local, now, Frequency::Usually).unwrap_or(occasional);
+        let length = self.wait_for_majority(local, now, |peer| {
+            local.health.usual_wait_with(&peer.waits, now, &local.config)
+        })?;
+        (length >= local.config.sick_delay()).then_some(Delay { symptom, length })
+    }
+
+    /// The longest wait within the quickest majority, given that for each live follower.
+    fn wait_for_majority(
+        &self,
+        local: &Local,
+        now: Time,
+        wait: impl Fn(&Progress) -> Duration,
+    ) -> Option<Duration> {
+        let longest = quorum::reached(local.log.membership(), |voter| match voter == local.me.node {
+            true => Some(Reverse(Duration::ZERO)),
+            false => Some(Reverse(wait(self.live_peer(voter, now)?))),
+        });
+        longest.map(|Reverse(length)| length)
+    }
+
     /// What this leader waits for that often, its rounds to a majority included, if that is long enough to
     /// matter.
     fn own_delay(&self, local: &Local, now: Time, frequency: Frequency) -> Option<Delay> {
-        let round = quorum::reached(local.log.membership(), |voter| match voter == local.me.node {
-            true => Some(Reverse(Duration::ZERO)),
-            false => Some(Reverse(self.live_peer(voter, now)?.waits.level(now, &local.config, frequency))),
-        });
-        let round = round.map(|Reverse(length)| Delay { symptom: Symptom::Network, length });
+        let round =
+            self.wait_for_majority(local, now, |peer| peer.waits.level(now, &local.config, frequency));
+        let round = round.map(|length| Delay { symptom: Symptom::Network, length });
         let delays = local.health.delay(now, &local.config, frequency).into_iter().chain(round);
         Delay::longest(delays).filter(|delay| delay.length >= local.config.sick_delay())
     }
