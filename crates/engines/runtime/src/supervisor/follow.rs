@@ -18,6 +18,7 @@ use synod_types::{Batch, Epoch, Position, Tip};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
+use super::joined::Joined;
 use super::{Carryover, Interruption, Supervisor};
 use crate::feed::feed;
 use crate::handle::confirm;
@@ -66,7 +67,7 @@ impl<E: Engine> Follower<'_, E> {
             self.check_chain().await?;
             let _ = self.chain_checked.set(());
         }
-        let mut subscription = self.supervisor.log.subscribe(self.engine.position()).await?;
+        let mut subscription = Joined::new(self.supervisor.log.subscribe(self.engine.position()).await?);
         let (mut unmeasured, mut checks_without_room) = (0, 0);
         let mut voids_seen = 0;
         loop {

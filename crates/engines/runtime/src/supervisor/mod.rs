@@ -6,6 +6,7 @@
 //! Dropping that releases any lease, and keeps the events of an earlier epoch from reaching a later cycle.
 
 mod follow;
+mod joined;
 mod outvoted;
 mod pacing;
 mod primary;
