@@ -31,8 +31,8 @@ The difference between the rows is about 105 bytes a batch: the segment's header
 shrink, so **with fewer than about four payments a batch the saving is less than half**. A payment alone in its batch comes
 to about 57% by that arithmetic. The log is then nearly idle.
 
-Rows have one encoding in the log, in memory and in RocksDB. A replica still applies a record without a catalog and
-without reading a row, since the record says which columns are the key.
+Rows have one encoding in the log, in memory and in RocksDB. A replica still applies a record without a catalog,
+since the record says which columns are the key.
 
 ## Where the names are
 

@@ -77,18 +77,36 @@ knew. That wrongly stops a reader which got the empty transaction and reconnects
 The archive keeps the record, and its catalog lists the voids. Each backup lists those that its rows passed over, and is never used if they
 passed another.
 
-## The row store checks no before images
+## Before images on the row store
 
-It applies a record without reading a row, so only a malformed record or a schema change that fails is a mismatch there. I tried the check
-in `Store::apply`, and timed `synod restore` on one archive of 372,660 Zipf payments, with all rows in memory: three alternating runs on a
-busy machine.
+**Decision (2027-01-05, holds):** a replica checks every change before it publishes the batch. Hashes of recent changes vouch for most rows,
+and the rest are read side by side. This overturns an earlier decision to check nothing.
 
-| what is read and compared | payments applied a second | CPU µs for each |
-|---|--:|--:|
-| nothing | 176,000-192,000 | 7.3-7.9 |
-| the rows that are updated or deleted | 69,000-77,000 | 20.0-21.7 |
-| inserted keys too | 37,000-49,000 | 27.3-29.3 |
+A plain check on the applying thread had cut a replay from 176,000-192,000 Zipf payments a second to 69,000-77,000, and to 37,000-49,000 with
+inserted keys. That is below a primary's rate, even with all rows in memory.
 
-That was a plain version, on the applying thread, but it puts a replica below the primary's rate even before a row has to come from disk.
-Comparing only rows that happen to be in memory would be cheap, and wrong: of two right replicas one would stop, the other would overwrite its
-row, and that one and a wrong primary would then outvote the first. So the row store leaves rows to the continuous comparison.
+| option | against it |
+|---|---|
+| Compare only rows that happen to be in memory | Of two right replicas one would stop, and the other overwrite its row. That one and a wrong primary would then outvote the first |
+| Check in the writer thread, which sorts the changes anyway | Readers have seen the batch by then, and the store has voted for it |
+| One table of slots, each with its last change's position and row | Built first. Inserts that shared a slot with an unwritten change had to search every layer, and under a backlog most did |
+| **All unwritten changes in an exact table, and updated rows in a cache** | Up to a tenth of `store.memory`, which a replica does not need for hot rows |
+
+A hash can only pass a change. Any doubt ends in a read, so what a replica remembers never makes it stop. The hashes are of what the log
+left, so a row that goes wrong in the engine while it is remembered is overwritten with the right one. A restart forgets them all.
+
+A replica waits for its reads once a batch. So the runtime joins the batches that have arrived, up to 256 KiB, and one that is behind takes larger steps.
+
+These are the ranges of three alternating runs on 32 quiet cores, with a million accounts in memory and caches that start cold. The first three rows are
+`bench/peak steady apply --rate 120000 --seconds 15`, with all members and the client on that machine. The others are the example `payments`.
+
+| | no check (57b1366) | one table of slots | as chosen |
+|---|--:|--:|--:|
+| p99 at 120,000 a second, ms | 4.7-8.1 | 8.1-824 | 7.1-12.5 |
+| the replica's worst lag, ms | 7-13 | 45-174 | 14-19 |
+| a backlog applied, payments a second | 297,000-320,000 | 153,000-180,000 | 279,000-289,000 |
+| the store alone, Zipf | 273,000-292,000 | 150,000-186,000 | 249,000-259,000 |
+| the store alone, uniform | 220,000-233,000 | 132,000-148,000 | 181,000-189,000 |
+
+So replicas keep up, for about 6 µs more of CPU a Zipf payment. Where they share their cores with the primary, that shows in its latency: the median rose
+from 2.2-2.4 ms to 2.9, and one run of the three missed a p99 of 10 ms.

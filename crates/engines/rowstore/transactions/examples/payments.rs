@@ -168,8 +168,16 @@ async fn measure(skew: String, seconds: u64) -> Result<()> {
 }
 
 async fn apply(store: &Store, log: &[Batch]) -> Result<()> {
-    for batch in log {
-        store.apply(batch.clone()).await?;
+    // A replica that is behind gets its batches joined, to about this size.
+    let mut rest = log;
+    while !rest.is_empty() {
+        let mut bytes = 0;
+        let fits = |batch: &&Batch| {
+            bytes += batch.body().len();
+            bytes <= 256 << 10
+        };
+        let group = rest.split_off(..rest.iter().take_while(fits).count().max(1)).expect("it is that long");
+        store.apply(Batch::join(group).expect("it has a batch")).await?;
     }
     store.flush().map(drop)
 }

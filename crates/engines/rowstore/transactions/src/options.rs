@@ -65,6 +65,11 @@ impl Options {
         self.sixteenths(3)
     }
 
+    /// What a replica remembers of the log's changes. It has no hot rows, so this is part of their share.
+    pub(crate) fn recent_change_bytes(&self) -> usize {
+        self.sixteenths(2)
+    }
+
     /// Change records that are sequenced or chosen but not in the engine. The rows they pin in the
     /// row table, and their indexes, take about as much again.
     pub(crate) fn backlog_bytes(&self) -> usize {

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use synod_types::Position;
+use synod_types::{Batch, Position};
 
 use crate::engine::{Put, ReadView, ScanLength};
 use crate::record::{ChangeRecord, Part, assembled_changes, malformed};
@@ -16,12 +16,13 @@ use crate::{Direction, Fault, Key, KeyRange, Result};
 
 const KEY_PREFIX: &[u8] = b"\0part";
 
-/// The records of the current epoch that have begun and not ended, by first position.
-#[derive(Default)]
+/// The records of the current epoch that have begun and not ended, by first position. A clone shares their bytes.
+#[derive(Clone, Default)]
 pub(super) struct Assembly(HashMap<Position, Unfinished>);
 
+#[derive(Clone)]
 struct Unfinished {
-    record: Vec<u8>,
+    record: Bytes,
     length: usize,
     parts: Vec<Position>,
 }
@@ -79,9 +80,22 @@ impl Assembly {
         stored.extend(forget(parts));
         match part {
             Part::Abandon { .. } => Ok(None),
-            _ if record.len() == length && assembled_changes(&record)?.is_whole() => Ok(Some(record.into())),
+            _ if record.len() == length && assembled_changes(&record)?.is_whole() => Ok(Some(record)),
             _ => Err(malformed()),
         }
+    }
+
+    /// The records that `batch` would commit, by the commit's position. It leaves out those that are malformed.
+    pub fn preview(mut self, batch: &Batch) -> Vec<(Position, Bytes)> {
+        let parts = Vec::from_iter(batch.txns().filter_map(|txn| match ChangeRecord::decode(txn.payload) {
+            Ok(ChangeRecord::Part(part)) => Some((txn.position, part)),
+            _ => None,
+        }));
+        if !parts.iter().any(|(_, part)| matches!(part, Part::Commit { .. })) {
+            return Vec::new();
+        }
+        let accept = |(at, part)| Some((at, self.accept(at, part, Bytes::new(), &mut Vec::new()).ok()??));
+        parts.into_iter().filter_map(accept).collect()
     }
 
     pub fn count(&self) -> usize {
@@ -101,12 +115,15 @@ impl Assembly {
     fn extend(&mut self, position: Position, part: Part<'_>) -> Option<()> {
         match part {
             Part::Begin { length } => {
-                let record = Vec::with_capacity(length);
+                let record = Vec::with_capacity(length).into();
                 self.0.insert(position, Unfinished { record, length, parts: vec![position] });
             }
             Part::Bytes { first, bytes } => {
                 let unfinished = self.0.get_mut(&first)?;
-                unfinished.record.extend_from_slice(bytes);
+                // Unless a clone shares the record, these conversions copy nothing.
+                let mut record = Vec::from(std::mem::take(&mut unfinished.record));
+                record.extend_from_slice(bytes);
+                unfinished.record = record.into();
                 unfinished.parts.push(position);
             }
             Part::Commit { .. } | Part::Abandon { .. } => return None,

@@ -8,7 +8,7 @@ use synod_types::{Batch, Position};
 
 use crate::data::Version;
 use crate::engine::Put;
-use crate::record::Changes;
+use crate::record::{Change, Changes};
 use crate::{Key, KeyRange, Row};
 
 /// A batch with an index by key. It holds no copy of any row, because the index points into the records.
@@ -54,6 +54,14 @@ impl Layer {
 
     pub fn bytes(&self) -> usize {
         self.batch.body().len()
+    }
+
+    /// Its row changes in log order, each with its position.
+    pub fn changes(&self) -> impl Iterator<Item = (Position, Change<'_>)> {
+        self.batch.txns().filter(|_| !self.is_void).flat_map(|txn| {
+            let record = self.assembled(txn.position).unwrap_or(txn.payload);
+            Changes::of(record).map(move |change| (txn.position, change))
+        })
     }
 
     pub fn get(&self, key: &Key) -> Option<Version> {
@@ -104,12 +112,9 @@ impl Layer {
 /// The last change that `layers` make to each key, by rising key.
 pub(super) fn net_effect<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> Vec<Put<'a>> {
     let mut puts = Vec::new();
-    let layers = layers.into_iter().filter(|layer| !layer.is_void);
-    for (layer, txn) in layers.flat_map(|layer| layer.batch.txns().map(move |txn| (layer, txn))) {
-        for change in Changes::of(layer.assembled(txn.position).unwrap_or(txn.payload)) {
-            let put = Put { row: change.after(), key: change.key, position: txn.position };
-            puts.push((head(put.key.as_bytes()), put));
-        }
+    for (position, change) in layers.into_iter().flat_map(Layer::changes) {
+        let put = Put { row: change.after(), key: change.key, position };
+        puts.push((head(put.key.as_bytes()), put));
     }
     puts.sort_unstable_by(|(a_head, a), (b_head, b)| {
         a_head.cmp(b_head).then_with(|| a.key.cmp(&b.key)).then(b.position.cmp(&a.position))

@@ -5,8 +5,10 @@
 //! engine, and a hot row is written once for hundreds of changes.
 
 mod assembly;
+mod before_images;
 mod layer;
 mod prefix;
+mod recent;
 mod scan;
 mod snapshot;
 mod store;

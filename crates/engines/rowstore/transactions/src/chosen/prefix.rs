@@ -51,17 +51,20 @@ impl Prefix {
         })
     }
 
+    pub fn sources(&self) -> Sources {
+        let layers = self.unwritten.iter().map(|unwritten| unwritten.layer.clone()).collect();
+        Sources { engine: self.base.clone(), layers }
+    }
+
     pub fn snapshot(&mut self) -> Snapshot {
-        let snapshot = self.snapshot.get_or_insert_with(|| {
-            let layers = self.unwritten.iter().map(|unwritten| unwritten.layer.clone()).collect();
-            let sources = Sources { engine: self.base.clone(), layers };
-            let snapshot = Snapshot::new(self.tip.position, self.catalog.clone(), sources);
-            if let Some(last) = self.unwritten.back_mut() {
-                last.view = snapshot.watch();
-            }
-            snapshot
-        });
-        snapshot.clone()
+        if let Some(snapshot) = &self.snapshot {
+            return snapshot.clone();
+        }
+        let snapshot = Snapshot::new(self.tip.position, self.catalog.clone(), self.sources());
+        if let Some(last) = self.unwritten.back_mut() {
+            last.view = snapshot.watch();
+        }
+        self.snapshot.insert(snapshot).clone()
     }
 
     /// Returns a channel that gets the snapshot at `position`, which must not be behind the tip.

@@ -121,7 +121,7 @@ impl Snapshot {
 }
 
 impl Sources {
-    fn in_layers(&self, key: &Key) -> Option<Version> {
+    pub fn in_layers(&self, key: &Key) -> Option<Version> {
         self.layers.iter().rev().find_map(|layer| layer.get(key))
     }
 }

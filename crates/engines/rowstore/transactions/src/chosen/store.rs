@@ -14,8 +14,9 @@ use synod_types::{Batch, Position, Tip};
 use tokio::sync::Notify;
 
 use super::prefix::Prefix;
+use super::recent::RecentChanges;
 use super::writer::Unflushed;
-use super::{Layer, Snapshot};
+use super::{Layer, Snapshot, before_images};
 use crate::engine::{FirstFault, ReadView, Rocks, StorageEngine, Update};
 use crate::watermark::Watermark;
 use crate::{Catalog, Error, Fault, Options, Result};
@@ -44,6 +45,8 @@ pub(super) struct Shared {
     catalog_position: AtomicU64,
     /// The last position that readers see. It is closed when the store is, which ends the waits on it.
     applied: Watermark,
+    /// Whoever applies a batch takes this out, and puts it back only if the batch was published.
+    recent: Mutex<Option<RecentChanges>>,
 
     /// This lock is held while writing to the engine. Its value is the position of the catalog that the
     /// engine has stored.
@@ -96,6 +99,7 @@ impl Store {
             published: Condvar::new(),
             catalog_position: AtomicU64::new(catalog.position().0),
             applied: Watermark::new(tip.position),
+            recent: Mutex::default(),
             writing: Mutex::new(catalog.position()),
             written: AtomicU64::new(tip.position.0),
             unwritten_bytes: AtomicUsize::new(0),
@@ -115,26 +119,54 @@ impl Store {
         Ok(Self(Arc::new(running)))
     }
 
-    /// Makes a chosen batch visible, skipping any part that is applied already. It waits only while the
-    /// engine is too far behind. If it is cancelled, it has done nothing.
+    /// Makes a chosen batch visible, skipping any part that is applied already, unless a change in it does not find the
+    /// row that the primary had. It waits for the rows that it has to read, and while the engine is too far behind.
+    /// If it is cancelled, it has done nothing.
     pub async fn apply(&self, batch: Batch) -> Result<()> {
-        self.publish_with_room(Layer::new(batch)).await
+        self.wait_for_room().await?;
+        let recent = self.check_before_images(&batch).await?;
+        self.publish(Arc::new(Layer::new(batch)))?;
+        *self.shared().recent.lock() = recent;
+        Ok(())
     }
 
     /// Like [`apply`](Self::apply) for a batch of one transaction that is void, and so changes no row.
     pub async fn skip(&self, batch: Batch) -> Result<()> {
-        self.publish_with_room(Layer::void(batch)).await
+        self.wait_for_room().await?;
+        self.publish(Arc::new(Layer::void(batch)))
     }
 
-    async fn publish_with_room(&self, layer: Layer) -> Result<()> {
+    async fn wait_for_room(&self) -> Result<()> {
         loop {
             let room = self.room().notified();
             if self.has_room(0) {
-                return self.publish(Arc::new(layer));
+                return Ok(());
             }
             self.check()?;
             room.await;
         }
+    }
+
+    /// Returns the recent changes as they will be once the batch is published.
+    async fn check_before_images(&self, batch: &Batch) -> Result<Option<RecentChanges>> {
+        let (tip, rows, assembly) = {
+            let prefix = self.shared().prefix.lock();
+            (prefix.tip, prefix.sources(), prefix.assembly.clone())
+        };
+        // Publishing passes over a batch that is not new, and refuses one that does not continue the rows.
+        let Some(new) = batch.split(tip.position).1.filter(|new| new.after() == tip) else { return Ok(None) };
+        let recent = self.shared().recent.lock().take().filter(|recent| recent.through() == tip.position);
+        let mut recent = recent.unwrap_or_else(|| RecentChanges::new(tip.position, self.options()));
+        let assembled = assembly.preview(&new);
+        match before_images::check(&Layer::with_assembled(new, assembled), rows, &mut recent).await? {
+            None => Ok(Some(recent)),
+            Some(difference) => Err(self.report(difference.into_fault(&self.catalog()))),
+        }
+    }
+
+    /// Frees what only a replica needs.
+    pub(crate) fn forget_recent_changes(&self) {
+        self.shared().recent.lock().take();
     }
 
     /// The position, ID and running checksum of the last transaction applied.

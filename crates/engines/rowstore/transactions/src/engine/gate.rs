@@ -18,7 +18,7 @@ const ROOM_BYTES: usize = 256 << 20;
 
 /// Further reads queue for these threads, which then go from one read to the next without sleeping. Given a
 /// thread each, hundreds of reads spend the cores on waking one another, and keep the log node from running.
-const THREADS: usize = 16;
+pub(crate) const READ_THREADS: usize = 16;
 
 pub(crate) struct ReadGate {
     room: Arc<Semaphore>,
@@ -29,8 +29,10 @@ pub(crate) struct ReadGate {
 
 impl ReadGate {
     pub fn new(largest_row: usize) -> Self {
-        let pool =
-            Builder::new_current_thread().max_blocking_threads(THREADS).thread_name("store-read").build();
+        let pool = Builder::new_current_thread()
+            .max_blocking_threads(READ_THREADS)
+            .thread_name("store-read")
+            .build();
         Self {
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             largest_row: largest_row.into(),
@@ -108,7 +110,7 @@ mod tests {
     #[tokio::test]
     async fn many_reads_share_a_few_threads() {
         let (gate, mut reads) = (Arc::new(ReadGate::new(100)), JoinSet::new());
-        for _ in 0..10 * THREADS {
+        for _ in 0..10 * READ_THREADS {
             let gate = gate.clone();
             let read = || {
                 std::thread::sleep(Duration::from_millis(10));
@@ -116,7 +118,7 @@ mod tests {
             };
             reads.spawn(async move { gate.off_thread(read).await.unwrap() });
         }
-        assert!(HashSet::<_>::from_iter(reads.join_all().await).len() <= THREADS);
+        assert!(HashSet::<_>::from_iter(reads.join_all().await).len() <= READ_THREADS);
     }
 
     #[tokio::test]

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use synod_types::{Position, Tip};
 use tokio::sync::watch;
 
+pub(crate) use gate::READ_THREADS;
 use gate::ReadGate;
 pub(crate) use rocks::Rocks;
 pub use rocks::scrub_checkpoint;
@@ -36,6 +37,9 @@ pub(crate) trait ReadView: Send + Sync + 'static {
 
     /// The gate through which reads go to another thread, which bounds their memory.
     fn gate(&self) -> &ReadGate;
+
+    /// Whether `key` is known to have no row, without a search.
+    fn rules_out(&self, key: &Key) -> bool;
 
     /// Reads a row if it is short, and that needs no file.
     fn get_cached(&self, key: &Key) -> Result<Lookup>;

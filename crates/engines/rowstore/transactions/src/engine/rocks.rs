@@ -265,9 +265,13 @@ impl ReadView for Reader {
         if self.snapshot.is_some() { &self.shared.snapshot_gate } else { &self.shared.newest_gate }
     }
 
+    fn rules_out(&self, key: &Key) -> bool {
+        self.shared.ceilings.rules_out(key)
+    }
+
     fn get_cached(&self, key: &Key) -> Result<Lookup> {
         self.shared.with(|open| {
-            if self.shared.ceilings.rules_out(key) {
+            if self.rules_out(key) {
                 return Ok(Lookup::Found(Version::default()));
             }
             if self.snapshot.is_none() {

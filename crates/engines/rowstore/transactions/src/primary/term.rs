@@ -29,6 +29,7 @@ impl Store {
     /// Starts sequencing transactions of `epoch` after those applied. The caller holds the lease
     /// and has applied all earlier epochs.
     pub fn promote(&self, epoch: Epoch) -> PrimaryTerm {
+        self.forget_recent_changes();
         let (tip, catalog) = (self.applied(), self.catalog());
         PrimaryTerm(Primary(Arc::new(Shared {
             store: self.clone(),

@@ -5,7 +5,7 @@
 //! body    = row changes | a SchemaChange | a Part
 //! ```
 //!
-//! A store applies a record by itself, with no catalog and without reading a row. Other readers of the log
+//! A store applies a record by itself, with no catalog. Other readers of the log
 //! want names too, and find them in *table maps*, which a record carries only now and then: see
 //! [`Stretch`]. A [`Decoder`] puts the two together.
 

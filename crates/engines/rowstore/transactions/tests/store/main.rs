@@ -1,6 +1,7 @@
 //! The store's promises, tested through its public interface.
 
 mod bank;
+mod before_images;
 mod disk;
 mod isolation;
 mod limits;

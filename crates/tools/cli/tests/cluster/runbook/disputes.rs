@@ -45,7 +45,11 @@ fn commands() -> [Vec<String>; 3] {
 
 #[tokio::test]
 async fn a_record_that_nobody_can_apply_is_voided_on_the_row_store() {
-    // The row store reads no row to apply one, but it cannot make a table twice.
+    void_what_nobody_can_apply(Cluster::of(3), OPENING).await;
+}
+
+#[tokio::test]
+async fn a_schema_change_that_nobody_can_apply_is_voided_on_the_row_store() {
     void_what_nobody_can_apply(Cluster::of(3), ACCOUNTS).await;
 }
 
@@ -115,9 +119,23 @@ async fn void_what_nobody_can_apply(setup: Setup, repeated: &str) {
 }
 
 #[tokio::test]
-async fn a_wrong_primary_stops_taking_writes_and_its_record_is_voided() {
-    let (cluster, primary, replicas) = ledger_on_mariadb().await;
+async fn a_wrong_primary_is_stopped_and_its_record_voided_on_the_row_store() {
+    let (cluster, _, [wrong, _]) = ledger(Cluster::of(3).set("store.flush_interval=1s")).await;
+    tamper(&cluster, wrong).await;
+    cluster.synod(&format!("switchover --to {wrong}")).await.ok();
+    stop_a_wrong_primary_and_void_its_record(cluster, wrong, 101).await;
+}
+
+#[tokio::test]
+async fn a_wrong_primary_is_stopped_and_its_record_voided_on_mariadb() {
+    let (cluster, primary, _) = ledger(mariadb(3)).await;
     plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id = 1").await;
+    stop_a_wrong_primary_and_void_its_record(cluster, primary, 900).await;
+}
+
+/// The primary has the `wrong` balance for account 1.
+async fn stop_a_wrong_primary_and_void_its_record(cluster: Cluster, primary: u8, wrong: i32) {
+    let replicas = cluster.others(primary);
     // The replicas get all of these at once, and merge them.
     replicas.iter().for_each(|&member| cluster.freeze(store(member)));
     commit(&cluster, "UPDATE account SET balance = 101 WHERE id = 3").await;
@@ -131,13 +149,14 @@ async fn a_wrong_primary_stops_taking_writes_and_its_record_is_voided() {
     assert_eq!(dispute.applied, [MemberId::new(primary)]);
     assert_writes_are_refused(&cluster, primary, position).await;
     let said = cluster.synod("status").await.fails(1, "not all members can apply the log").stdout;
-    for words in
-        ["unavailable", "has balance = 100 here, and had 900", &format!("synod dispute show {position}")]
-    {
+    let difference = format!("has balance = 100 here, and had {wrong}");
+    for words in ["unavailable", &difference, &format!("synod dispute show {position}")] {
         assert!(said.contains(words), "{said}");
     }
 
-    // Crashes change nothing about that, whoever they hit.
+    // Crashes change nothing about that, whoever they hit, once the primary's rows are sure to keep the record.
+    let flushed = async || cluster.metric(store(primary), "synod_store_flushed_position").await;
+    wait_until("the primary to flush", async || flushed().await >= indirect.0 as f64).await;
     for member in cluster.members() {
         cluster.restart(store(member)).await;
     }
@@ -153,7 +172,8 @@ async fn a_wrong_primary_stops_taking_writes_and_its_record_is_voided() {
     ];
     let shown = runbook.show().await;
     assert!(
-        shown.contains("\"balance\":901") && shown.contains(&format!("rows: {dependent_id} {indirect_id}\n")),
+        shown.contains(&format!("\"balance\":{}", wrong + 1))
+            && shown.contains(&format!("rows: {dependent_id} {indirect_id}\n")),
         "{shown}"
     );
     runbook.void().await.ok();
@@ -167,8 +187,20 @@ async fn a_wrong_primary_stops_taking_writes_and_its_record_is_voided() {
 }
 
 #[tokio::test]
+async fn a_wrong_replica_of_the_row_store_is_outvoted_at_the_rows_next_change() {
+    let (cluster, _, [wrong, _]) = ledger(Cluster::of(3)).await;
+    tamper(&cluster, wrong).await;
+    commit(&cluster, "UPDATE account SET balance = balance + 5 WHERE id = 1").await;
+    wait_until("the rows to be replaced", async || !kept(&cluster, wrong).is_empty()).await;
+    let said = cluster.output(store(wrong));
+    assert!(said.contains("synod.account, row id = 1 has balance = 101 here, and had 100"), "{said}");
+    assert_balances(&cluster, "105 100 100").await;
+    assert!(cluster.others(wrong).into_iter().all(|member| kept(&cluster, member).is_empty()));
+}
+
+#[tokio::test]
 async fn neither_a_store_that_is_down_nor_a_copy_outvotes_a_member_but_an_operator_can() {
-    let (cluster, primary, [first, second]) = ledger_on_mariadb().await;
+    let (cluster, primary, [first, second]) = ledger(mariadb(3)).await;
     plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id < 3").await;
     plant(&cluster, second, "UPDATE account SET balance = 900 WHERE id = 1").await;
     assert!(cluster.stop(store(second)).await.success());
@@ -215,13 +247,21 @@ async fn of_two_members_neither_is_outvoted_when_a_schema_change_ends_otherwise(
 }
 
 /// Three members with three accounts: the cluster, its primary, and its replicas.
-async fn ledger_on_mariadb() -> (Cluster, u8, [u8; 2]) {
+async fn ledger(setup: Setup) -> (Cluster, u8, [u8; 2]) {
     // The lease is long, so that the primary stays where the tests have planted their rows.
-    let cluster = mariadb(3).not_comparing().options(&["--lease", "3s"]).start().await;
+    let cluster = setup.not_comparing().options(&["--lease", "3s"]).start().await;
     cluster.write(&format!("{ACCOUNTS}; {OPENING}")).await;
     let primary = cluster.wait_until_settled().await.primary.unwrap().get();
     let replicas = cluster.others(primary).try_into().unwrap();
     (cluster, primary, replicas)
+}
+
+/// Turns the first balance into 101, on a replica of the row store.
+async fn tamper(cluster: &Cluster, member: u8) {
+    assert!(cluster.stop(store(member)).await.success());
+    synod_transactions::testing::tamper(&cluster.data(store(member)).join("engine"), DATABASE, "account");
+    cluster.restart(store(member)).await;
+    cluster.wait_until_settled().await;
 }
 
 /// Changes rows behind the log's back, durably.
