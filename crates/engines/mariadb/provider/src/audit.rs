@@ -10,6 +10,7 @@ use synod_mariadb_audit::{self as audit, QueryError, Row, Rows, Session};
 use synod_mariadb_server::find_damaged_definition;
 use synod_runtime::Fault;
 use synod_types::Position;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, oneshot};
 use wsrep::{Sql, SqlError};
 
@@ -30,14 +31,23 @@ const SUSPICION_REST: Duration = Duration::from_secs(60);
 /// How soon a primary reads the catalog after a schema change. A migration of many steps costs one reading in this time.
 const CATALOG_REST: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
 pub struct Audits {
     suspicion: Notify,
     /// Shared by the threads that have a session open.
     sessions: RwLock<()>,
+    /// Its blocking threads serve the snapshots, and never end. A new thread for each would take another of glibc's
+    /// arenas in turn, and every arena would keep the megabytes that a comparison has used and freed there.
+    snapshot_threads: Runtime,
 }
 
 impl Audits {
+    pub fn new() -> io::Result<Self> {
+        let mut threads = Builder::new_current_thread();
+        let snapshot_threads =
+            threads.thread_name("synod-verify").thread_keep_alive(Duration::MAX).build()?;
+        Ok(Self { suspicion: Notify::new(), sessions: RwLock::default(), snapshot_threads })
+    }
+
     /// Something has failed with this error. If that points to damage, the files are scrubbed at once.
     pub fn note_error(&self, code: u32) {
         if SIGNS_OF_DAMAGE.contains(&code) {
@@ -80,13 +90,20 @@ pub fn in_session<T: Send + 'static>(
     name: &str,
     work: impl FnOnce(&mut dyn Session) -> T + Send + 'static,
 ) -> io::Result<std::thread::JoinHandle<T>> {
+    std::thread::Builder::new().name(name.into()).spawn(session_task(member, work)?)
+}
+
+fn session_task<T>(
+    member: &'static Member,
+    work: impl FnOnce(&mut dyn Session) -> T,
+) -> io::Result<impl FnOnce() -> T> {
     if member.closed.initialized() {
         return Err(io::Error::other(synod_runtime::Closed));
     }
-    Sql::spawn(&member.server, name, move |sql| {
+    Ok(Sql::task(&member.server, move |sql| {
         let _open = member.audits.sessions.read();
         work(&mut Local(sql))
-    })
+    }))
 }
 
 /// Reads the plain columns of a table for an applier, which goes on after the engine has been closed.
@@ -103,7 +120,7 @@ pub fn snapshot_at(
 ) -> impl Future<Output = io::Result<Option<Rows>>> + use<> {
     let (deliver, delivered) = oneshot::channel();
     let started = member.order.hold(Some(position)).map(|hold| {
-        in_session(member, "synod-verify", move |sql| {
+        let serve = session_task(member, move |sql| {
             let is_unwanted = || (deliver.is_closed() || member.closed.initialized()).then_some(());
             if let Err(error) = audit::prepare_session(sql) {
                 return drop(deliver.send(Err(error)));
@@ -118,10 +135,11 @@ pub fn snapshot_at(
                 Ok(()) => audit::serve_snapshot(sql, &is_undisturbed, |rows| drop(deliver.send(Ok(rows)))),
                 Err(error) => drop(deliver.send(Err(error))),
             }
-        })
+        });
+        serve.map(|serve| member.audits.snapshot_threads.spawn_blocking(serve))
     });
     async move {
-        let Some(_thread) = started.transpose()? else { return Ok(None) };
+        let Some(_task) = started.transpose()? else { return Ok(None) };
         delivered.await.map_err(|_| io::Error::other(synod_runtime::Closed))?.map(Some)
     }
 }

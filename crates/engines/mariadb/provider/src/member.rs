@@ -119,7 +119,7 @@ impl Member {
             sessions: Sessions::default(),
             victims: Victims::default(),
             keeper: Keeper::new(tip.position),
-            audits: Audits::default(),
+            audits: Audits::new().map_err(|error| error.to_string())?,
             counters: Counters {
                 merged: metrics.sizes("synod_mariadb_merged_transactions", "Transactions applied as one"),
                 schema_changes: counter("schema_changes", "Schema changes run"),

@@ -48,12 +48,17 @@ impl Sql {
         name: &str,
         work: impl FnOnce(&mut Self) -> T + Send + 'static,
     ) -> std::io::Result<std::thread::JoinHandle<T>> {
+        std::thread::Builder::new().name(name.into()).spawn(Self::task(server, work))
+    }
+
+    /// The same as a task for some thread of our own, which must have no other session while it runs that.
+    pub fn task<T, W: FnOnce(&mut Self) -> T>(server: &Server, work: W) -> impl FnOnce() -> T + use<T, W> {
         assert!(server.has_started(), "SQL needs a server that has started");
-        std::thread::Builder::new().name(name.into()).spawn(|| {
-            // SAFETY: this thread is new to the server, and `drop` undoes this.
+        || {
+            // SAFETY: the server does not know this thread, or no longer, and `drop` undoes this.
             assert_eq!(unsafe { (symbols().my_thread_init)() }, 0, "out of memory");
             work(&mut Self(connect()))
-        })
+        }
     }
 
     /// Starts a new session in place of this one. The server's `loc_advanced_command` frees what it took for a statement
