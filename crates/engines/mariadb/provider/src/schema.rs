@@ -316,6 +316,8 @@ fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool
         member.schema.last_non_atomic.store(tip.position.0, SeqCst);
     }
     *member.schema.footprint.lock() = footprint;
+    // A new definition can be durable though InnoDB has flushed nothing, and it is of no use beside older rows.
+    flush(member, tip.position.previous());
     mark(member, &Marker::Started(tip.position));
 }
 
@@ -332,9 +334,7 @@ fn finish(member: &Member, position: Position, outcome: Outcome) {
     let dropped = if outcome.errors.is_empty() { Vec::new() } else { member.schema.dropped.lock().clone() };
     mark(member, &Marker::Finished(position, outcome.errors.clone(), digest, dropped));
     wsrep::store_deferred_position();
-    if let Err(why) = member.keeper.flush_now(member, position) {
-        member.fail(Fault::Disk(format!("InnoDB could not flush after a schema change: {why}")));
-    }
+    flush(member, position);
     *member.schema.last.lock() = Some((position, outcome));
     member.counters.schema_changes.inc();
 }
@@ -346,6 +346,12 @@ fn forget(member: &Member, position: Position) {
     }
     member.order.give_up_claim(position);
     member.counters.schema_changes.inc();
+}
+
+fn flush(member: &Member, position: Position) {
+    if let Err(why) = member.keeper.flush_now(member, position) {
+        member.fail(Fault::Disk(format!("InnoDB could not flush for a schema change: {why}")));
+    }
 }
 
 fn mark(member: &Member, marker: &Marker) {

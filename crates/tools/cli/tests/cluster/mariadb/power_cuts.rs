@@ -115,3 +115,9 @@ async fn a_power_cut_inside_a_change_of_a_partitioned_table_never_leaves_half_of
     let table = format!("{TABLE} PARTITION BY HASH (id) PARTITIONS 2");
     Scene::start().await.sweep(&table, "RENAME TABLE t TO u", 4, "diverged").await;
 }
+
+/// InnoDB has no part in it, and so no reason of its own to flush the commits before it.
+#[tokio::test]
+async fn a_power_cut_inside_a_change_of_a_comment_costs_no_rows() {
+    assert_no_cut_costs_rows("INSERT t (id) VALUES (3); ALTER TABLE t COMMENT 'new'", 3).await;
+}
