@@ -53,8 +53,10 @@ binlog is no longer enlisted in each one.
 - With both checks off, InnoDB fills an empty table in bulk, with one undo record for all rows. It now never sees `unique_checks` off.
 - An applier takes `foreign_key_checks` from a statement's first event, and InnoDB's copy could be left over from a trigger. Before each row InnoDB copies it again,
   and a change ends the statement in the write set. So nothing is refused for that. Such a write set names no parents, and is applied alone.
-- At `READ COMMITTED` the server inserts a row, finds a duplicate under a hashed key, and deletes it through a second handler, without logging either. That pair cancels,
-  and the deletion runs without foreign key checks: the fuzzer saw it cascade, or fail and leave the row, on the primary alone.
+- At `READ COMMITTED` the server looks for a duplicate under a hashed key only after InnoDB has changed the row. If it finds one, it logs nothing, and either leaves the
+  change or deletes the row through a second handler. The fuzzer saw that deletion cascade, or fail and leave the row, on the primary alone. So we make the same check
+  first, and have InnoDB roll the row back. Checking before the change would save the second look, but without locks on gaps it would miss a duplicate that another session is writing.
+- A move to another partition is an insert and a deletion too. If the deletion fails, the insert is rolled back, since a `DELETE IGNORE` of several tables goes on.
 
 ## Sequences
 

@@ -9,6 +9,7 @@
 
 use std::cell::RefCell;
 use std::ffi::c_int;
+use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use synod_mariadb_record::{Digest, Version};
@@ -19,7 +20,7 @@ use crate::fields::{self, Fields, NO_UNIQUE_CHECKS};
 use crate::snapshot::{engine, innodb};
 use crate::symbols::symbols;
 use crate::tally::Tally;
-use crate::thread::BEGUN;
+use crate::thread::{BEGUN, Isolation};
 use crate::{
     Event, Refusal, Thread, audit, cascades, fulltext, generated, guarded, interruptions, skip_locked,
 };
@@ -70,7 +71,9 @@ struct Transaction {
 struct Insert {
     handler: Opaque,
     table: Opaque,
+    statement: u64,
     version: Version,
+    undo_before: u64,
     digest_before: Digest,
 }
 
@@ -136,6 +139,25 @@ impl Session {
     /// Has InnoDB set a savepoint or return to one, which is what `own` does, and see to nothing but its undo log.
     fn use_savepoint(&self, own: impl FnOnce() -> c_int) -> c_int {
         self.fields.keeping_statement_start(&self.thread, || self.fields.hiding_documents(&self.thread, own))
+    }
+
+    /// Has InnoDB undo a change that the server has not logged, before which it had this number of undo records.
+    fn undo_to(&self, mut undo: u64) -> c_int {
+        // SAFETY: InnoDB gets its own description and the current thread. Such a number is all that its savepoints are.
+        let own = || unsafe {
+            let roll_back = innodb().return_to_savepoint.expect("it was checked");
+            roll_back(engine(), self.thread.0, (&raw mut undo).cast())
+        };
+        fulltext::keeping_in_step(self.fields, &self.thread, || self.use_savepoint(own))
+    }
+
+    /// The same for an insert that is in the tally already.
+    fn take_back(&self, insert: &Insert) -> c_int {
+        let error = self.undo_to(insert.undo_before);
+        if error == 0 {
+            TRANSACTION.with_borrow_mut(|it| it.tally.change(self.undo(), |now| *now = insert.digest_before));
+        }
+        error
     }
 
     fn forget(&self) {
@@ -264,14 +286,13 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         return FAILED;
     }
     let row = Row { session: &session, table, name };
-    // SAFETY: the caller vouches for the records.
-    if let Some(digest) = unsafe { row.digest_if_taken_back(handler, change) } {
-        // Replicas never hear of this row, so its deletion must neither cascade nor fail for the children of another.
-        let error = session.with_options(session.thread.options() | NO_FOREIGN_KEY_CHECKS, || own(change));
-        if error == 0 {
-            TRANSACTION.with_borrow_mut(|it| it.tally.change(session.undo(), |now| *now = digest));
-        }
-        return error;
+    let unlogged = row.unlogged_insert(handler, change);
+    // Replicas never hear of such a row, so its deletion must neither cascade nor fail for the children of another.
+    if let (Change::Delete(old), Some(insert)) = (change, &unlogged)
+        // SAFETY: the caller vouches for the record.
+        && insert.version == unsafe { row.version(old) }
+    {
+        return session.take_back(insert);
     }
     let watched = || cascades::watching(name, || own(change));
     let error = session.with_logged_checks(|| match change {
@@ -281,6 +302,15 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         _ => session.fields.locking_gaps(&session.thread, watched),
     });
     let after = session.undo();
+    if error == 0 && session.thread.isolation() < Isolation::RepeatableRead {
+        // SAFETY: the caller vouches for the handler and the records.
+        let error = unsafe { check_hashed_keys(handler, table, change) };
+        if error != 0 {
+            // After a deadlock InnoDB has rolled back everything, and so this fails and does nothing.
+            session.undo_to(before);
+            return error;
+        }
+    }
     // SAFETY: the caller vouches for the records. The server packs the same ones next.
     unsafe {
         match change {
@@ -293,11 +323,30 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
                     return FAILED;
                 }
             }
-            _ if error == 0 || after > before => row.note(handler, change, after),
-            _ => {}
+            _ if error == 0 || after > before => row.note(handler, change, before, after),
+            // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
+            _ => {
+                if let Some(insert) = unlogged.filter(|_| after == before) {
+                    session.take_back(&insert);
+                }
+            }
         }
     }
     error
+}
+
+/// Looks for a duplicate under a hashed key. Below `REPEATABLE READ` the server does so only after InnoDB has changed
+/// the row. It would then neither log the row nor put it back, and a stored program's handler or a `REPLACE` would go on.
+unsafe fn check_hashed_keys(handler: Opaque, table: Opaque, change: Change) -> c_int {
+    let (old, new) = match change {
+        Change::Insert(new) => (null_mut(), new),
+        Change::Update { old, new } => (old, new),
+        Change::Delete(_) => return 0,
+    };
+    // SAFETY: the server makes the same call next.
+    unsafe {
+        if generated::has_hashed_key(table) { (symbols().check_own_keys)(handler, old, new) } else { 0 }
+    }
 }
 
 /// A row that InnoDB changes. Each method needs records of that table, with all of their columns.
@@ -323,18 +372,17 @@ impl Row<'_> {
         unsafe { self.with_image(record, |image| Version::new(self.name, image, checks_foreign_keys)) }
     }
 
-    /// At `READ COMMITTED`, `ha_write_row` looks for a duplicate under a `UNIQUE ... USING HASH` after it has inserted the
-    /// row. If it finds one, it deletes the row through a second handler, and logs neither. If `change` is that deletion,
-    /// this returns the digest from before the insert.
-    unsafe fn digest_if_taken_back(&self, handler: Opaque, change: Change) -> Option<Digest> {
-        let Change::Delete(old) = change else { return None };
+    /// The server can insert a row and then delete one through a second handler, before it logs anything. It does so to
+    /// move a row to another partition. At `READ COMMITTED` it also deletes the very row, if that turns out to be a
+    /// duplicate under a hashed key. If `change` is such a deletion, this returns the insert.
+    fn unlogged_insert(&self, handler: Opaque, change: Change) -> Option<Insert> {
         let insert = TRANSACTION.with_borrow_mut(|it| it.last_insert.take())?;
         let is_second_handler = insert.table == self.table && insert.handler != handler;
-        // SAFETY: the caller vouches for the record.
-        (is_second_handler && insert.version == unsafe { self.version(old) }).then_some(insert.digest_before)
+        let is_same_statement = insert.statement == self.session.thread.statement();
+        (matches!(change, Change::Delete(_)) && is_second_handler && is_same_statement).then_some(insert)
     }
 
-    unsafe fn note(&self, handler: Opaque, change: Change, undo: u64) {
+    unsafe fn note(&self, handler: Opaque, change: Change, undo_before: u64, undo: u64) {
         // SAFETY: the caller vouches for the records.
         let version = |record| unsafe { self.version(record) };
         TRANSACTION.with_borrow_mut(|it| {
@@ -343,8 +391,14 @@ impl Row<'_> {
             it.tally.change(undo, |digest| match change {
                 Change::Insert(new) => {
                     let version = version(new);
-                    it.last_insert =
-                        Some(Insert { handler, table: self.table, version, digest_before: *digest });
+                    it.last_insert = Some(Insert {
+                        handler,
+                        table: self.table,
+                        statement: self.session.thread.statement(),
+                        version,
+                        undo_before,
+                        digest_before: *digest,
+                    });
                     digest.appear(version);
                 }
                 Change::Update { old, new } => {

@@ -177,6 +177,15 @@ fn is_for_new_row(thread: &Thread, column: &Column) -> bool {
     !is_for_old_row && !column.is_in_second_record() && !images::is_applying()
 }
 
+/// Whether the table has a `UNIQUE` key that the server checks by a hash, which it keeps in a hidden virtual column.
+///
+/// # Safety
+/// `table` must be an open `TABLE` of this thread's.
+pub(crate) unsafe fn has_hashed_key(table: Opaque) -> bool {
+    // SAFETY: the caller vouches for the table.
+    unsafe { Column::all_of(table) }.iter().any(|column| column.flags() & HASH_OF_KEY != 0)
+}
+
 /// Sees to it that InnoDB gets the right locators for `change`. Returns false if it is too late for that.
 ///
 /// An `UPDATE` of several tables computes them before its `BEFORE` trigger, and not again. And in a system-versioned

@@ -107,12 +107,13 @@ async fn savepoints_undo_the_same_rows_on_every_member() {
 async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
     let cluster = mariadb(3).start().await;
     let schema = "CREATE TABLE job (id INT PRIMARY KEY, v INT); INSERT job VALUES (1, 1), (2, 2);
-        CREATE TABLE named (id INT PRIMARY KEY, name TEXT UNIQUE); INSERT named VALUES (1, 'a'), (2, 'b');
+        CREATE TABLE stay (id INT PRIMARY KEY, room INT, s DATE, e DATE, PERIOD FOR p (s, e), UNIQUE (room, p WITHOUT OVERLAPS));
+        INSERT stay VALUES (1, 1, 20200110, 20200120), (2, 1, 20200125, 20200130);
         CREATE FUNCTION take_job() RETURNS INT BEGIN
             SET innodb_lock_wait_timeout = 0; RETURN (SELECT MAX(v) FROM job FOR UPDATE SKIP LOCKED);
         END;
-        CREATE FUNCTION rename_to(new TEXT) RETURNS INT BEGIN
-            DECLARE CONTINUE HANDLER FOR 1062 DO 0; UPDATE named SET name = new WHERE id = 2; RETURN 1;
+        CREATE FUNCTION rebook() RETURNS INT BEGIN
+            DECLARE CONTINUE HANDLER FOR 1062 DO 0; UPDATE stay SET s = 20200115, e = 20200118 WHERE id = 2; RETURN 1;
         END";
     cluster.write(&format!("{TABLE}; {schema}")).await;
     let mut other = cluster.connect_primary().await;
@@ -131,14 +132,48 @@ async fn a_write_set_that_is_not_what_innodb_holds_is_refused() {
     play(&mut session, "INSERT t VALUES (2) | 1213 COMMIT").await;
     other.query("ROLLBACK").await.unwrap();
 
-    // The server finds this duplicate after InnoDB has changed the row, and nothing rolls back a part of a function.
-    let swallowed = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED | BEGIN | DO rename_to('a')";
+    // The server finds this overlap after InnoDB has changed the row, and nothing rolls back a part of a function.
+    let swallowed = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED | BEGIN | DO rebook()";
     assert_leaves(&cluster, &format!("{swallowed} | INSERT t VALUES (1) | 1213 COMMIT"), "").await;
     // With no other row, the server sees nothing to replicate, and does not ask the provider at all.
     assert_leaves(&cluster, &format!("{swallowed} | 1213 COMMIT | INSERT t VALUES (3)"), "3").await;
     assert_leaves(&cluster, &format!("{swallowed} | SAVEPOINT s | 1213 COMMIT"), "").await;
-    assert_eq!(ask(&mut session, "SELECT name FROM named WHERE id = 2").await, "b");
+    assert_eq!(ask(&mut session, "SELECT s FROM stay WHERE id = 2").await, "2020-01-25");
     assert_agreement(&cluster, 4).await;
+}
+
+#[tokio::test]
+async fn a_change_of_a_row_that_fails_leaves_nothing_behind_even_if_the_statement_goes_on() {
+    let cluster = mariadb(3).start().await;
+    let hashed = "CREATE TABLE t (id INT PRIMARY KEY, name TEXT UNIQUE); INSERT t VALUES (1, 'a'), (2, 'b');
+        CREATE FUNCTION rename_to(new TEXT) RETURNS INT BEGIN
+            DECLARE CONTINUE HANDLER FOR 1062 DO 0;
+            UPDATE t SET id = 3, name = new WHERE id = 2; INSERT t VALUES (4, new); RETURN 1;
+        END";
+    cluster.write(hashed).await;
+    let script = "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED | DO rename_to('a')
+        | UPDATE IGNORE t SET id = id + 10, name = 'a'";
+    assert_leaves(&cluster, script, "2,11").await;
+
+    // This deletion moves each row to the partition of history. The first move inserts, and then meets a lock.
+    let versioned = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, k INT, KEY (k))
+            WITH SYSTEM VERSIONING PARTITION BY SYSTEM_TIME;
+        INSERT t VALUES (1, 1), (2, 2)";
+    cluster.write(versioned).await;
+    let mut reader = cluster.connect_primary().await;
+    let lock = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED | BEGIN
+        | SELECT k FROM t FORCE INDEX (k) WHERE k = 1 LOCK IN SHARE MODE";
+    play(&mut reader, lock).await;
+    let mut session = cluster.connect_primary().await;
+    play(
+        &mut session,
+        "SET innodb_lock_wait_timeout = 0 | DELETE IGNORE t FROM t FORCE INDEX (PRIMARY) WHERE id > 0",
+    )
+    .await;
+    play(&mut reader, "COMMIT").await;
+    assert_eq!(ask(&mut session, ROWS).await, "1");
+    assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t FOR SYSTEM_TIME ALL").await, "2");
+    assert_agreement(&cluster, 0).await;
 }
 
 #[tokio::test]
