@@ -13,7 +13,7 @@ computes generated columns far more often than one would think, and each time un
 | An applier, for all columns of a table that has a hashed key | Replicas stored the value of their own time zone |
 | A `REPLACE`, an `ON DUPLICATE KEY UPDATE` or a `DELETE`, for the row that it has met | InnoDB writes only the columns in which the old and the new row differ. So the primary kept its old value, and replicas took the new one |
 | Any session, a cascade or the purge, to find a row's entry in an index on a virtual column | The entry was not found, and the index was corrupt |
-| Whoever opens the table, which fixes `div_precision_increment` for all who use it later | The same |
+| Whoever opens the table, which fixes `div_precision_increment` and `default_regex_flags` for all who use it later | The same |
 | An `UPDATE` of several tables, before its `BEFORE` trigger and not after | A corrupt index. With a hashed key the primary missed a duplicate, which replicas then found: that was the 1062 |
 | InnoDB, for a stored blob from which a key is computed, and the server, for a virtual blob with system versioning | One version of the row overwrote the buffer of another |
 

@@ -13,7 +13,7 @@ const STRICTNESS: u64 = 1 << 21 | 1 << 22 | 1 << 26;
 const ZERO_DATE_TIME_CAST: u64 = 1 << 2;
 
 /// The variables that the server reads once, as it opens a table and prepares its expressions.
-static FOR_PREPARING: OnceLock<[Variable; 1]> = OnceLock::new();
+static FOR_PREPARING: OnceLock<[Variable; 2]> = OnceLock::new();
 /// Those that it reads each time that it computes one.
 static FOR_COMPUTING: OnceLock<[Variable; 5]> = OnceLock::new();
 
@@ -48,7 +48,7 @@ impl Variable {
 
 /// Looks the variables up. Nothing else here may be used before that.
 pub(crate) fn find() -> Result<(), String> {
-    let preparing = [Variable::find("div_precision_increment")?];
+    let preparing = [Variable::find("div_precision_increment")?, Variable::find("default_regex_flags")?];
     let computing = [
         Variable::find("time_zone")?,
         Variable::find("lc_time_names")?,
@@ -67,7 +67,7 @@ pub(crate) fn find() -> Result<(), String> {
 pub(crate) struct Replaced<const N: usize>([(*mut u64, u64); N]);
 
 /// Replaces those that matter while an expression is prepared.
-pub(crate) fn for_preparing(thread: &Thread) -> Replaced<1> {
+pub(crate) fn for_preparing(thread: &Thread) -> Replaced<2> {
     replace(thread, FOR_PREPARING.get().expect("they are found first"))
 }
 

@@ -63,7 +63,7 @@ static METHODS: OnceLock<Methods> = OnceLock::new();
 
 thread_local! {
     /// The session's own settings, while the server opens a table for it.
-    static OPENING: Cell<Option<Replaced<1>>> = const { Cell::new(None) };
+    static OPENING: Cell<Option<Replaced<2>>> = const { Cell::new(None) };
 }
 
 pub(crate) fn install() -> Result<(), String> {

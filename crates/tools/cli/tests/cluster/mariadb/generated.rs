@@ -15,11 +15,12 @@ async fn assert_everywhere(cluster: &Cluster, query: &str, expected: &str, case:
 }
 
 /// A column and its value, an expression, a setting, and what the expression gives with that setting and without.
-const CASES: [[&str; 6]; 4] = [
+const CASES: [[&str; 6]; 5] = [
     ["DATETIME", "'2020-01-01'", "UNIX_TIMESTAMP(d)", "time_zone = '+05:30'", "1577817000", "1577836800"],
     ["TIMESTAMP", "FROM_UNIXTIME(86399)", "DATE(d)", "time_zone = '+05:30'", "1970-01-02", "1970-01-01"],
     ["INT", "20200230", "DATE(d) IS NULL", "sql_mode = ALLOW_INVALID_DATES", "0", "1"],
     ["INT", "1", "d / 3", "div_precision_increment = 0", "0.333333333", "0.333333333"],
+    ["TEXT", "'a\\nb'", "d REGEXP 'a.b'", "default_regex_flags = DOTALL", "0", "0"],
 ];
 
 #[tokio::test]
@@ -77,7 +78,7 @@ async fn an_indexed_virtual_column_is_computed_under_the_servers_settings() {
         .await;
         let script = format!(
             "SET {setting} | DELETE FROM parent WHERE id = 4
-            | SET sql_mode = '', div_precision_increment = DEFAULT
+            | SET sql_mode = '', div_precision_increment = DEFAULT, default_regex_flags = DEFAULT
             | ALTER TABLE t ADD KEY (g, id)"
         );
         play(&mut cluster.connect_primary().await, &script).await;
