@@ -201,7 +201,7 @@ pub struct StorageEngine {
     recovery: [usize; 4],
     flush_log: usize,
     checkpoints_and_cursors: [usize; 4],
-    pub open_table: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque) -> Opaque>,
+    pub open_table: Option<OpenTable>,
     drop_database: usize,
     pub drop_table: Option<DropTable>,
     stop: usize,
@@ -212,6 +212,9 @@ pub struct StorageEngine {
     pub store_position: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
     read_position: usize,
 }
+
+/// Makes the handler for a table, from its share and in some memory.
+pub type OpenTable = unsafe extern "C" fn(*mut StorageEngine, Opaque, Opaque) -> Opaque;
 
 /// Drops the table at a path.
 pub type DropTable = unsafe extern "C" fn(*mut StorageEngine, *const c_char) -> c_int;

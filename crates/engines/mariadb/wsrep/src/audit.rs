@@ -76,7 +76,10 @@ unsafe extern "C" fn notify(thread: Opaque, class: u32, event: *const AuditEvent
                 }
                 Event::Began
             }
-            (GENERAL, ERROR) => Event::Failing(event.error as u32),
+            (GENERAL, ERROR) => {
+                crate::table_cache::note_error(&thread);
+                Event::Failing(event.error as u32)
+            }
             (GENERAL, RESULT) => Event::StatementEnded { failed: false, ends_request: true },
             (GENERAL, STATUS) => {
                 crate::loan::assert_not_lent();

@@ -162,7 +162,8 @@ pub fn prove_definitions(sql: &mut Sql) -> Result<(), String> {
 /// The server must have started its engines, and have no thread that drops tables yet.
 pub(crate) unsafe fn install(innodb: &mut StorageEngine) -> Result<(), String> {
     // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
-    let partitions = unsafe { (symbols().find_engine)(null_mut(), PARTITION_ENGINE).as_mut() };
+    let mut partitions = unsafe { (symbols().find_engine)(null_mut(), PARTITION_ENGINE).as_mut() };
+    partitions.as_deref_mut().map_or(Ok(()), crate::table_cache::install)?;
     let own = innodb.drop_table.ok_or("its InnoDB cannot drop tables")?;
     DROP_TABLE.set(own).map_err(|_| "it is loaded already")?;
     // The partition engine deletes a file of its own before it turns to InnoDB, and so must be stopped itself.

@@ -68,6 +68,7 @@ mod skip_locked;
 mod snapshot;
 mod sql;
 mod symbols;
+mod table_cache;
 mod tally;
 mod text;
 mod thread;

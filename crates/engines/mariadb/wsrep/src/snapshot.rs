@@ -24,6 +24,7 @@ use crate::abi::{Opaque, StorageEngine};
 use crate::changes::{self, Change};
 use crate::fields::Fields;
 use crate::symbols::{address, symbols};
+use crate::table_cache::release;
 use crate::thread::Isolation;
 use crate::{Pass, Sql, Thread, alarm, cascades, generated, guarded, skip_locked};
 
@@ -57,6 +58,7 @@ enum Mode {
 macro_rules! methods {
     ($($name:ident = $aria:literal: fn($($argument:ty),*) -> $result:ty,)*) => {
         /// InnoDB's own.
+        #[expect(dead_code, reason = "`table_cache` calls the one that all engines share")]
         struct Methods {
             $($name: unsafe extern "C" fn(Opaque, $($argument),*) -> $result,)*
         }
@@ -100,6 +102,7 @@ methods! {
     delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
     create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
     hint = "_ZN8ha_maria5extraE17ha_extra_function": fn(c_int) -> c_int,
+    release = "_ZN7handler10unbind_psiEv": fn() -> (),
     plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
 }
 

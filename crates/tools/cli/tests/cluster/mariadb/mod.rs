@@ -13,6 +13,7 @@ mod hostile;
 mod ids;
 mod outcomes;
 mod power_cuts;
+mod private_state;
 mod schema;
 mod sequences;
 mod sessions;
