@@ -1,6 +1,8 @@
 //! What a schema change has done on this member, found by looking and not from its error number.
 
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use synod_mariadb_server::{Changes, SchemaFiles};
@@ -73,7 +75,11 @@ impl Outcome {
 
 /// The state before the change that runs now. Only one runs at a time.
 #[derive(Default)]
-pub struct Observer(Mutex<Before>);
+pub struct Observer {
+    before: Mutex<Before>,
+    /// Whether the last change may have written a trigger's file, even if it has put that back.
+    has_touched_triggers: AtomicBool,
+}
 
 #[derive(Default)]
 struct Before {
@@ -92,7 +98,7 @@ enum SystemTables {
 
 impl Observer {
     pub fn begin(&self, member: &Member, may_write_system_tables: bool) {
-        let mut before = self.0.lock();
+        let mut before = self.before.lock();
         before.files = look_again(member, &before.files);
         before.system_tables = SystemTables::Untouched;
         if may_write_system_tables {
@@ -101,11 +107,17 @@ impl Observer {
         }
     }
 
+    pub fn has_touched_triggers(&self) -> bool {
+        self.has_touched_triggers.load(SeqCst)
+    }
+
     /// Finds out what the change has done, and makes that durable.
     pub fn end(&self, member: &Member, errors: Vec<u32>) -> Outcome {
-        let before = self.0.lock();
+        let before = self.before.lock();
         let files = look_again(member, &before.files);
-        if let Err(error) = files.changes_since(&before.files).sync(data_directory()) {
+        let written = files.changes_since(&before.files);
+        self.has_touched_triggers.store(written.includes_trigger(), SeqCst);
+        if let Err(error) = written.sync(data_directory()) {
             member.fail(Fault::Disk(format!("cannot make a schema change durable: {error}")));
         }
         let has_kept_system_tables = || match &before.system_tables {

@@ -54,6 +54,8 @@ pub struct Schema {
     last_non_atomic: AtomicU64,
     /// The position of the change that waits for other sessions to close its tables, or 0.
     needs_tables: AtomicU64,
+    /// How many of the sessions' changes may have renamed or dropped a table that has triggers.
+    trigger_moves: AtomicU64,
     spacing: Spacing,
     pub awaited: Awaited,
 }
@@ -82,6 +84,7 @@ impl Schema {
             unacknowledged: Mutex::default(),
             last_begun: 0.into(),
             needs_tables: 0.into(),
+            trigger_moves: 0.into(),
         }
     }
 
@@ -91,6 +94,10 @@ impl Schema {
 
     pub fn last_non_atomic(&self) -> Position {
         Position(self.last_non_atomic.load(SeqCst))
+    }
+
+    pub fn trigger_moves(&self) -> u64 {
+        self.trigger_moves.load(SeqCst)
     }
 
     /// The connection that runs a change now.
@@ -165,6 +172,13 @@ pub fn begin(
     draft.append(&exact.expect("the server's own events are well formed"));
     let tip = sequencer.commit(thread, &mut draft, Offer::SchemaChange)?;
     block_on(member.order.reached(tip.position.previous()));
+    // The server has looked up the trigger's table before it offered the statement. If that has gone meanwhile, it would
+    // delete a part of the trigger and succeed, and replicas would delete all of it or fail.
+    let moves_before = session::with(thread, |local| local.trigger_moves);
+    if thread.is_dropping_trigger() && member.schema.trigger_moves() != moves_before {
+        let why = "another schema change may have moved the trigger meanwhile; try it again";
+        return Err(call_off(member, thread, &sequencer, tip, Failure::new(failure::ABORTED, why)));
+    }
     member.order.claim(tip.position);
     start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     member.schema.connection.store(thread.connection(), SeqCst);
@@ -179,6 +193,15 @@ pub fn begin(
 fn is_atomic(member: &Member, events: &[u8]) -> bool {
     member.schema.running() != Some(member.schema.last_non_atomic())
         && Footprint::covers(".".as_ref(), &statement_of(events)).unwrap_or(false)
+}
+
+/// Logs a void result for a change that has not begun, and returns the error for its client.
+fn call_off(member: &Member, thread: &Thread, sequencer: &Sequencer, tip: Tip, why: Failure) -> Failure {
+    member.queue.end_own_change(tip.position, false);
+    let ending = Ending { error: why.code, is_void: true, digest: None };
+    let result = sequencer.finish_schema_change(tip.position, ending, true);
+    let is_chosen = result.is_some_and(|result| sequencer.wait(thread, result).is_ok());
+    if is_chosen { why } else { session::with(thread, |local| local.note_doubt(tip.id)) }
 }
 
 /// The change that a session or an applier runs is about to make `table`.
@@ -199,6 +222,10 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let error = thread.error();
     let outcome = own_outcome(member, thread);
     let ending = outcome.ending();
+    // Statements about triggers lock the trigger's name, and so cannot surprise each other.
+    if member.schema.observer.has_touched_triggers() && thread.subject() != Some(Subject::ViewOrTrigger) {
+        member.schema.trigger_moves.fetch_add(1, SeqCst);
+    }
     // The server has forgotten a timeout by now.
     let is_stopped =
         thread.is_interrupted() || [failure::INTERRUPTED, failure::STATEMENT_TIMEOUT].contains(&error);

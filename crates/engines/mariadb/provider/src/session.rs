@@ -123,6 +123,8 @@ pub struct Local {
     pub last_commit: Position,
     pub freshness: Freshness,
     pub program: Program,
+    /// The member's [count](crate::schema::Schema::trigger_moves) when the current statement began.
+    pub trigger_moves: u64,
     /// Whether it has ever run `HANDLER ... OPEN` or `BACKUP LOCK`. The server does not say when those end.
     has_pinned_table: bool,
     /// Whether its open transaction has made a temporary table. `CREATE ... SELECT` ends what wsrep takes for the
@@ -191,6 +193,7 @@ impl Local {
             last_commit: Position(0),
             freshness: Freshness::default(),
             program: Program::default(),
+            trigger_moves: 0,
             has_pinned_table: false,
             has_copied_table: false,
             is_owed_abort: false,
@@ -418,6 +421,7 @@ pub fn observe(member: &Member, thread: &Thread, event: Event) {
                     local.id.begin_inner_statement();
                 }
                 local.program.begin_statement(thread);
+                local.trigger_moves = member.schema.trigger_moves();
                 if thread.is_in_text_request() && thread.is_before_first_statement() {
                     local.request.text = thread.with_query(addresses);
                 }

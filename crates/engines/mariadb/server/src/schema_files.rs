@@ -148,6 +148,11 @@ impl Changes {
         self.0.is_empty()
     }
 
+    /// Whether any is the file that names a trigger's table.
+    pub fn includes_trigger(&self) -> bool {
+        self.0.keys().any(|path| has_extension(path, &["TRN"]))
+    }
+
     /// A sum that is the same on all members that have made the same changes, with the same release of the server.
     pub fn sum(&self) -> u64 {
         let mut sum = Xxh3::new();

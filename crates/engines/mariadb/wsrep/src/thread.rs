@@ -27,8 +27,8 @@ const OPEN_HANDLER: i32 = 67;
 const CALL: i32 = 88;
 /// `ALTER PROCEDURE` and `ALTER FUNCTION`.
 const ROUTINE_CHANGES: [i32; 2] = [90, 91];
-/// `CREATE TRIGGER` and `DROP TRIGGER`.
-const TRIGGER_CHANGES: [i32; 2] = [101, 102];
+const CREATE_TRIGGER: i32 = 101;
+const DROP_TRIGGER: i32 = 102;
 const CREATE_EVENT: i32 = 120;
 const ALTER_EVENT: i32 = 121;
 const DROP_EVENT: i32 = 122;
@@ -152,8 +152,13 @@ impl Thread {
 
     /// Whether the current statement creates, alters or drops a trigger or an event.
     pub fn is_changing_trigger_or_event(&self) -> bool {
-        let command = ask!(self, thd_sql_command);
-        TRIGGER_CHANGES.contains(&command) || [CREATE_EVENT, ALTER_EVENT, DROP_EVENT].contains(&command)
+        [CREATE_TRIGGER, DROP_TRIGGER, CREATE_EVENT, ALTER_EVENT, DROP_EVENT]
+            .contains(&ask!(self, thd_sql_command))
+    }
+
+    /// Whether the current statement is a `DROP TRIGGER`.
+    pub fn is_dropping_trigger(&self) -> bool {
+        ask!(self, thd_sql_command) == DROP_TRIGGER
     }
 
     /// Whether the current statement is a `TRUNCATE`.

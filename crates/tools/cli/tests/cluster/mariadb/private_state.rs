@@ -1,13 +1,31 @@
 //! What one server knows and the others do not, such as its caches, must not make a schema change end otherwise there.
 
 use super::schema::assert_no_rows_were_replaced;
-use super::{as_owner, error_of, mariadb};
-use crate::support::Cluster;
+use super::{as_owner, ask, error_of, mariadb};
+use crate::support::{Cluster, store, wait_until};
 
 async fn assert_all_agree(cluster: &Cluster) {
     cluster.write("CREATE TABLE last (id INT PRIMARY KEY)").await;
     assert_no_rows_were_replaced(cluster, &cluster.members()).await;
     cluster.synod("verify").await.ok();
+}
+
+/// Runs `change`, which must need the table `t`, and keeps it waiting for that while `meanwhile` begins. Gives its error.
+async fn hold_up(cluster: &Cluster, change: &str, meanwhile: impl Future<Output = ()>) -> Option<u16> {
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let mut session = cluster.connect(primary).await;
+    let changing = async {
+        let is_locked = "SELECT IS_USED_LOCK('held') IS NOT NULL";
+        wait_until("the lock", async || ask(&mut session, is_locked).await == "1").await;
+        session.query(change).await.err()?.code()
+    };
+    let interfering = async {
+        let running = async || cluster.metric(store(primary), "synod_mariadb_schema_change_running").await;
+        wait_until("the change to begin", async || running().await == 1.0).await;
+        meanwhile.await
+    };
+    let locking = as_owner(cluster, primary, "LOCK TABLES t READ; DO GET_LOCK('held', 0), SLEEP(4)");
+    tokio::join!(changing, interfering, locking).0
 }
 
 /// The trigger takes the server many milliseconds to parse, so the time limit runs out in the middle of that.
@@ -29,5 +47,21 @@ async fn a_reader_that_is_interrupted_as_it_opens_a_table_leaves_the_triggers_wh
         }
         cluster.write(&format!("{} DO 0", trigger("short"))).await;
     }
+    assert_all_agree(&cluster).await;
+}
+
+/// The server looks up a trigger's table before it offers the statement.
+#[tokio::test]
+async fn a_drop_trigger_whose_table_is_renamed_while_it_waits_must_be_sent_again() {
+    let cluster = mariadb(3).start().await;
+    cluster
+        .write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 0")
+        .await;
+    let mut session = cluster.connect_primary().await;
+    let dropping = async {
+        assert_eq!(error_of(&mut session, "DROP TRIGGER g").await, Some(1213));
+        session.query("DROP TRIGGER g").await.unwrap();
+    };
+    assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u", dropping).await, None);
     assert_all_agree(&cluster).await;
 }
