@@ -16,6 +16,9 @@ use crate::member::Member;
 const SYSTEM_TABLES: &str = "CHECKSUM TABLE mysql.columns_priv, mysql.db, mysql.event, mysql.func, mysql.global_priv, \
     mysql.plugin, mysql.proc, mysql.procs_priv, mysql.proxies_priv, mysql.roles_mapping, mysql.servers, mysql.tables_priv";
 
+/// Foreign keys are in InnoDB's dictionary, and in no file of the server's. Their columns change only with such a file.
+const FOREIGN_KEYS: &str = "SELECT * FROM information_schema.INNODB_SYS_FOREIGN";
+
 /// The bits of a digest that stand for the server's release.
 const RELEASE: u64 = 0xffff;
 
@@ -84,6 +87,7 @@ pub struct Observer {
 #[derive(Default)]
 struct Before {
     files: SchemaFiles,
+    foreign_keys: Option<Vec<String>>,
     system_tables: SystemTables,
 }
 
@@ -100,6 +104,7 @@ impl Observer {
     pub fn begin(&self, member: &Member, may_write_system_tables: bool) {
         let mut before = self.before.lock();
         before.files = look_again(member, &before.files);
+        before.foreign_keys = read(member, FOREIGN_KEYS);
         before.system_tables = SystemTables::Untouched;
         if may_write_system_tables {
             before.system_tables =
@@ -125,11 +130,15 @@ impl Observer {
             SystemTables::Summed(sums) => sum_system_tables(member).as_ref() == Some(sums),
             SystemTables::Unknown => false,
         };
+        // A `RENAME TABLE` that fails renames its tables back, and with them the keys that named a missing table.
+        let has_kept_foreign_keys =
+            || read(member, FOREIGN_KEYS).is_some_and(|now| before.foreign_keys == Some(now));
         let changes = files.sure_changes_since(&before.files);
         // An adopted table may have no file of InnoDB's, so its loss would not be among the changes.
         let has_kept_tables = changes.is_empty() && !member.schema.has_dropped_tables();
         // A success may have changed rows alone, as `TRUNCATE` does.
-        let is_without_effect = !errors.is_empty() && has_kept_tables && has_kept_system_tables();
+        let is_without_effect =
+            !errors.is_empty() && has_kept_tables && has_kept_foreign_keys() && has_kept_system_tables();
         Outcome { errors, is_without_effect, digest: Some(digest(member, &changes)) }
     }
 }
@@ -150,10 +159,14 @@ fn digest(member: &Member, changes: &Changes) -> u64 {
 }
 
 fn sum_system_tables(member: &Member) -> Option<Vec<String>> {
-    let sum = |sql: &mut Sql| {
-        // The session that makes the change may have locked them itself.
+    read(member, SYSTEM_TABLES).filter(|cells| !cells.iter().any(String::is_empty))
+}
+
+fn read(member: &Member, query: &'static str) -> Option<Vec<String>> {
+    let read = |sql: &mut Sql| {
+        // The session that makes the change may have locked the tables itself.
         sql.query("SET lock_wait_timeout = 1").ok()?;
-        sql.cells(SYSTEM_TABLES).ok().filter(|cells| !cells.iter().any(String::is_empty))
+        sql.cells(query).ok()
     };
-    Sql::spawn(&member.server, "synod-outcome", sum).ok()?.join().expect("a panic ends the process")
+    Sql::spawn(&member.server, "synod-outcome", read).ok()?.join().expect("a panic ends the process")
 }

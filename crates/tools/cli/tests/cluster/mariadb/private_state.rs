@@ -65,3 +65,15 @@ async fn a_drop_trigger_whose_table_is_renamed_while_it_waits_must_be_sent_again
     assert_eq!(hold_up(&cluster, "RENAME TABLE t TO u", dropping).await, None);
     assert_all_agree(&cluster).await;
 }
+
+/// The server renames `missing` back to `t`, and InnoDB takes the key that named `missing` along.
+#[tokio::test]
+async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
+    let cluster = mariadb(3).start().await;
+    let tables = "SET foreign_key_checks = 0; CREATE TABLE t (id INT PRIMARY KEY);
+        CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES missing (id))";
+    cluster.connect_primary().await.query(tables).await.unwrap();
+    let rename = "RENAME TABLE t TO missing, other TO t";
+    assert_eq!(error_of(&mut cluster.connect_primary().await, rename).await, Some(1146));
+    assert_all_agree(&cluster).await;
+}
