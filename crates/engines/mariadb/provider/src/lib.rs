@@ -26,6 +26,7 @@ mod context;
 mod engine;
 mod expressions;
 mod failure;
+mod foreign_keys;
 mod freshness;
 mod functions;
 mod held_id;

@@ -30,7 +30,9 @@ use crate::outcome::{Ending, Observer, Outcome};
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
 use crate::spacing::Spacing;
-use crate::{apply, context, rehearsal, replay_accounts, session, table_rules, time_limit, wording};
+use crate::{
+    apply, context, foreign_keys, rehearsal, replay_accounts, session, table_rules, time_limit, wording,
+};
 
 pub struct Schema {
     /// The last change that has finished here, and how it ended.
@@ -284,10 +286,11 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
     // Only a member that may have to log the result needs to know whether it is void.
     start(member, tip, events, ending.is_none());
     member.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
-    let run = || {
+    let attempt = |events: &[u8]| {
         let failure = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
         failure.map_or(Vec::new(), |description| error_numbers(&description))
     };
+    let run = || foreign_keys::run_as_primary_did(events, ending, attempt);
     let errors = match ending {
         Some(ending) if member.is_replaying => {
             replay_accounts::run_with_definers(Member::get(), ending.error, run)

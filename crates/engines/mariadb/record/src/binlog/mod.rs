@@ -5,12 +5,12 @@
 //! `journal/decoding-write-sets.md`. Nothing here trusts its input, so bad bytes give `None`.
 
 mod before;
-mod clock;
 mod cursor;
 mod decimal;
 mod digest;
 mod net;
 mod sequence;
+mod settings;
 mod table;
 mod temporal;
 mod text;
@@ -19,12 +19,12 @@ mod value;
 use serde_json::{Map, Value as Json};
 
 pub use self::before::{BeforeImage, BeforeImages, ColumnDifference, Malformed};
-pub use self::clock::with_clock;
 use self::cursor::{Cursor, bit};
 pub(crate) use self::digest::summarize;
 pub use self::digest::{Digest, Summary, Version};
 pub use self::net::NetChanges;
 pub use self::sequence::sequence_step;
+pub use self::settings::{with_clock, without_foreign_key_checks};
 pub(crate) use self::table::Table;
 
 const HEADER_BYTES: usize = 19;

@@ -77,3 +77,17 @@ async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
     assert_eq!(error_of(&mut cluster.connect_primary().await, rename).await, Some(1146));
     assert_all_agree(&cluster).await;
 }
+
+/// The `TRUNCATE` is void, but takes the child's key out of InnoDB's cache on the primary.
+#[tokio::test]
+async fn a_foreign_key_that_only_the_replicas_have_cached_does_not_stop_them() {
+    let cluster = mariadb(3).start().await;
+    let tables = "SET foreign_key_checks = 0;
+        CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id));
+        CREATE TABLE parent (id CHAR(8) PRIMARY KEY, v INT)";
+    cluster.connect_primary().await.query(tables).await.unwrap();
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(error_of(&mut session, "TRUNCATE child").await, Some(1215));
+    session.query("ALTER TABLE parent ADD CHECK (v < 5)").await.unwrap();
+    assert_all_agree(&cluster).await;
+}

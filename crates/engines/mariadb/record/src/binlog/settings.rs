@@ -1,0 +1,65 @@
+//! Changes the session's settings that are logged with a statement.
+
+use super::cursor::Cursor;
+use super::{CHECKSUM_BYTES, FORMAT_DESCRIPTION, HEADER_BYTES, QUERY};
+
+/// Where an event has its length.
+const LENGTH: std::ops::Range<usize> = 9..13;
+/// Where a statement's event has the length of its session settings, which follow.
+const SETTINGS_LENGTH: std::ops::Range<usize> = HEADER_BYTES + 11..HEADER_BYTES + 13;
+/// The settings that hold the microseconds, in three bytes, and the time zone's name, after its length.
+const MICROSECONDS: u8 = 128;
+const TIME_ZONE: u8 = 5;
+/// The first setting that the server writes, which has four bytes, and one of its bits.
+const OPTIONS: u8 = 0;
+const NO_FOREIGN_KEY_CHECKS: u32 = 1 << 26;
+
+/// The same events, with `microseconds` and `zone` added to each statement's time. The server logs those only for a
+/// statement that has used them, and it logs a schema change before it has run. `NOW(6)` and the meaning of a
+/// `TIMESTAMP` would then differ between members.
+pub fn with_clock(events: &[u8], microseconds: u32, zone: &[u8]) -> Option<Vec<u8>> {
+    let [low, middle, high, _] = microseconds.to_le_bytes();
+    let added = [&[MICROSECONDS, low, middle, high, TIME_ZONE, zone.len().try_into().ok()?], zone].concat();
+    change_settings(events, |settings| Some([&added, settings].concat()))
+}
+
+/// The same events, as from a session that has turned `foreign_key_checks` off.
+pub fn without_foreign_key_checks(events: &[u8]) -> Option<Vec<u8>> {
+    change_settings(events, |settings| {
+        let clock_bytes = match settings {
+            [MICROSECONDS, _, _, _, TIME_ZONE, zone_bytes, ..] => 6 + usize::from(*zone_bytes),
+            _ => 0,
+        };
+        let (clock, [OPTIONS, rest @ ..]) = settings.split_at_checked(clock_bytes)? else { return None };
+        let (options, rest) = rest.split_first_chunk()?;
+        let options = u32::from_le_bytes(*options) | NO_FOREIGN_KEY_CHECKS;
+        Some([clock, &[OPTIONS], &options.to_le_bytes(), rest].concat())
+    })
+}
+
+fn change_settings(mut events: &[u8], change: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Vec<u8>> {
+    let (mut changed, mut has_checksums) = (Vec::new(), false);
+    while !events.is_empty() {
+        let length = Cursor(events.get(LENGTH)?).little(4)? as usize;
+        let mut event = events.split_off(..length.max(HEADER_BYTES))?.to_vec();
+        match event[4] {
+            FORMAT_DESCRIPTION => has_checksums = *event.iter().nth_back(CHECKSUM_BYTES)? != 0,
+            QUERY => {
+                let start = SETTINGS_LENGTH.end;
+                let place = start..start + Cursor(event.get(SETTINGS_LENGTH)?).little(2)? as usize;
+                let settings = change(event.get(place.clone())?)?;
+                event[SETTINGS_LENGTH].copy_from_slice(&u16::try_from(settings.len()).ok()?.to_le_bytes());
+                event.splice(place, settings);
+                let length = event.len() as u32;
+                event[LENGTH].copy_from_slice(&length.to_le_bytes());
+                if has_checksums {
+                    let (body, checksum) = event.split_last_chunk_mut()?;
+                    *checksum = crc32fast::hash(body).to_le_bytes();
+                }
+            }
+            _ => {}
+        }
+        changed.append(&mut event);
+    }
+    Some(changed)
+}
