@@ -29,10 +29,13 @@ thread_local! {
     static TURN: RefCell<Option<Turn>> = const { RefCell::new(None) };
     /// Whether the server has chosen this applier as the victim of a deadlock, in its current attempt.
     static IS_VICTIM: Cell<bool> = const { Cell::new(false) };
+    /// The first error that the server has raised in the last call of [`alone`].
+    static FIRST_ERROR: Cell<Option<u32>> = const { Cell::new(None) };
 }
 
 /// The server is raising this error on the current thread.
 pub fn note_error(code: u32) {
+    FIRST_ERROR.set(FIRST_ERROR.get().or(Some(code)));
     if code == failure::ABORTED {
         IS_VICTIM.set(true);
     }
@@ -150,13 +153,27 @@ fn apply_write_sets(member: &Member, applier: &Applier, entries: &[Entry], flags
     member.counters.merged.observe(entries.len() as u64);
 }
 
-/// Applies something while nothing else commits, and leaves it to the caller to advance the order. The error is the
-/// server's description of what went wrong.
-pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result<(), Vec<u8>> {
+/// Applies something while nothing else commits, and leaves it to the caller to advance the order. A failure gives the
+/// numbers of its warnings and errors, of which the last is the one that a client would have got.
+pub fn alone(applier: &Applier, tip: Tip, flags: Flags, events: &[u8]) -> Result<(), Vec<u32>> {
+    FIRST_ERROR.set(None);
     TURN.set(Some(Turn::Alone(Vec::new())));
     let has_worked = applier.apply(gtid(tip), flags, events);
     let Some(Turn::Alone(error)) = TURN.take() else { unreachable!("nothing else has run on this thread") };
-    if has_worked && error.is_empty() { Ok(()) } else { Err(error) }
+    if has_worked && error.is_empty() {
+        return Ok(());
+    }
+    let mut numbers = error_numbers(&error);
+    numbers.sort_by_key(|&number| Some(number) == FIRST_ERROR.get());
+    Err(numbers)
+}
+
+/// The numbers in an applier's description of a failure, which lists warnings too. There is at least one.
+fn error_numbers(description: &[u8]) -> Vec<u32> {
+    const UNKNOWN_ERROR: u32 = 1105;
+    let description = String::from_utf8_lossy(description);
+    let numbers = description.split(';').filter_map(|part| part.rsplit_once("Error_code: ")?.1.parse().ok());
+    Some(numbers.collect::<Vec<_>>()).filter(|numbers| !numbers.is_empty()).unwrap_or(vec![UNKNOWN_ERROR])
 }
 
 fn cannot_apply(previous: Position, last: Position) -> Fault {

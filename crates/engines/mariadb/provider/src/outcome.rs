@@ -36,7 +36,7 @@ pub struct Ending {
 /// How a schema change ended here.
 #[derive(Clone)]
 pub struct Outcome {
-    /// An applier's errors come mixed with its warnings. There are none after a success.
+    /// An applier's error comes after its warnings. There are none after a success.
     pub errors: Vec<u32>,
     /// Whether it is known to have changed nothing.
     pub is_without_effect: bool,

@@ -286,10 +286,8 @@ pub fn apply_change(member: &Member, applier: &Applier, tip: Tip, events: &[u8],
     // Only a member that may have to log the result needs to know whether it is void.
     start(member, tip, events, ending.is_none());
     member.schema.is_known_to_succeed.store(ending.is_some_and(|it| it.error == 0), SeqCst);
-    let attempt = |events: &[u8]| {
-        let failure = apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err();
-        failure.map_or(Vec::new(), |description| error_numbers(&description))
-    };
+    let attempt =
+        |events: &[u8]| apply::alone(applier, tip, Flags::SCHEMA_CHANGE, events).err().unwrap_or_default();
     let run = || foreign_keys::run_as_primary_did(events, ending, attempt);
     let errors = match ending {
         Some(ending) if member.is_replaying => {
@@ -390,12 +388,4 @@ fn mark(member: &Member, marker: &Marker) {
     if let Err(error) = marker.write(".".as_ref(), footprint.as_ref()) {
         member.fail(Fault::Disk(format!("cannot record a schema change: {error}")));
     }
-}
-
-/// The numbers in an applier's description of a failure, which lists warnings too. There is at least one.
-fn error_numbers(description: &[u8]) -> Vec<u32> {
-    const UNKNOWN_ERROR: u32 = 1105;
-    let description = String::from_utf8_lossy(description);
-    let numbers = description.split(';').filter_map(|part| part.rsplit_once("Error_code: ")?.1.parse().ok());
-    Some(numbers.collect::<Vec<_>>()).filter(|numbers| !numbers.is_empty()).unwrap_or(vec![UNKNOWN_ERROR])
 }

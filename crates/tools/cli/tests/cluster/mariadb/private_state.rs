@@ -91,3 +91,15 @@ async fn a_foreign_key_that_only_the_replicas_have_cached_does_not_stop_them() {
     session.query("ALTER TABLE parent ADD CHECK (v < 5)").await.unwrap();
     assert_all_agree(&cluster).await;
 }
+
+/// The statement drops the old table, and then fails with 1005 and a warning of 1215. The next primary logs its result.
+#[tokio::test]
+async fn a_session_and_an_applier_name_the_same_error() {
+    let cluster = mariadb(3).proxied().start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let change = "CREATE OR REPLACE TABLE t (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES missing (id))";
+    hold_up(&cluster, change, async { cluster.isolate(primary) }).await;
+    cluster.heal();
+    assert_all_agree(&cluster).await;
+}
