@@ -52,6 +52,15 @@ impl Outcome {
 
     /// How it differs from the primary's, if it does.
     pub fn difference_from(&self, primary: Ending) -> Option<String> {
+        // A recovery knows only that a change has taken effect, and calls that a success without a digest. But the server
+        // can fail an `ALTER TABLE` after that, as when it cannot evaluate the new table's defaults.
+        let is_recovered_here = self.errors.is_empty() && self.digest.is_none();
+        let is_recovered_there = primary.error == 0 && primary.digest.is_none();
+        let has_effect_here = !self.is_without_effect && self.digest.is_some();
+        let has_effect_there = !primary.is_void && primary.digest.is_some();
+        if (is_recovered_here && has_effect_there) || (is_recovered_there && has_effect_here) {
+            return None;
+        }
         let has_same_error = if primary.error == 0 {
             self.errors.is_empty()
         } else if primary.is_void {
@@ -169,4 +178,25 @@ fn read(member: &Member, query: &'static str) -> Option<Vec<String>> {
         sql.cells(query).ok()
     };
     Sql::spawn(&member.server, "synod-outcome", read).ok()?.join().expect("a panic ends the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_that_a_recovery_has_found_whole_agrees_only_with_one_that_had_an_effect() {
+        let outcome = |errors, is_without_effect, digest| Outcome { errors, is_without_effect, digest };
+        let recovered = outcome(vec![], false, None);
+        for (other, agrees) in [
+            (outcome(vec![], false, Some(7)), true),
+            (outcome(vec![1416], false, Some(7)), true),
+            (outcome(vec![1416], true, Some(0)), false),
+            // This is what a member knows of the one before after a restart.
+            (outcome(vec![1416], false, None), false),
+        ] {
+            assert_eq!(recovered.difference_from(other.ending()).is_none(), agrees);
+            assert_eq!(other.difference_from(recovered.ending()).is_none(), agrees);
+        }
+    }
 }
