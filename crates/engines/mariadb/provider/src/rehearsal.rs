@@ -5,9 +5,13 @@
 //! logged only if its rehearsal has passed. And InnoDB never hears of a table that has another engine by way of `LIKE` or
 //! of its partitions, which the server lets pass.
 //!
+//! Replicas get a temporary table as the server prints it, which can lose something. So its copy must equal the rehearsal's.
+//!
 //! The rehearsal has every privilege, and is not replicated. So it begins with words of our own, and can name no other table.
 
-use synod_mariadb_server::{REHEARSAL, tokens};
+use std::cell::Cell;
+
+use synod_mariadb_server::{REHEARSAL, meaning, tokens};
 use wsrep::{NewTable, Sql, SqlError, Thread};
 
 use crate::context::split_settings;
@@ -23,6 +27,11 @@ const PATIENCE_UNDER_LOCKS: u32 = 1;
 /// The server's error for a system-versioned table in `mysql`.
 const NO_VERSIONING_HERE: u32 = 4132;
 
+thread_local! {
+    /// The last statement that copies a temporary table, and the meaning of the definition that replicas would make of it.
+    static COPY: Cell<Option<(u64, u64)>> = const { Cell::new(None) };
+}
+
 /// Checks the statement that the thread is about to log as `events`.
 pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     // For a copy of a temporary table, the server logs the definition of that table first.
@@ -34,9 +43,21 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
         return Err(Failure::unrepeatable("Synod cannot find the table's name in the statement"));
     };
 
+    let is_copy = !statements.is_empty();
+    if is_copy && creation.replaces {
+        return Err(Failure::unrepeatable(
+            "a copy of a temporary table is judged too late for OR REPLACE; DROP first",
+        ));
+    }
+
     let mut preparation = vec![b"SET NAMES utf8mb4, sql_mode = ''".to_vec()];
     if !database.is_empty() {
         preparation.push(format!("USE `{}`", String::from_utf8_lossy(&database).replace('`', "``")).into());
+    }
+    preparation.push([b"SET time_zone = '", &thread.time_zone()[..], b"'"].concat());
+    if thread.overridden_variables().iter().any(|name| name == "explicit_defaults_for_timestamp") {
+        preparation
+            .push(b"SET explicit_defaults_for_timestamp = NOT @@explicit_defaults_for_timestamp".into());
     }
     for [name, value] in settings {
         preparation.push([b"SET SESSION ", name, b" = ", value].concat());
@@ -53,13 +74,30 @@ pub fn check(member: &Member, thread: &Thread, events: &[u8]) -> Result<(), Fail
         Sql::spawn(&member.server, "synod-rehearsal", move |sql| run(sql, &preparation, &creation, &name));
     let rehearsing = rehearsing.map_err(|error| Failure::new(failure::UNAVAILABLE, error.to_string()))?;
     match rehearsing.join().expect("a panic ends the process") {
-        Ok(Some(table)) => table_rules::check(member, &table),
+        Ok(Some(table)) => {
+            COPY.set(is_copy.then(|| (thread.statement(), meaning(table.definition.clone()))));
+            table_rules::check(member, &table)
+        }
         Ok(None) => Err(Failure::unrepeatable("the table would not be InnoDB's")),
-        Err(error) if replaces || error.code == failure::TIMED_OUT => {
+        Err(error) if replaces || is_copy || error.code == failure::TIMED_OUT => {
             Err(Failure::new(error.code, format!("a trial under another name has failed: {}", error.message)))
         }
         // The real statement will say what is wrong, and under the right name.
         Err(_) => Ok(()),
+    }
+}
+
+/// Checks the table that the thread's statement is about to make, if that copies a temporary one.
+pub fn check_copy(thread: &Thread, table: &NewTable) -> Result<(), Failure> {
+    match COPY.get() {
+        Some((statement, rehearsed))
+            if statement == thread.statement() && rehearsed != meaning(table.definition.clone()) =>
+        {
+            Err(Failure::unrepeatable(
+                "replicas would copy this temporary table otherwise; spell out the definition",
+            ))
+        }
+        _ => Ok(()),
     }
 }
 

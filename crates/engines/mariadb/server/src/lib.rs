@@ -46,6 +46,6 @@ pub use options::Options;
 pub use preload::stop_preloading;
 pub use programs::Programs;
 pub use replay::Feed;
-pub use schema_files::{Changes, REHEARSAL, SchemaFiles};
+pub use schema_files::{Changes, REHEARSAL, SchemaFiles, meaning};
 pub use stamp::Stamp;
 pub use tokens::tokens;

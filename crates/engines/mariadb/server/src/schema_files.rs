@@ -196,7 +196,8 @@ fn table_of(path: &Path) -> &[u8] {
     stem.split(|&byte| byte == b'#').next().unwrap_or_default()
 }
 
-fn meaning(mut bytes: Vec<u8>) -> u64 {
+/// A sum of those bytes of a definition's file that are the same on all members.
+pub fn meaning(mut bytes: Vec<u8>) -> u64 {
     if bytes.starts_with(b"TYPE=") {
         let is_shared = |line: &&[u8]| SHARED_LINES.iter().any(|start| line.starts_with(start.as_bytes()));
         let lines: Vec<&[u8]> = bytes.split_inclusive(|&byte| byte == b'\n').filter(is_shared).collect();

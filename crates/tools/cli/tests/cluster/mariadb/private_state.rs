@@ -103,3 +103,24 @@ async fn a_session_and_an_applier_name_the_same_error() {
     cluster.heal();
     assert_all_agree(&cluster).await;
 }
+
+/// Replicas get the temporary table as the server prints it, and make their copy from that.
+#[tokio::test]
+async fn a_temporary_table_is_copied_only_if_replicas_would_make_the_same() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE old (id INT PRIMARY KEY)").await;
+    for (preparation, change) in [
+        ("ALTER TABLE t RENAME COLUMN v TO w", "CREATE TABLE copy LIKE t"),
+        ("SET sql_mode = ANSI", "CREATE TABLE copy LIKE t"),
+        ("SET sql_mode = ANSI", "CREATE OR REPLACE TABLE old LIKE t"),
+    ] {
+        let mut session = cluster.connect_primary().await;
+        let table = "CREATE TEMPORARY TABLE t (id INT PRIMARY KEY, v INT AS (id), c CHAR(1)) CHARSET latin1";
+        session.query(format!("{table}; {preparation}")).await.unwrap();
+        assert_eq!(error_of(&mut session, change).await, Some(1235), "{preparation}; {change}");
+    }
+    let copy = "SET time_zone = '+05:00'; CREATE TEMPORARY TABLE t (id INT PRIMARY KEY AUTO_INCREMENT,
+        at TIMESTAMP DEFAULT '2020-01-01 00:00:00', note TEXT, KEY (at)); CREATE TABLE copy LIKE t";
+    cluster.connect_primary().await.query(copy).await.unwrap();
+    assert_all_agree(&cluster).await;
+}
