@@ -34,7 +34,9 @@ pub fn judge(store: &str, output: &str, had_crash: bool) -> Option<Finding> {
     let mut lines = output.lines();
     let alarm = lines.find(is_alarm)?;
     let mut finding = Finding::new(format!("{store} said: {alarm:.600}"));
-    finding.position = number_after("position", alarm);
+    // A member stops at a schema change's result, but the statement is in the record before that.
+    let change = alarm.split_once("the schema change at").map(|(_, rest)| rest);
+    finding.position = number_after("position", change.unwrap_or(alarm));
     finding.clues.extend(number_after("session", alarm).map(|session| format!("session {session}")));
     // The server's report of a crash has the statement that was running.
     let statement = lines.find_map(|line| line.strip_prefix("Query (0x")?.split_once("): "));
