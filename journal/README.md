@@ -64,6 +64,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [checking-write-sets](checking-write-sets.md): holding each write set against InnoDB; savepoints and sequences
 - [fulltext](fulltext.md): InnoDB's list of a transaction's documents, made anew after a partial rollback
 - [judging-schema-changes](judging-schema-changes.md): the parsed table instead of the statement's words, outcomes by evidence, and a time limit
+- [private-state](private-state.md): caches and other state of one server that made a schema change end otherwise there
 - [attacking-mariadb](attacking-mariadb.md): what an ordinary user could do to make members differ, or stop them
 - [text-results](text-results.md): making loadable functions return text
 - [mariadb-software](mariadb-software.md): stock software, keyless tables, and the count from MariaDB's Galera suite
