@@ -40,6 +40,7 @@ demo: build ## Pay, kill the primary, freeze the next one, and show that nothing
 test: ## Run every test
 	@scripts/packages build test
 	@scripts/s3-server
+	@scripts/debezium >/dev/null
 	@# The upgrade tests would build this themselves, and take the cores from the tests beside them.
 	scripts/next-release
 	RUST_TEST_THREADS=$(TEST_THREADS) cargo test --release --workspace --no-fail-fast

@@ -1,5 +1,6 @@
 //! Stock binlog readers at the cluster's one address.
 
+mod debezium;
 mod refusals;
 mod replicas;
 mod statements;
