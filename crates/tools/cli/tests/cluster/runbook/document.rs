@@ -1,5 +1,7 @@
-//! The commands in docs/runbook.md, docs/mariadb.md, docs/binlog.md and docs/dashboard.md, as they are written there.
+//! The commands in the README and in docs/, as they are written there.
 
+const README: &str = include_str!("../../../../../../README.md");
+const ENGINES: &str = include_str!("../../../../../../docs/attach-an-engine.md");
 const RUNBOOK: &str = include_str!("../../../../../../docs/runbook.md");
 const BINLOG: &str = include_str!("../../../../../../docs/binlog.md");
 const DASHBOARD: &str = include_str!("../../../../../../docs/dashboard.md");
@@ -24,6 +26,24 @@ impl Section {
     /// The whole page.
     pub fn on_the_dashboard() -> Self {
         Self(DASHBOARD)
+    }
+
+    /// The whole page.
+    pub fn of_the_readme() -> Self {
+        Self(README)
+    }
+
+    pub fn atop_mariadb() -> Self {
+        Self::atop(MARIADB)
+    }
+
+    pub fn atop_the_guide_to_engines() -> Self {
+        Self::atop(ENGINES)
+    }
+
+    /// The text before the first heading.
+    fn atop(document: &'static str) -> Self {
+        Self(document.split("\n## ").next().unwrap())
     }
 
     fn within(document: &'static str, heading: &str) -> Self {

@@ -5,6 +5,7 @@
 mod adoption;
 pub mod disputes;
 pub mod document;
+mod first_steps;
 mod incidents;
 mod mariadb;
 mod outages;
