@@ -255,7 +255,16 @@ impl Member {
         }
         self.queue.close();
         // The thread that met a fault never returns, and the server would wait for it for ever.
-        self.wait_until_quiet().unwrap_or_else(|fault| exit(fault));
+        match self.wait_until_quiet() {
+            Ok(()) => {}
+            // The store has reported the record, and its rows are whole up to there.
+            Err(Fault::Mismatch { .. }) => {
+                tracing::info!("stopping at once, since an applier stands at a record that does not fit");
+                logging::flush();
+                wsrep::exit(0)
+            }
+            Err(fault) => exit(fault),
+        }
         wait_up_to(WAIT, || self.sessions.matching(Session::is_owed_answer).is_empty());
         self.is_stopped.store(true, SeqCst);
         self.keeper.join();

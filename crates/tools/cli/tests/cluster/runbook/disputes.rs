@@ -91,7 +91,8 @@ async fn void_what_nobody_can_apply(setup: Setup, repeated: &str) {
     synod(&order).await.fails(1, "only an administrator");
 
     // One store hears of the ruling as it waits, and the others when they start.
-    [2, 3].into_iter().for_each(|member| cluster.kill(store(member)));
+    cluster.kill(store(2));
+    assert!(cluster.stop(store(3)).await.success(), "to be stopped at a record is no failure of the process");
     runbook.void().await.ok();
     [2, 3].into_iter().for_each(|member| cluster.spawn(store(member)));
     cluster.write("UPDATE account SET balance = 7 WHERE id = 1").await;
