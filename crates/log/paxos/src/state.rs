@@ -138,7 +138,7 @@ impl Core {
             // ignores it.
             _ if !self.verified => self.survey_stranger(peer),
             Message::Probe { vacant } => {
-                self.if_leading(|leader, _| leader.note_probe());
+                self.if_leading(|leader, local| leader.note_probe(local, now));
                 self.handle_probe(now, peer, vacant);
             }
             Message::ProbeGranted { summary } => {

@@ -203,6 +203,19 @@ fn a_primary_that_cannot_hear_one_follower_hands_over_to_a_member_that_can() -> 
     })
 }
 
+/// One such follower would be to blame itself.
+#[test]
+fn a_primary_that_two_of_four_followers_cannot_hear_hands_over() -> Verdict {
+    let mut world = World::new(Plan::calm(5));
+    world.run_for(2 * LEASE)?;
+    let primary = world.primary().expect("there is a primary");
+    for member in world.members().into_iter().filter(|&member| member != primary).take(2) {
+        world.inject(primary, Fault::CutTo(member, FOR_GOOD))?;
+    }
+    assert_ne!(next_primary(&mut world, 3 * LEASE)?, primary);
+    Ok(())
+}
+
 #[test]
 fn a_primary_that_cannot_hear_one_follower_does_not_hand_over_to_a_barred_member() -> Verdict {
     play(|world, members| {

@@ -99,9 +99,15 @@ impl Leader {
         (length >= local.config.deaf_after()).then_some(Delay { symptom: Symptom::Network, length })
     }
 
-    /// A follower that probes does not hear this leader, though the leader hears it. So it is that one which is deaf.
-    pub(crate) fn note_probe(&mut self) {
-        self.deaf_since = None;
+    /// A follower that probes does not hear this leader, though the leader hears it. So it is that one which is deaf,
+    /// unless the leader has lost touch with others that are up.
+    pub(crate) fn note_probe(&mut self, local: &Local, now: Time) {
+        let is_up = |unheard: &&Progress| {
+            self.peers.iter().any(|peer| peer.is_live(now) && peer.vitals.reaches.contains(&unheard.member))
+        };
+        if self.unheard_voters(local, now).filter(is_up).count() <= 1 {
+            self.deaf_since = None;
+        }
     }
 
     /// Whether `peer` reaches a voter that this leader does not hear. The silence of a sick voter is its own fault.
