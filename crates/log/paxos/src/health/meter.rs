@@ -53,9 +53,12 @@ impl DelayMeter {
     }
 
     /// A meter that has seen the waits of all of these.
-    pub fn merged<'a>(meters: impl Iterator<Item = &'a Self>) -> Self {
+    pub fn merged(meters: &[Self]) -> Self {
         let mut all = Self::default();
-        meters.flat_map(|meter| &meter.intervals).for_each(|&(number, waited)| all.raise(number, waited));
+        meters
+            .iter()
+            .flat_map(|meter| &meter.intervals)
+            .for_each(|&(number, waited)| all.raise(number, waited));
         all
     }
 

@@ -75,7 +75,7 @@ pub struct Vitals {
 /// What a node has measured of itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Health {
-    /// One for each [`Symptom`]. The network is not among a node's own delays, so the last stays empty.
+    /// One for each [`Symptom`]. Only a leader waits for the network, when a majority is late to answer it.
     meters: [DelayMeter; Symptom::ALL.len()],
     probation: Option<Probation>,
     trials: Option<Trials>,
@@ -120,9 +120,9 @@ impl Health {
         self.meters[symptom as usize].level(now, config, frequency)
     }
 
-    /// How long this node usually waits for one thing or another, if it also has to wait for `follower`.
-    pub fn usual_wait_with(&self, follower: &DelayMeter, now: Time, config: &Config) -> Duration {
-        DelayMeter::merged(self.meters.iter().chain([follower])).level(now, config, Frequency::Usually)
+    /// How long this node usually waits for one thing or another.
+    pub fn usual_wait(&self, now: Time, config: &Config) -> Duration {
+        DelayMeter::merged(&self.meters).level(now, config, Frequency::Usually)
     }
 
     /// The longest delay that this node has at least that often.

@@ -41,6 +41,9 @@ impl Leader {
         for peer in &mut self.peers {
             peer.measure(now, &local.config, self.round + 1);
         }
+        if let Some(wait) = self.wait_for_majority(local, now, |peer| peer.overdue(now)) {
+            local.health.record(now, &local.config, Symptom::Network, wait);
+        }
         self.schedule_rehearsals(local, now);
         self.unheard = self.unheard_voters(local, now).map(|peer| peer.member).collect();
         let is_deaf = self.peers.iter().any(|peer| self.hears_more(peer, local, now));
@@ -169,11 +172,9 @@ impl Leader {
     /// it up for less than half of the time, so the one to blame need only be occasional.
     fn usual_delay(&self, local: &Local, now: Time) -> Option<Delay> {
         let occasional = self.own_delay(local, now, Frequency::Occasionally)?;
-        let Delay { symptom, .. } = self.own_delay(local, now, Frequency::Usually).unwrap_or(occasional);
-        let length = self.wait_for_majority(local, now, |peer| {
-            local.health.usual_wait_with(&peer.waits, now, &local.config)
-        })?;
-        (length >= local.config.sick_delay()).then_some(Delay { symptom, length })
+        let mixed = Delay { length: local.health.usual_wait(now, &local.config), ..occasional };
+        let single = self.own_delay(local, now, Frequency::Usually);
+        single.or(Some(mixed)).filter(|delay| delay.length >= local.config.sick_delay())
     }
 
     /// The longest wait within the quickest majority, given that for each live follower.
@@ -190,8 +191,8 @@ impl Leader {
         longest.map(|Reverse(length)| length)
     }
 
-    /// What this leader waits for that often, its rounds to a majority included, if that is long enough to
-    /// matter.
+    /// What this leader waits for that often, if that is long enough to matter. It counts too if each follower of a
+    /// majority keeps it waiting, though not at the same moments, as over a link that loses packets.
     fn own_delay(&self, local: &Local, now: Time, frequency: Frequency) -> Option<Delay> {
         let round =
             self.wait_for_majority(local, now, |peer| peer.waits.level(now, &local.config, frequency));

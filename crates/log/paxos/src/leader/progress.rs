@@ -135,10 +135,16 @@ impl Progress {
             return;
         }
         self.timed_round.take_if(|(timed, _)| *timed <= self.round);
-        let (_, asked_at) = *self.timed_round.get_or_insert((round, now));
+        self.timed_round.get_or_insert((round, now));
+        self.waits.record(now, config, self.overdue(now));
+    }
+
+    /// How long the timed heartbeat or the oldest slice has waited for it, beyond what the bytes in flight explain.
+    pub fn overdue(&self, now: Time) -> Duration {
+        let asked_at = self.timed_round.map_or(now, |(_, at)| at);
         let sent_at = self.in_flight.front().map_or(now, |&(.., at)| at);
         let unexplained = (now - sent_at).saturating_sub(Config::transfer_time(self.in_flight_bytes));
-        self.waits.record(now, config, unexplained.max(now - asked_at));
+        unexplained.max(now - asked_at)
     }
 
     pub fn record_symptom(&mut self, now: Time, config: &Config, symptom: Symptom) {
