@@ -14,7 +14,7 @@ const WINDOW: u64 = 20;
 
 /// A wait reaches back over this many intervals at most. A process that wakes from one long pause has had
 /// one stall, which is for the lease to deal with, and is not sick.
-const MAX_REACH: u64 = 4;
+const MAX_REACH: u64 = 5;
 
 /// How much of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -125,10 +125,10 @@ impl Progress {
     }
 
     /// Records how long an answer or an acceptance is overdue, just before heartbeat `round` is sent. A
-    /// follower that has been silent for a period is down, and its waits are not held against it when it returns.
-    /// A shorter silence must not erase them, since a link that loses packets has one every few seconds.
+    /// follower that has been silent for most of a period is down, and its waits are not held against it when it
+    /// returns. A shorter silence must not erase them, since a link that loses packets has one every few seconds.
     pub fn measure(&mut self, now: Time, config: &Config, round: u64) {
-        if self.is_silent_for(config.lease, now) {
+        if self.is_silent_for(config.lease * 3 / 4, now) {
             (self.waits, self.vitals.usual, self.timed_round) = Default::default();
         }
         if !self.is_live(now) {
