@@ -13,8 +13,9 @@ use std::sync::Arc;
 use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
 
-use synod_client::Reporter;
+use synod_client::{Reporter, View};
 use synod_types::Symptom;
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::Supervisor;
@@ -46,6 +47,7 @@ pub(super) fn run<E: Engine>(
     let state = supervisor.state.clone();
     let mut probes = Probes {
         reporter,
+        view: state.view.clone(),
         period,
         cores: available_parallelism().map_or(1, |cores| cores.get() as u32),
         cpu_wait: Duration::ZERO,
@@ -66,6 +68,7 @@ pub(super) fn run<E: Engine>(
 
 struct Probes {
     reporter: Reporter,
+    view: watch::Receiver<Option<View>>,
     period: Duration,
     /// How many cores the store could use when it attached, by its affinity and its quota.
     cores: u32,
@@ -124,8 +127,14 @@ impl Probes {
                 report(&self.reporter, Symptom::StoreDisk, sync.began.elapsed().div_f64(sync.allowance));
             }
             Some(sync) if sync.began.elapsed() < self.period / SYNCS_PER_PERIOD => {}
+            // A failover may be waiting for the log's syncs, and a slow disk that both share would make them take turns.
+            _ if !self.has_primary() => {}
             _ => self.start_sync(),
         }
+    }
+
+    fn has_primary(&self) -> bool {
+        self.view.borrow().as_ref().is_some_and(|view| view.primary.is_some())
     }
 
     fn start_sync(&mut self) {
