@@ -113,9 +113,18 @@ fn sum(dir: &Path, tables: &[PathBuf]) -> io::Result<u64> {
             bytes => bytes?,
         };
         sum.update(path.strip_prefix(dir).expect("it was found there").as_os_str().as_encoded_bytes());
-        sum.update(&xxh3_64(&bytes).to_le_bytes());
+        sum.update(&xxh3_64(&without_time(bytes)).to_le_bytes());
     }
     Ok(sum.digest())
+}
+
+/// When the server's recovery undoes the renaming of a view, it writes the view's file anew.
+fn without_time(definition: Vec<u8>) -> Vec<u8> {
+    if !definition.starts_with(b"TYPE=VIEW") {
+        return definition;
+    }
+    let lines = definition.split_inclusive(|&byte| byte == b'\n');
+    lines.filter(|line| !line.starts_with(b"timestamp=")).flatten().copied().collect()
 }
 
 #[cfg(test)]

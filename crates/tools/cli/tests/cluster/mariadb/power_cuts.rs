@@ -121,3 +121,13 @@ async fn a_power_cut_inside_a_change_of_a_partitioned_table_never_leaves_half_of
 async fn a_power_cut_inside_a_change_of_a_comment_costs_no_rows() {
     assert_no_cut_costs_rows("INSERT t (id) VALUES (3); ALTER TABLE t COMMENT 'new'", 3).await;
 }
+
+/// The server's recovery undoes it, and leaves other bytes in the view's file than were there before.
+#[tokio::test]
+async fn a_power_cut_inside_the_renaming_of_a_view_costs_no_rows() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let view = format!("{TABLE}; DROP VIEW IF EXISTS v, w; CREATE VIEW v AS SELECT 1");
+    Scene::start().await.sweep(&view, "RENAME TABLE v TO w", 3, "rebuilding them").await;
+}
