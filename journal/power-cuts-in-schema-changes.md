@@ -42,3 +42,15 @@ The other 8 statements were on a partitioned table, and did not say so. There ev
 with its definition old or new. A `TRUNCATE` could be left done for one partition. Nothing in the files tells all of those states from a whole one, since
 an instant `ALTER TABLE` commits in InnoDB before any file changes. So a statement that names such a table counts as one that a crash can split: it waits until a replica
 is past the last of those, and a crash inside it costs that member its rows.
+
+## Foreign keys
+
+The same sweep over 18 kinds of `ALTER TABLE`, with kills alone, found two more gaps in a stock server. A foreign key that is added or dropped in place can be committed
+beside the old definition (2 of 17 stops). And when the recovery finishes a copy, the table's foreign keys go with the old table (5 of 50 stops).
+
+| option | against |
+|---|---|
+| Count every `ALTER TABLE` of a table with foreign keys as one that a crash can split | That is most of them, and for all the hours that one may run, while the gap is a few fsyncs at its end |
+| **Sum all foreign keys before it, and again after the recovery** | One more query. A change of them that is whole, but not yet in the marker, costs the rows too |
+
+A statement that speaks of foreign keys waits for a replica, as those do that a crash can split. Other `ALTER TABLE`s do not.

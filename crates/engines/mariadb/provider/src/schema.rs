@@ -18,10 +18,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use synod_mariadb_record::{Draft, statements};
-use synod_mariadb_server::{Footprint, Marker, Stamp};
+use synod_mariadb_server::{Footprint, Marker, SUM_FOREIGN_KEYS, Stamp};
 use synod_runtime::Fault;
 use synod_types::{Epoch, Position, Tip};
-use wsrep::{Applier, Flags, NewTable, Pass, Subject, Thread};
+use wsrep::{Applier, Flags, NewTable, Pass, Sql, Subject, Thread};
 
 use crate::awaited::Awaited;
 use crate::failure::{self, Failure};
@@ -337,17 +337,28 @@ fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool
     member.schema.dropped.lock().clear();
     member.schema.last_begun.store(tip.position.0, SeqCst);
     member.schema.observer.begin(member, may_write_system_tables);
-    let footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement_of(events)) {
-        Ok(footprint) => footprint,
-        Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
-    };
-    if footprint.is_none() {
+    let footprint = take_footprint(member, tip, events);
+    if footprint.as_ref().is_none_or(Footprint::may_change_foreign_keys) {
         member.schema.last_non_atomic.store(tip.position.0, SeqCst);
     }
     *member.schema.footprint.lock() = footprint;
     // A new definition can be durable though InnoDB has flushed nothing, and it is of no use beside older rows.
     flush(member, tip.position.previous());
     mark(member, &Marker::Started(tip.position));
+}
+
+/// Gives `None` if a recovery could not tell how far the change has got.
+fn take_footprint(member: &Member, tip: Tip, events: &[u8]) -> Option<Footprint> {
+    let mut footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement_of(events)) {
+        Ok(footprint) => footprint?,
+        Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
+    };
+    if footprint.alters_table() {
+        let sum = |sql: &mut Sql| sql.cells(SUM_FOREIGN_KEYS).ok()?.concat().parse().ok();
+        let summing = Sql::spawn(&member.server, "synod-footprint", sum).ok()?;
+        footprint.foreign_keys = Some(summing.join().expect("a panic ends the process")?);
+    }
+    Some(footprint)
 }
 
 /// Any statements before the last only prepare for it.

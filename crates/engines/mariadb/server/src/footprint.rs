@@ -3,6 +3,9 @@
 //! The server's own recovery leaves the common changes of tables either whole or undone, but does not say which. The
 //! tables' definitions do: each is a file, and each version of it holds a new UUID. So those that the statement may
 //! touch are summed before it runs, and again after the recovery.
+//!
+//! Foreign keys are not in those files, but in InnoDB's dictionary. The recovery of an `ALTER TABLE` can lose a table's foreign
+//! keys, or keep a change of them beside the old definition. So they are summed too, and must be as they were.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -27,6 +30,15 @@ const ATOMIC: [&str; 9] = [
 /// With one of these, a statement may move rows between files and leave the definitions as they are.
 const UNSEEN: [&str; 3] = ["partition", "partitioning", "tablespace"];
 
+/// An `ALTER TABLE` with one of these may change foreign keys.
+const FOREIGN_KEY_WORDS: [&str; 3] = ["constraint", "foreign", "references"];
+/// Comes before their sum in a footprint's text. An earlier build takes that for one more word.
+const FOREIGN_KEYS_LABEL: &str = "foreign-keys=";
+
+/// Gives one number for all foreign keys.
+pub const SUM_FOREIGN_KEYS: &str = "SELECT COALESCE(SUM(CRC32(CONCAT_WS(' ', id, for_name, ref_name, n_cols, type))), 0) \
+    FROM information_schema.INNODB_SYS_FOREIGN";
+
 /// The definitions that a schema change may touch, as they were before it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Footprint {
@@ -35,12 +47,14 @@ pub struct Footprint {
     /// The words of its statement. Its tables' names are among them.
     words: BTreeSet<String>,
     sum: u64,
+    /// What [`SUM_FOREIGN_KEYS`] gave, if the change [alters a table](Self::alters_table).
+    pub foreign_keys: Option<u64>,
 }
 
 impl Footprint {
     /// Whether a crash leaves `statement` either whole or undone in the data directory `dir`, in a way that a footprint shows.
     pub fn covers(dir: &Path, statement: &[u8]) -> io::Result<bool> {
-        Ok(Self::take(dir, Stamp::default(), statement)?.is_some())
+        Ok(Self::take(dir, Stamp::default(), statement)?.is_some_and(|it| !it.may_change_foreign_keys()))
     }
 
     /// Looks at the data directory `dir` before `statement` runs. Gives `None` if a crash could leave half of it.
@@ -54,7 +68,17 @@ impl Footprint {
         if tables.iter().any(|table| table.with_extension("par").exists()) {
             return Ok(None);
         }
-        Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words }))
+        Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words, foreign_keys: None }))
+    }
+
+    /// Whether the change may be an `ALTER TABLE`.
+    pub fn alters_table(&self) -> bool {
+        self.words.contains("alter")
+    }
+
+    /// If so, a crash near its end costs the rows, as it does in a statement without a footprint.
+    pub fn may_change_foreign_keys(&self) -> bool {
+        self.alters_table() && FOREIGN_KEY_WORDS.iter().any(|word| self.words.contains(*word))
     }
 
     /// Whether any of the definitions has changed, come or gone.
@@ -65,16 +89,21 @@ impl Footprint {
     /// Undoes `to_string`, unless the line is damaged.
     pub(crate) fn parse(line: &str) -> Option<Self> {
         let (checksum, body) = line.split_once(' ')?;
-        let mut parts = body.split(' ');
+        let mut parts = body.split(' ').peekable();
         let (stamp, sum) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let foreign_keys = parts.next_if(|part| part.starts_with(FOREIGN_KEYS_LABEL));
+        let foreign_keys = foreign_keys.and_then(|part| part[FOREIGN_KEYS_LABEL.len()..].parse().ok());
         let is_whole = checksum.parse() == Ok(xxh3_64(body.as_bytes()));
-        is_whole.then(|| Self { stamp, sum, words: parts.map(String::from).collect() })
+        is_whole.then(|| Self { stamp, sum, foreign_keys, words: parts.map(String::from).collect() })
     }
 }
 
 impl fmt::Display for Footprint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let body = self.words.iter().fold(format!("{} {}", self.stamp, self.sum), |text, it| text + " " + it);
+        let foreign_keys =
+            self.foreign_keys.map(|sum| format!(" {FOREIGN_KEYS_LABEL}{sum}")).unwrap_or_default();
+        let start = format!("{} {}{foreign_keys}", self.stamp, self.sum);
+        let body = self.words.iter().fold(start, |text, it| text + " " + it);
         write!(f, "{} {body}", xxh3_64(body.as_bytes()))
     }
 }
@@ -141,7 +170,8 @@ mod tests {
             .into_iter()
             .for_each(|(it, text)| define(it, text));
         let swap = b"/* swap */ RENAME\n TABLE bank.`A` TO c, b TO A, c TO b";
-        let before = Footprint::take(dir.path(), Stamp::default(), swap).unwrap().unwrap();
+        let mut before = Footprint::take(dir.path(), Stamp::default(), swap).unwrap().unwrap();
+        before.foreign_keys = Some(7);
         assert_eq!(Footprint::parse(&before.to_string()).as_ref(), Some(&before));
         assert_eq!(Footprint::parse(&before.to_string().replace("bank", "bunk")), None);
 

@@ -11,7 +11,10 @@ use synod_runtime::{Folder, sync_tree};
 use crate::error::at;
 use crate::preload::{preload, stop_preloading};
 use crate::programs::LIBRARY;
-use crate::{Error, Founding, Marker, Options, Programs, Stamp, definitions, options, settings, users};
+use crate::{
+    Error, Founding, Marker, Options, Programs, SUM_FOREIGN_KEYS, Stamp, definitions, options, settings,
+    users,
+};
 
 /// The environment variable from which the provider learns the path of the member's configuration.
 pub const CONFIG_VARIABLE: &str = "SYNOD_STORE_CONFIG";
@@ -27,6 +30,8 @@ const SYSTEM_TABLES: &str = "columns_priv column_stats db event func global_priv
 /// start. The other is there from the install on, so a setting that hinders reading them fails a new directory too.
 const STARTUP_TABLES: &str =
     "gtid_slave_pos wsrep_allowlist wsrep_cluster wsrep_cluster_members wsrep_streaming_log";
+
+const CUT_SHORT: &str = "the server stopped in the middle of a schema change";
 
 /// Whether `dir` holds a MariaDB server's files.
 pub fn is_data_directory(dir: &Path) -> bool {
@@ -193,9 +198,15 @@ impl Launcher<'_> {
         if let Some(damage) = self.read_system_tables(programs, dir)? {
             return Ok(Err(damage));
         }
+        if let Some(sum) = Marker::foreign_keys_before(dir).map_err(at(dir))? {
+            let check = format!("IF ({SUM_FOREIGN_KEYS}) <> {sum} THEN SIGNAL SQLSTATE '45000'; END IF;\n");
+            if self.run_checks(programs, dir, &check)?.is_some() {
+                return Ok(Err(format!("{CUT_SHORT}, and its foreign keys are not as they were")));
+            }
+        }
         let stamp = founding.map_or(stamp, |founding| founding.correct(stamp));
         let settled = Marker::settle(dir, stamp).map_err(at(dir))?;
-        Ok(settled.ok_or_else(|| "the server stopped in the middle of a schema change".into()))
+        Ok(settled.ok_or_else(|| CUT_SHORT.into()))
     }
 
     /// Reads each, also by its index, and says why if one cannot be read. With such a table the server either never starts,
@@ -208,12 +219,17 @@ impl Launcher<'_> {
         };
         // An adopted database may keep some of them in InnoDB.
         let is_aria = |table: &&str| !dir.join(format!("mysql/{table}.ibd")).exists();
-        let script = self.path("tmp/read.sql");
         let exists =
             |table: &&str| ["frm", "ibd"].iter().any(|it| dir.join(format!("mysql/{table}.{it}")).exists());
         let tables = SYSTEM_TABLES.split_whitespace().filter(is_aria);
         let statements: String =
             tables.chain(STARTUP_TABLES.split_whitespace().filter(exists)).map(read).collect();
+        self.run_checks(programs, dir, &statements)
+    }
+
+    /// Runs `statements` on the rows in `dir`, with no port open, and says why if one fails.
+    fn run_checks(&self, programs: &Programs, dir: &Path, statements: &str) -> Result<Option<String>, Error> {
+        let script = self.path("tmp/read.sql");
         fs::write(&script, format!("USE mysql;\n{statements}")).map_err(at(&script))?;
         let mut server = self.server(programs);
         server.arg(format!("--datadir={}", dir.display())).stdin(File::open(&script).map_err(at(&script))?);

@@ -37,7 +37,7 @@ pub use adopt::Adopted;
 pub use backup::checkpoint;
 pub use definitions::find_damaged_definition;
 pub use error::Error;
-pub use footprint::Footprint;
+pub use footprint::{Footprint, SUM_FOREIGN_KEYS};
 pub use founding::Founding;
 pub use frm::{Definition, Versioning};
 pub use launch::{BINARY_VARIABLE, CONFIG_VARIABLE, Launcher, is_data_directory};

@@ -87,6 +87,14 @@ impl Marker {
         File::open(dir)?.sync_all()
     }
 
+    /// The sum of the foreign keys before an `ALTER TABLE` that a crash has cut short.
+    pub(crate) fn foreign_keys_before(dir: &Path) -> io::Result<Option<u64>> {
+        match Self::read_with_footprint(&dir.join(FILE))? {
+            Some((Self::Started(_), Some(footprint))) => Ok(footprint.foreign_keys),
+            _ => Ok(None),
+        }
+    }
+
     /// Where in the log the rows in `dir` stand, once the server has recovered them to `recovered`. Gives `None` if a
     /// schema change was cut short, and nobody can tell how far it got.
     pub fn settle(dir: &Path, recovered: Stamp) -> io::Result<Option<Stamp>> {

@@ -10,6 +10,8 @@ use crate::support::{Cluster, store, wait_until};
 
 const VICTIM: u8 = 3;
 const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, memo TEXT)";
+const CHILD: &str = "CREATE TABLE u (id INT PRIMARY KEY);
+    CREATE TABLE t (id INT PRIMARY KEY, u INT, CONSTRAINT parent FOREIGN KEY (u) REFERENCES u (id))";
 
 struct Scene {
     disks: Disks,
@@ -109,11 +111,8 @@ async fn a_power_cut_inside_a_truncation_costs_no_rows() {
 /// Nothing in the statement says that the table has partitions, and the server's recovery leaves those half renamed.
 #[tokio::test]
 async fn a_power_cut_inside_a_change_of_a_partitioned_table_never_leaves_half_of_it() {
-    if !SmallDisk::may_mount().await {
-        return;
-    }
     let table = format!("{TABLE} PARTITION BY HASH (id) PARTITIONS 2");
-    Scene::start().await.sweep(&table, "RENAME TABLE t TO u", 4, "diverged").await;
+    assert_no_cut_leaves_half(&table, "RENAME TABLE t TO u", 4).await;
 }
 
 /// InnoDB has no part in it, and so no reason of its own to flush the commits before it.
@@ -130,4 +129,22 @@ async fn a_power_cut_inside_the_renaming_of_a_view_costs_no_rows() {
     }
     let view = format!("{TABLE}; DROP VIEW IF EXISTS v, w; CREATE VIEW v AS SELECT 1");
     Scene::start().await.sweep(&view, "RENAME TABLE v TO w", 3, "rebuilding them").await;
+}
+
+async fn assert_no_cut_leaves_half(table: &str, change: &str, stride: usize) {
+    if SmallDisk::may_mount().await {
+        Scene::start().await.sweep(table, change, stride, "diverged").await;
+    }
+}
+
+/// InnoDB commits it, but the server's recovery cannot tell, and keeps the old definition.
+#[tokio::test]
+async fn a_power_cut_inside_the_drop_of_a_foreign_key_never_leaves_half_of_it() {
+    assert_no_cut_leaves_half(CHILD, "ALTER TABLE t DROP FOREIGN KEY parent", 2).await;
+}
+
+/// The server's recovery finishes the copy, and lets the foreign key go with the old table.
+#[tokio::test]
+async fn a_power_cut_inside_the_copy_of_a_table_never_loses_its_foreign_key() {
+    assert_no_cut_leaves_half(CHILD, "ALTER TABLE t ADD v INT, ALGORITHM = COPY", 3).await;
 }
