@@ -54,3 +54,6 @@ beside the old definition (2 of 17 stops). And when the recovery finishes a copy
 | **Sum all foreign keys before it, and again after the recovery** | One more query. A change of them that is whole, but not yet in the marker, costs the rows too |
 
 A statement that speaks of foreign keys waits for a replica, as those do that a crash can split. Other `ALTER TABLE`s do not.
+
+The copy of a table that a foreign key *refers to* fails otherwise: the recovery cannot drop the old table, and leaves it with the copy's definition (3 stops).
+The copy's file is then still there, which is how we tell.

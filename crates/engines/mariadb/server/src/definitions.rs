@@ -20,13 +20,21 @@ const FIRST_EXACT_VERSION: u32 = 100_000;
 
 /// Every definition of a table or a view in the data directory `dir`, but those of the server's own scratch tables.
 pub(crate) fn all(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    find(dir, |name| name.ends_with(b".frm") && !name.starts_with(b"#"))
+}
+
+/// Whether the data directory `dir` has a copy of a table that an `ALTER TABLE` has yet to put in its place.
+pub(crate) fn has_unfinished_copy(dir: &Path) -> io::Result<bool> {
+    Ok(!find(dir, |name| name.starts_with(b"#sql-alter-"))?.is_empty())
+}
+
+fn find(dir: &Path, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for database in fs::read_dir(dir)? {
         let database = database?.path();
         for file in database.is_dir().then(|| fs::read_dir(&database)).transpose()?.into_iter().flatten() {
             let file = file?;
-            let name = file.file_name().into_encoded_bytes();
-            if name.ends_with(b".frm") && !name.starts_with(b"#") {
+            if is_wanted(file.file_name().as_encoded_bytes()) {
                 found.push(file.path());
             }
         }

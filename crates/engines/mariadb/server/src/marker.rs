@@ -11,7 +11,7 @@ use std::path::Path;
 use synod_types::Position;
 
 use crate::founding::replace_file;
-use crate::{Footprint, Founding, Stamp};
+use crate::{Footprint, Founding, Stamp, definitions};
 
 const FILE: &str = "synod-schema-change";
 
@@ -108,6 +108,8 @@ impl Marker {
         match footprint.has_changed(dir)? {
             // It is still to be run.
             false if recovered.position < change => Self::remove(dir).map(|()| Some(recovered)),
+            // The server's recovery cannot drop a table that a foreign key refers to, but gives it its copy's definition.
+            true if definitions::has_unfinished_copy(dir)? => Ok(None),
             // It is whole, so it has succeeded, and only its position may be missing.
             true if [change.previous(), change].contains(&recovered.position) => {
                 Founding(footprint.stamp).write(dir)?;
