@@ -17,7 +17,7 @@ use crate::park::block_on_unless;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, reads, schema, sequences, time_limit, unlogged, write_sets};
+use crate::{apply, approach, reads, schema, sequences, time_limit, unlogged, write_sets};
 
 pub struct Hooks {
     member: &'static Member,
@@ -152,6 +152,7 @@ impl Provider for Hooks {
 
     fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
         session::with(thread, |local| local.id.begin_schema_change());
+        approach::end();
         crate::users::check(self.member, thread).map_err(|failure| refuse(thread, failure))?;
         let sequencer = self.member.sequencer_for(thread);
         let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));
@@ -226,5 +227,10 @@ impl Provider for Hooks {
             apply::note_error(code);
         }
         session::observe(self.member, thread, event);
+        match event {
+            Event::Began => approach::begin(self.member, thread),
+            Event::StatementEnded { .. } | Event::Disconnected => approach::end(),
+            _ => {}
+        }
     }
 }

@@ -16,6 +16,7 @@
 #![forbid(unsafe_code)]
 
 mod apply;
+mod approach;
 mod audit;
 mod awaited;
 mod before_images;

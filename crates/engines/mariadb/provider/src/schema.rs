@@ -31,7 +31,8 @@ use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
 use crate::spacing::Spacing;
 use crate::{
-    apply, context, foreign_keys, rehearsal, replay_accounts, session, table_rules, time_limit, wording,
+    apply, approach, context, foreign_keys, rehearsal, replay_accounts, session, table_rules, time_limit,
+    wording,
 };
 
 pub struct Schema {
@@ -183,6 +184,7 @@ pub fn begin(
     }
     member.order.claim(tip.position);
     start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
+    approach::wait_for_others();
     member.schema.connection.store(thread.connection(), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
     member.keeper.wake();

@@ -202,6 +202,13 @@ impl Sequencer {
         }
     }
 
+    /// Runs `work` at a moment when no schema change is sequenced and unfinished. It must not sleep.
+    pub fn between_schema_changes<T>(&self, thread: &Thread, work: impl FnOnce() -> T) -> Result<T, Failure> {
+        // The server has yet to start the statement's own clock.
+        let _state = self.wait_for_room(thread, None, thread.time_limit().unwrap_or(Duration::MAX))?;
+        Ok(work())
+    }
+
     /// Takes the commit lock, at a moment when something can be sequenced. Until then the session can still be
     /// aborted, and it must be: the schema change that it waits for may need its locks. It gives up once that has run for `patience`.
     fn wait_for_room(

@@ -32,6 +32,32 @@ async fn schema_changes_under_load_split_no_payment() {
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
 }
 
+/// The server has `t` locked while it looks for the other tables of the `DROP`. That is then refused for the session's
+/// variable, so it can be sent without a pause.
+#[tokio::test]
+async fn a_schema_change_does_not_interrupt_another_on_its_way_to_the_log() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let changes = async {
+        let mut session = cluster.connect_primary().await;
+        for _ in 0..10 {
+            session.query("ALTER TABLE t FORCE").await.unwrap();
+        }
+    };
+    let drops = async {
+        let mut session = cluster.connect_primary().await;
+        session.query("SET div_precision_increment = 9").await.unwrap();
+        let drop = (0..50).fold("DROP TABLE t".to_string(), |text, other| format!("{text}, missing{other}"));
+        loop {
+            assert_eq!(error_of(&mut session, &drop).await, Some(1235));
+        }
+    };
+    tokio::select! {
+        () = changes => {}
+        () = drops => {}
+    }
+}
+
 #[tokio::test]
 async fn a_statement_that_fails_leaves_all_members_the_same() {
     let cluster = mariadb(3).start().await;
