@@ -289,12 +289,18 @@ unsafe extern "C" fn begin_schema_change<P: Provider>(
         let events: Vec<u8> =
             unsafe { slice(pieces, count).iter().flat_map(|it| it.bytes()).copied().collect() };
         (placement.origin, placement.transaction, placement.connection) = (Server::ID, u64::MAX, connection);
+        let thread = Thread::current();
+        let decision = provider::<P>().begin_schema_change(&thread, &events);
+        if decision.is_ok() {
+            crate::stack::hold_back(&thread);
+        }
         // After the two usual refusals the server sleeps for 300 ms, and after this one it does not.
-        place(placement, provider::<P>().begin_schema_change(&Thread::current(), &events), abi::NOT_ALLOWED)
+        place(placement, decision, abi::NOT_ALLOWED)
     })
 }
 
 extern "C" fn end_schema_change<P: Provider>() -> Status {
+    guarded(crate::stack::give_back);
     guarded(|| crate::alarm::end_schema_change(|thread| provider::<P>().end_schema_change(thread)));
     OK
 }

@@ -67,6 +67,7 @@ mod server;
 mod skip_locked;
 mod snapshot;
 mod sql;
+mod stack;
 mod symbols;
 mod table_cache;
 mod tally;

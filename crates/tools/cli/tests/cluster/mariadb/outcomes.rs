@@ -212,3 +212,29 @@ async fn a_primary_that_fails_a_change_and_cannot_log_that_runs_it_again_like_th
     }
     cluster.synod("verify").await.ok();
 }
+
+#[tokio::test]
+async fn the_deepest_expression_that_a_session_can_define_fits_every_members_stack() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY, v INT)").await;
+    let mut session = cluster.connect_primary().await;
+    for change in
+        ["ALTER TABLE t MODIFY v INT DEFAULT (#)", "CREATE OR REPLACE VIEW w AS SELECT # AS v FROM t"]
+    {
+        let mut depth = 0;
+        for step in (0..12).rev().map(|bit| 1 << bit) {
+            let nested = format!("{}id{}", "CAST(".repeat(depth + step), " AS SIGNED)".repeat(depth + step));
+            match session.query(change.replace('#', &nested)).await {
+                Ok(_) => depth += step,
+                Err(error) => assert_eq!(error.code(), Some(1436), "{error}"),
+            }
+        }
+        assert!((100..4095).contains(&depth), "{depth}");
+    }
+    session.query("INSERT INTO t (id) VALUES (7)").await.unwrap();
+    assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
+    for member in cluster.members() {
+        assert_eq!(ask(&mut cluster.connect(member).await, "SELECT t.v + w.v FROM t, w").await, "14");
+    }
+    cluster.synod("verify").await.ok();
+}
