@@ -23,7 +23,8 @@ pub fn tables_of_independent_rows(sql: &mut dyn Session) -> io::Result<Vec<[Stri
 
 /// The databases and names of the tables whose unique keys are *exact*: two values collide only if their bytes are
 /// the same. That is not so for text, where `'a'` may equal `'a '`, nor for a period `WITHOUT OVERLAPS`, nor for a
-/// long value that is indexed by its hash. And a foreign key gives a `UUID` other bytes than its parent does.
+/// long value that is indexed by its hash. And a foreign key gives a `UUID` other bytes than its parent does, as it does any
+/// key but the whole primary one.
 pub fn tables_with_exact_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
     let columns = format!(
         "SELECT table_schema, table_name, column_name FROM information_schema.columns
@@ -40,7 +41,33 @@ pub fn tables_with_exact_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 
         let is_exact = tables.entry([database.clone(), table.clone()]).or_insert(true);
         *is_exact &= is_whole == "1" && exact.contains(&[database, table, column]);
     }
+    for parent in parents_by_other_keys(sql)? {
+        tables.remove(&parent);
+    }
     Ok(tables.into_iter().filter_map(|(table, is_exact)| is_exact.then_some(table)).collect())
+}
+
+/// The tables to which a foreign key refers by other columns than exactly those of their primary key.
+fn parents_by_other_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> {
+    let parts = format!(
+        "SELECT table_schema, table_name, constraint_name, IFNULL(referenced_table_schema, table_schema),
+             IFNULL(referenced_table_name, table_name), LOWER(IFNULL(referenced_column_name, column_name))
+         FROM information_schema.key_column_usage WHERE table_schema {NOT_THE_SERVERS}
+         AND (constraint_name = 'PRIMARY' OR referenced_table_name IS NOT NULL) ORDER BY ordinal_position"
+    );
+    // The table and the columns that each key names. A primary key names its own.
+    let mut keys: HashMap<[String; 3], ([String; 2], Vec<String>)> = HashMap::new();
+    for [database, table, key, named_database, named_table, column] in texts(sql, &parts)? {
+        let named = [named_database, named_table];
+        keys.entry([database, table, key]).or_insert((named, Vec::new())).1.push(column);
+    }
+    let mut parents = Vec::new();
+    for key @ ([database, table], _) in keys.values() {
+        if keys.get(&[database.clone(), table.clone(), "PRIMARY".into()]) != Some(key) {
+            parents.push([database.clone(), table.clone()]);
+        }
+    }
+    Ok(parents)
 }
 
 /// The names of a table's columns, less the generated ones and those that the server adds for itself.

@@ -304,6 +304,41 @@ async fn a_row_that_is_being_deleted_gains_no_child_from_a_session_without_check
     assert_agreement(&cluster, 0).await;
 }
 
+/// InnoDB names a child's parent by other bytes than the parent names itself, unless they are its whole primary key.
+#[tokio::test]
+async fn a_replica_applies_no_child_before_its_parent_whichever_key_it_refers_to() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE ballast (id INT PRIMARY KEY, pad LONGBLOB)").await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    for keys in [
+        "PRIMARY KEY (id, n), UNIQUE (k))",
+        "PRIMARY KEY (id, n), KEY (k))",
+        "PRIMARY KEY (k, n))",
+        "PRIMARY KEY (k DESC))",
+        "PRIMARY KEY (k)) WITH SYSTEM VERSIONING",
+    ] {
+        let schema = format!(
+            "DROP TABLE IF EXISTS t; CREATE OR REPLACE TABLE parent (id INT, n INT, k INT, {keys};
+            CREATE TABLE t (id INT PRIMARY KEY, k INT REFERENCES parent (k))"
+        );
+        cluster.write(&schema).await;
+        cluster.wait_until_settled().await;
+        // Each parent is slow to apply, and the frozen replica finds its child waiting too.
+        let families = "FOR i IN 1..8 DO
+            START TRANSACTION; REPLACE ballast VALUES (i, REPEAT(UUID(), 30000)); INSERT parent VALUES (i, i, i); COMMIT;
+            INSERT t VALUES (i, i); DO SLEEP(0.05);
+        END FOR";
+        let mut session = cluster.connect_primary().await;
+        cluster.freeze(store(replica));
+        session.query(families).await.unwrap();
+        cluster.wake(store(replica));
+        cluster.wait_until_settled().await;
+        let output = cluster.output(store(replica));
+        assert!(!output.contains("cannot apply"), "{keys}: {output}");
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
 const WRITING_FUNCTION: &str = "CREATE TABLE t (id SERIAL PRIMARY KEY);
     CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN INSERT t VALUES (); RETURN 1; END";
 
