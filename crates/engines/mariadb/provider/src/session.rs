@@ -389,11 +389,14 @@ fn raise(thread: &Thread, failure: &Failure) {
 /// The last check of an answer. Whatever has gone wrong before, a lost connection says nothing false.
 pub fn may_answer(thread: &Thread) -> bool {
     let Some(truth) = with(thread, |local| local.contradiction(thread.error())) else { return true };
-    tracing::warn!(
-        "closing session {}, whose answer should have been: {}",
-        thread.connection(),
-        truth.message
-    );
+    let why =
+        format!("closing session {}, whose answer should have been: {}", thread.connection(), truth.message);
+    // A procedure's handler can swallow the 1180 for a commit in doubt. Any other false answer is a bug here.
+    if with(thread, |local| local.request.in_doubt.is_some()) {
+        tracing::info!("{why}");
+    } else {
+        tracing::warn!("{why}");
+    }
     false
 }
 
