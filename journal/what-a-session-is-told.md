@@ -48,4 +48,5 @@ needs a rollback from inside a commit, and by the source only `DELETE` is wrong.
 - Holding back a change's position deadlocked at first, since a session was woken for its result only when the commit order had reached it.
 - We guessed rightly at a swallowed deadlock in `DELETE IGNORE`, and dropped that guess when six trials all gave 1213. They had all waited while reading a row. Only a wait
   in the deletion itself, as for a secondary index, is swallowed.
+- We took `kill_query` for the one way in which InnoDB hears of an interruption. With wsrep, a `KILL` goes through `abort_transaction` instead, as the fuzzer showed.
 - `RESIGNAL` seemed to need a check of its own. The server reports it like any other error.

@@ -208,7 +208,7 @@ pub struct StorageEngine {
     pub take_snapshot: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
     logs_status_and_flags: [usize; 6],
     binlog: [usize; 2],
-    abort_transaction: usize,
+    pub abort: Option<unsafe extern "C" fn(*mut Self, Opaque, Opaque, c_char)>,
     pub store_position: Option<unsafe extern "C" fn(*mut Self, Opaque) -> c_int>,
     read_position: usize,
 }
@@ -238,7 +238,7 @@ impl StorageEngine {
             && self.drop_table.is_some()
             && self.stop != 0
             && self.binlog == [0; 2]
-            && self.abort_transaction != 0
+            && self.abort.is_some()
             && self.store_position.is_some()
             && self.read_position != 0
     }

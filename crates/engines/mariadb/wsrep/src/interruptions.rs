@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int};
 use std::sync::{Mutex, MutexGuard};
 
 use crate::abi::{Opaque, StorageEngine};
@@ -30,10 +30,27 @@ fn statements() -> MutexGuard<'static, BTreeMap<u64, u64>> {
 pub(crate) unsafe extern "C" fn interrupt(engine: *mut StorageEngine, victim: Opaque, level: c_int) {
     // SAFETY: the server keeps the victim alive, and its arguments are passed on.
     guarded(|| unsafe {
-        let thread = Thread::new(victim);
-        statements().insert(thread.connection(), thread.statement());
+        note(&Thread::new(victim));
         innodb().interrupt.expect("it was checked")(engine, victim, level);
     })
+}
+
+/// Stands in for InnoDB's `abort_transaction`, which `wsrep_kill_thd` calls for a `KILL` in place of the above.
+pub(crate) unsafe extern "C" fn abort(
+    engine: *mut StorageEngine,
+    by: Opaque,
+    victim: Opaque,
+    signals: c_char,
+) {
+    // SAFETY: as above.
+    guarded(|| unsafe {
+        note(&Thread::new(victim));
+        innodb().abort.expect("it was checked")(engine, by, victim, signals);
+    })
+}
+
+fn note(victim: &Thread) {
+    statements().insert(victim.connection(), victim.statement());
 }
 
 pub(crate) fn note_change(thread: &Thread) {

@@ -186,6 +186,7 @@ pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     innodb.open_table = Some(open_table);
     innodb.take_snapshot = Some(take_snapshot);
     innodb.interrupt = Some(crate::interruptions::interrupt);
+    innodb.abort = Some(crate::interruptions::abort);
     innodb.store_position = Some(crate::retry::store_position);
     // SAFETY: the binlog is a built-in engine too.
     changes::install(innodb, unsafe { &mut *symbols().binlog_hton.load(Relaxed).cast() });

@@ -100,3 +100,22 @@ async fn a_deletion_that_runs_out_of_time_does_not_say_ok() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_deletion_that_is_killed_does_not_say_ok() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let mut session = cluster.connect_primary().await;
+    let mut killer = cluster.connect_primary().await;
+    let kill = format!("KILL QUERY {}", ask(&mut session, "SELECT CONNECTION_ID()").await);
+    let keys = Vec::from_iter((1..5000).map(|key| key.to_string())).join(", ");
+    let delete = session.prepare(&format!("DELETE FROM t WHERE id IN ({keys})")).await.unwrap();
+    for microseconds in (1..100).map(|step| step * step * 2) {
+        play(&mut session, "BEGIN | REPLACE t VALUES (1)").await;
+        let late_kill = format!("DO SLEEP({microseconds} / 1e6); {kill}");
+        let (deleted, killed) = tokio::join!(session.execute(delete, &[]), killer.query(late_kill));
+        killed.unwrap();
+        let left = if deleted.is_ok() { "0" } else { "1" };
+        assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, left, "{microseconds}");
+    }
+}
