@@ -1116,3 +1116,10 @@ assert the same. The other scripts' stores never apply anything, and were always
 asserts the position that paces the primary, which `scripts/readiness.rs` does.
 
 *Check:* not yet made by a second person.
+
+### `DELETE HISTORY` commits nothing
+
+The fuzzer's grammar had it among the schema changes, and so took its OK for a commit of the open transaction. In seed 21009 the `COMMIT` after it got 1213, and the
+rows were rightly gone. It is now one of the writes, and is drawn more often.
+
+*Check: pending.*
