@@ -222,6 +222,10 @@ impl Provider for Hooks {
         session::may_answer(thread)
     }
 
+    fn before_crash(&self, thread: &Thread) {
+        schema::give_up(self.member, thread);
+    }
+
     fn observe(&self, thread: &Thread, event: Event) {
         if let Event::Failing(code) = event {
             apply::note_error(code);

@@ -6,7 +6,7 @@
 //! 4. Replicas then run it in the same way. One whose [`Outcome`] is not the primary's stops.
 //!
 //! If the primary is lost before step 3, the replicas run the statement without waiting, and the next primary logs
-//! its own result.
+//! its own result. So a primary that the statement crashes [gives it up](give_up) before it dies.
 //!
 //! A session can fail for reasons of its own, which no applier has: a time limit, its table locks, a client that hangs up.
 //! So an attempt that has failed without effect leaves no trace here. It only gives a void result, and the change goes to
@@ -260,6 +260,16 @@ pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
         session::with(thread, |local| local.note_commit(tip));
     }
     Ok(())
+}
+
+/// The thread has crashed. If it was running a change, this gives that a void result, without which the replicas would
+/// run it, and crash too. Should the recovery find that it has taken effect here, this member is outvoted.
+pub fn give_up(member: &Member, thread: &Thread) {
+    if member.schema.connection() == Some(thread.connection()) {
+        let (tip, sequencer) = member.schema.running.lock().clone().expect("only this thread ends it");
+        let ending = Ending { error: failure::INTERRUPTED, is_void: true, digest: None };
+        sequencer.give_up_schema_change(tip.position, ending);
+    }
 }
 
 fn own_outcome(member: &Member, thread: &Thread) -> Outcome {

@@ -296,6 +296,27 @@ impl Sequencer {
             self.member.server.set_read_only(true);
             return None;
         }
+        self.push_result(state, change, ending, is_awaited)
+    }
+
+    /// Logs the last record of a primary that is about to die, unless the term is over, and waits for the log's verdict.
+    /// Nothing may follow it, since this server would not run a further change, and so could not void it.
+    pub fn give_up_schema_change(&self, change: Position, ending: Ending) {
+        let state = self.state.lock();
+        if !state.is_deposed
+            && let Some(sent) = self.push_result(state, change, ending, true)
+        {
+            sent.ticket.wait();
+        }
+    }
+
+    fn push_result(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        change: Position,
+        ending: Ending,
+        is_awaited: bool,
+    ) -> Option<Sent> {
         state.conflicts.change_schema(change.next());
         let mut draft = ending.digest.map_or_else(Draft::default, Draft::with_digest);
         if ending.error != 0 {

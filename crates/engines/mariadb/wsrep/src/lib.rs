@@ -49,6 +49,7 @@ mod cascades;
 mod changes;
 mod command;
 mod cork;
+mod crash;
 mod defaults;
 mod definition;
 mod durable;

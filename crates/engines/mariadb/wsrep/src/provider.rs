@@ -170,6 +170,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// connection is closed.
     fn may_answer(&self, thread: &Thread) -> bool;
 
+    /// The thread has got a fatal signal, and is in its handler. The process ends when this returns, or after a few seconds.
+    fn before_crash(&self, thread: &Thread);
+
     /// Something has happened to a session.
     fn observe(&self, thread: &Thread, event: Event);
 }

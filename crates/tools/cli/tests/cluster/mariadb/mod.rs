@@ -6,6 +6,7 @@ mod binlog;
 mod commands;
 mod commits;
 mod copies;
+mod crashes;
 mod definitions;
 mod fulltext;
 mod generated;
