@@ -47,6 +47,8 @@ pub struct Schema {
     footprint: Mutex<Option<Footprint>>,
     /// The connection that runs it, or ran the last.
     connection: AtomicU64,
+    /// Whether that change is about a view or a trigger.
+    is_of_view: AtomicBool,
     /// The tables that the last change to begin has dropped.
     dropped: Mutex<Vec<[String; 2]>>,
     /// A change whose client has no answer unless the log goes beyond it, and the epoch of its primary.
@@ -81,6 +83,7 @@ impl Schema {
             running: Mutex::default(),
             footprint: Mutex::default(),
             connection: 0.into(),
+            is_of_view: false.into(),
             dropped: Mutex::new(dropped),
             observer: Observer::default(),
             is_known_to_succeed: false.into(),
@@ -186,6 +189,7 @@ pub fn begin(
     start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     approach::wait_for_others();
     member.schema.connection.store(thread.connection(), SeqCst);
+    member.schema.is_of_view.store(thread.subject() == Some(Subject::ViewOrTrigger), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
     member.keeper.wake();
     // No replica would stop at the same point. Only `time_limit` interrupts it from now on, where that undoes it all.
@@ -224,6 +228,13 @@ pub fn check_table(member: &Member, thread: &Thread, table: &NewTable) -> Result
 /// The rest of step 2, and step 3.
 pub fn end(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let (tip, sequencer) = member.schema.running.lock().clone().expect("a schema change has begun");
+    // `CREATE VIEW` may run a function to learn a column's type, and the server ends the change with that function's first
+    // statement. The view would be made after its result. No handler in the function can take the interruption.
+    if member.schema.is_of_view.load(SeqCst) && thread.subject() != Some(Subject::ViewOrTrigger) {
+        let why = "this cannot be replicated: a function runs a statement during CREATE VIEW; declare it NOT DETERMINISTIC";
+        thread.raise(failure::NOT_SUPPORTED, why);
+        thread.interrupt();
+    }
     let error = thread.error();
     let outcome = own_outcome(member, thread);
     let ending = outcome.ending();

@@ -385,6 +385,28 @@ async fn a_function_may_not_write_during_a_schema_change() {
     assert_agreement(&cluster, 0).await;
 }
 
+/// The server takes the end of that statement for the end of the schema change.
+#[tokio::test]
+async fn a_function_may_not_run_a_statement_during_a_schema_change() {
+    let cluster = mariadb(3).start().await;
+    cluster.write(TABLE).await;
+    let view = "CREATE OR REPLACE VIEW v AS SELECT LEFT('a', f())";
+    for body in [
+        "SELECT COUNT(*) INTO @n FROM t",
+        "CREATE TEMPORARY TABLE scratch (i INT)",
+        "DECLARE c CURSOR FOR SELECT 1; OPEN c",
+        "DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; DO 0",
+    ] {
+        let function = "CREATE OR REPLACE FUNCTION f() RETURNS INT";
+        let mut session = cluster.connect_primary().await;
+        play(&mut session, &format!("{function} DETERMINISTIC BEGIN {body}; RETURN 1; END")).await;
+        assert!(matches!(error_of(&mut session, view).await, Some(1235 | 1969)), "{body}");
+        let mended = format!("{function} BEGIN {body}; RETURN 1; END");
+        play(&mut session, &format!("1146 SELECT * FROM v | {mended} | {view} | DROP VIEW v")).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
+
 /// The server commits such a statement, and InnoDB would take it for the start of a transaction.
 #[tokio::test]
 async fn a_statement_that_writes_and_turns_autocommit_off_is_committed_on_every_member() {
