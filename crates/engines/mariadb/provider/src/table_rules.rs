@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use synod_mariadb_server::{Definition, Versioning, tokens};
-use wsrep::{NewTable, Sql};
+use wsrep::{NewTable, Sql, SqlError};
 
 use crate::expressions::{is_listed, is_repeatable};
 use crate::failure::{self, Failure};
@@ -54,6 +54,13 @@ pub fn check(member: &Member, table: &NewTable) -> Result<(), Failure> {
         return Err(Failure::new(
             failure::NOT_SUPPORTED,
             "a DEFAULT from a sequence can corrupt the server's memory; use AUTO_INCREMENT, or NEXTVAL() in the INSERT or in a trigger",
+        ));
+    }
+    // InnoDB loads the foreign keys again after a copy, or after a failed one, and stops at the first that does not fit. It
+    // then knows none of the rest until it restarts, and so would allow what other members refuse.
+    if table.is_made_anew && has_unfit_foreign_key(member, table) {
+        return Err(Failure::unrepeatable(
+            "a foreign key from or to the table does not fit its parent's columns or indexes; drop that key first",
         ));
     }
     check_versioning(member, table, &definition)?;
@@ -125,6 +132,33 @@ fn has_cascade(member: &Member, table: &NewTable) -> bool {
     may_find(member, format!("SELECT 1 FROM {keys} WHERE FOR_NAME = BINARY '{name}' AND TYPE & {CASCADES}"))
 }
 
+/// A session without `foreign_key_checks` can make a parent that does not fit the children which it already has.
+fn has_unfit_foreign_key(member: &Member, table: &NewTable) -> bool {
+    let Some(name) = table.original.as_deref().map(innodb_name) else { return false };
+    let decoded = |path: &str, part: i8| {
+        format!(
+            "HEX(CONVERT(CONVERT(BINARY SUBSTRING_INDEX({path}, '/', {part}) USING filename) USING utf8mb3))"
+        )
+    };
+    // This opens no table. A parent that does not exist is no obstacle.
+    let relations = format!(
+        "SELECT {}, {}, {} FROM information_schema.INNODB_SYS_FOREIGN WHERE BINARY '{name}' IN (FOR_NAME, REF_NAME)
+         AND BINARY REF_NAME IN (SELECT NAME FROM information_schema.INNODB_SYS_TABLES)",
+        decoded("FOR_NAME", 1),
+        decoded("FOR_NAME", -1),
+        decoded("REF_NAME", -1),
+    );
+    let Some(cells) = look(member, move |sql| sql.cells(&relations)) else { return true };
+    cells.as_chunks().0.iter().any(|[database, child, parent]| {
+        let query = format!(
+            "SELECT 1 FROM information_schema.referential_constraints WHERE unique_constraint_name IS NULL
+             AND constraint_schema = _utf8mb3 x'{database}' AND table_name = _utf8mb3 x'{child}'
+             AND referenced_table_name = _utf8mb3 x'{parent}'"
+        );
+        may_find(member, query)
+    })
+}
+
 /// InnoDB names a table by its path, in which the server has spelled out any quote.
 pub fn innodb_name(path: &Path) -> String {
     path.to_string_lossy().trim_start_matches("./").into()
@@ -132,10 +166,17 @@ pub fn innodb_name(path: &Path) -> String {
 
 /// Is false only if the query surely gives no row. The schema change may have locked its table even against readers.
 pub fn may_find(member: &Member, query: String) -> bool {
-    let look = move |sql: &mut Sql| {
+    look(member, move |sql| sql.query(&query)).is_none_or(|rows| !rows.is_empty())
+}
+
+/// Runs `read` in a session of its own. Gives `None` if that fails.
+fn look<T: Send + 'static>(
+    member: &Member,
+    read: impl FnOnce(&mut Sql) -> Result<T, SqlError> + Send + 'static,
+) -> Option<T> {
+    let work = move |sql: &mut Sql| {
         sql.query("SET NAMES utf8mb4, sql_mode = '', lock_wait_timeout = 1")?;
-        sql.query(&query)
+        read(sql)
     };
-    let Ok(looking) = Sql::spawn(&member.server, "synod-rules", look) else { return true };
-    !looking.join().expect("a panic ends the process").is_ok_and(|rows| rows.is_empty())
+    Sql::spawn(&member.server, "synod-rules", work).ok()?.join().expect("a panic ends the process").ok()
 }

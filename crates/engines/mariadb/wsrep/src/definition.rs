@@ -71,6 +71,8 @@ pub struct NewTable {
     overrides: Vec<String>,
     /// Whether InnoDB can make the change without reading the rows.
     pub is_instant: bool,
+    /// Whether InnoDB is about to make it as a new table. For an `ALTER TABLE`, that is a copy which replaces the original.
+    pub is_made_anew: bool,
 }
 
 /// How a column of a [`NewTable`] differs from the one that its values come from.
@@ -195,7 +197,7 @@ unsafe extern "C" fn drop_table(engine: *mut StorageEngine, path: *const c_char)
 /// The arguments must be that method's `TABLE` and `HA_CREATE_INFO`.
 pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl FnOnce() -> c_int) -> c_int {
     // SAFETY: the caller vouches for them.
-    if unsafe { may_define(table, create_info, false) } { own() } else { GENERIC_ERROR }
+    if unsafe { may_define(table, create_info, None) } { own() } else { GENERIC_ERROR }
 }
 
 /// Passes on InnoDB's `answer` to `check_if_supported_inplace_alter`, unless the provider refuses.
@@ -204,7 +206,7 @@ pub(crate) unsafe fn create(table: Opaque, create_info: Opaque, own: impl FnOnce
 /// The arguments must be that method's `TABLE` and `Alter_inplace_info`, which begins with its `HA_CREATE_INFO`.
 pub(crate) unsafe fn plan_alter(table: Opaque, inplace_info: Opaque, answer: c_int) -> c_int {
     // SAFETY: the caller vouches for them.
-    let is_allowed = unsafe { may_define(table, field(inplace_info, 0), answer == ALTER_INSTANT) };
+    let is_allowed = unsafe { may_define(table, field(inplace_info, 0), Some(answer)) };
     if is_allowed { answer } else { ALTER_ERROR }
 }
 
@@ -219,7 +221,7 @@ pub(crate) unsafe fn before_scan(table: Opaque) {
     }
 }
 
-unsafe fn may_define(table: Opaque, create_info: Opaque, is_instant: bool) -> bool {
+unsafe fn may_define(table: Opaque, create_info: Opaque, plan: Option<c_int>) -> bool {
     // SAFETY: the server passes these objects, and they have the fields that are named above.
     let (path, alter_info) =
         unsafe { (path_of(table), field::<Opaque>(create_info, CREATE_INFO_ALTER_INFO)) };
@@ -240,7 +242,8 @@ unsafe fn may_define(table: Opaque, create_info: Opaque, is_instant: bool) -> bo
             has_data_directory: !field::<Opaque>(create_info, CREATE_INFO_DATA_DIRECTORY).is_null(),
             gains_cascade: list(alter_info, ALTER_INFO_KEYS).into_iter().any(|key| is_cascade(key)),
             overrides: Vec::new(),
-            is_instant,
+            is_instant: plan == Some(ALTER_INSTANT),
+            is_made_anew: plan.is_none(),
         }
     };
     if is_rehearsal {

@@ -1,6 +1,7 @@
 //! Schema changes are judged by the table that they would leave, and none of them costs a member its rows or a restart.
 
 use super::schema::assert_no_rows_were_replaced;
+use super::write_sets::{assert_agreement, play};
 use super::{ask, error_of, mariadb};
 use crate::support::{Cluster, eventually, store, wait_until};
 
@@ -256,4 +257,25 @@ async fn a_sessions_time_limit_does_not_stop_a_logged_change() {
         assert_eq!(error.code(), Some(1317), "{error}");
     }
     assert_members_are_unharmed(&cluster).await;
+}
+
+/// A copy that fails would make the primary's InnoDB forget the key, and so drop a parent that the replicas keep.
+#[tokio::test]
+async fn a_table_is_not_copied_while_a_foreign_key_does_not_fit_its_parent() {
+    let cluster = mariadb(3).start().await;
+    let script = "SET NAMES utf8mb4, foreign_key_checks = 0
+        | CREATE TABLE `c é` (id INT PRIMARY KEY, a INT, CONSTRAINT k FOREIGN KEY (a) REFERENCES `p é` (id))
+        | ALTER TABLE `c é` FORCE, ALGORITHM = COPY
+        | CREATE TABLE `p é` (id VARCHAR(8) PRIMARY KEY)
+        | 1235 ALTER TABLE `c é` FORCE, ALGORITHM = COPY
+        | SET foreign_key_checks = 1
+        | 1235 ALTER TABLE `p é` FORCE, ALGORITHM = COPY
+        | 1451 DROP TABLE `p é`
+        | ALTER TABLE `c é` DROP FOREIGN KEY k
+        | ALTER TABLE `p é` MODIFY id INT
+        | ALTER TABLE `c é` ADD FOREIGN KEY (a) REFERENCES `p é` (id)
+        | ALTER TABLE `p é` FORCE, ALGORITHM = COPY
+        | LOCK TABLES `c é` WRITE | ALTER TABLE `c é` FORCE, ALGORITHM = COPY | UNLOCK TABLES";
+    play(&mut cluster.connect_primary().await, script).await;
+    assert_agreement(&cluster, 0).await;
 }
