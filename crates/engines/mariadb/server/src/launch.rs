@@ -192,12 +192,6 @@ impl Launcher<'_> {
         let Some(stamp) = stamp.filter(|_| output.status.success()) else {
             return Ok(Err(last_words(&output)));
         };
-        if let Some(damage) = definitions::find_damaged_definition(dir, false).map_err(at(dir))? {
-            return Ok(Err(damage));
-        }
-        if let Some(damage) = self.read_system_tables(programs, dir)? {
-            return Ok(Err(damage));
-        }
         if let Some(sum) = Marker::foreign_keys_before(dir).map_err(at(dir))? {
             let check = format!("IF ({SUM_FOREIGN_KEYS}) <> {sum} THEN SIGNAL SQLSTATE '45000'; END IF;\n");
             if self.run_checks(programs, dir, &check)?.is_some() {
@@ -205,8 +199,17 @@ impl Launcher<'_> {
             }
         }
         let stamp = founding.map_or(stamp, |founding| founding.correct(stamp));
-        let settled = Marker::settle(dir, stamp).map_err(at(dir))?;
-        Ok(settled.ok_or_else(|| CUT_SHORT.into()))
+        // This comes before the search for damage, since half of a schema change may look like that.
+        let Some(stamp) = Marker::settle(dir, stamp).map_err(at(dir))? else {
+            return Ok(Err(CUT_SHORT.into()));
+        };
+        if let Some(damage) = definitions::find_damaged_definition(dir, false).map_err(at(dir))? {
+            return Ok(Err(damage));
+        }
+        if let Some(damage) = self.read_system_tables(programs, dir)? {
+            return Ok(Err(damage));
+        }
+        Ok(Ok(stamp))
     }
 
     /// Reads each, also by its index, and says why if one cannot be read. With such a table the server either never starts,

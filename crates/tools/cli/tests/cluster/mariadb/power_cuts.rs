@@ -154,3 +154,13 @@ async fn a_power_cut_inside_the_copy_of_a_table_never_loses_its_foreign_key() {
 async fn a_power_cut_inside_the_copy_of_a_parent_never_leaves_half_of_it() {
     assert_no_cut_leaves_half(CHILD, "ALTER TABLE u ADD v INT, ALGORITHM = COPY", 3).await;
 }
+
+/// The server's recovery puts back a copy of the view's file, which it had not synced.
+#[tokio::test]
+async fn a_power_cut_inside_the_replacing_of_a_view_is_not_reported_as_damage() {
+    if !SmallDisk::may_mount().await {
+        return;
+    }
+    let view = format!("{TABLE}; CREATE OR REPLACE VIEW v AS SELECT 1");
+    Scene::start().await.sweep(&view, "CREATE OR REPLACE VIEW v AS SELECT 2", 3, "has lost its end").await;
+}
