@@ -57,3 +57,9 @@ A statement that speaks of foreign keys waits for a replica, as those do that a 
 
 The copy of a table that a foreign key *refers to* fails otherwise: the recovery cannot drop the old table, and leaves it with the copy's definition (3 stops).
 The copy's file is then still there, which is how we tell.
+
+## What else the sweep found
+
+Run against a replica of a whole cluster, with a second power cut during its recovery, the sweep found two more statements that had passed for whole.
+The recovery undoes the renaming of a view, but gives its file a new timestamp. And it finishes an `ALTER TABLE` in place, but not its move to another database.
+So the list of statements that the server makes atomic is only as good as the sweeps behind it. `tests/cluster/mariadb/power_cuts.rs` takes any statement.

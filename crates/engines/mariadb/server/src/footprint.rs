@@ -113,7 +113,17 @@ fn is_of_atomic_kind(statement: &[u8]) -> bool {
     let start = start.to_ascii_lowercase();
     let drops_several = start.starts_with(b"drop table ") && statement.contains(&b',');
     let is_unseen = words(statement).iter().any(|word| UNSEEN.contains(&word.as_str()));
-    ATOMIC.iter().any(|it| start.starts_with(it.as_bytes())) && !drops_several && !is_unseen
+    // The server's recovery of an `ALTER TABLE` looks for the table under its new name in the wrong database.
+    let may_move =
+        start.starts_with(b"alter table ") && renames_table(statement) && statement.contains(&b'.');
+    ATOMIC.iter().any(|it| start.starts_with(it.as_bytes())) && !drops_several && !is_unseen && !may_move
+}
+
+fn renames_table(alteration: &[u8]) -> bool {
+    let tokens = Vec::from_iter(tokens(alteration).map(<[u8]>::to_ascii_lowercase));
+    tokens
+        .windows(2)
+        .any(|pair| pair[0] == b"rename" && !matches!(&pair[1][..], b"column" | b"index" | b"key"))
 }
 
 /// Includes those in quotes and comments, since one too many does no harm.
@@ -189,10 +199,12 @@ mod tests {
             "DROP DATABASE bank",
             "/* CREATE TABLE */ CREATE OR REPLACE TABLE a (id INT PRIMARY KEY)",
             "ALTER TABLE a EXCHANGE PARTITION p WITH TABLE b",
+            "ALTER TABLE a ADD v INT, RENAME TO archive.a",
             "GRANT SELECT ON bank.* TO reader",
         ] {
             let footprint = Footprint::take(dir.path(), Stamp::default(), statement.as_bytes()).unwrap();
             assert_eq!(footprint, None, "{statement}");
         }
+        assert!(Footprint::covers(dir.path(), b"ALTER TABLE bank.a RENAME COLUMN v TO w").unwrap());
     }
 }
