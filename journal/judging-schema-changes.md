@@ -84,6 +84,8 @@ The fuzzer hung all writes in 4 of about 700 seeds. We had counted on the server
 - In the other two seeds the change was past its wait for a lock, and nobody had the table open. By reading, an aborted session gave the table back to the
   server's cache just after the change had emptied that. Three minutes of such aborts did not reproduce it. The cache is now emptied after a second.
 
+A later seed waited for a lock on a procedure. The server tries only once to abort a lock's holder, and had evidently missed. That is not traced further.
+
 Giving every commit a second of patience would have been simpler, but would fail commits behind any change on a slow disk. For what we have not thought of,
 all sessions are closed once a change has waited for five seconds.
 

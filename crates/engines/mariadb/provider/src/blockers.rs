@@ -52,8 +52,8 @@ impl Blockers {
         if since.elapsed() < PATIENCE_WITH_LOCKS {
             return Ok(());
         }
-        // Other states that begin so stay on show after the wait is over.
-        let surely_waits = states.iter().any(|state| state.starts_with("Waiting for table"));
+        // Other such states stay on show after the wait is over.
+        let surely_waits = states.iter().any(|state| state.ends_with(" lock") || state == WAITING_FOR_FLUSH);
         let suspects_all = is_changing_schema && surely_waits && since.elapsed() >= PATIENCE_WITH_ALL;
         let lockers = sql.cells(WAITING_LOCKERS)?;
         let is_suspect = |session: &Session| {

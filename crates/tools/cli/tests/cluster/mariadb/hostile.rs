@@ -279,6 +279,26 @@ async fn a_schema_change_and_a_commit_do_not_wait_for_each_other() {
     assert_members_agree(&cluster).await;
 }
 
+/// The owner's idle session stands in for one whose lock on a function the server has failed to break.
+#[tokio::test]
+async fn a_schema_change_that_waits_for_a_lock_of_any_kind_has_all_sessions_closed() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE FUNCTION f() RETURNS INT RETURN 1").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    let hold = "SET wsrep_on = OFF; BEGIN; SELECT f(); DO GET_LOCK('held', 0);\nsystem sleep 40";
+    let scene = async {
+        let mut bystander = cluster.connect(primary).await;
+        let is_locked = "SELECT IS_USED_LOCK('held') IS NOT NULL";
+        wait_until("the lock", async || ask(&mut bystander, is_locked).await == "1").await;
+        let mut changer = cluster.connect(primary).await;
+        changer.send("DROP FUNCTION f");
+        changer.flush().await.unwrap();
+        bystander.closed().await;
+    };
+    tokio::select! { () = scene => {}, ended = as_owner(&cluster, primary, hold) => panic!("{ended:?}") }
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+}
+
 #[tokio::test]
 async fn a_session_that_has_only_some_of_its_table_locks_is_closed_too() {
     let cluster = mariadb(3).start().await;
