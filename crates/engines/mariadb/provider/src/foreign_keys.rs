@@ -1,7 +1,7 @@
 //! Takes the primary's word that a schema change suits the tables' foreign keys.
 //!
-//! InnoDB holds a change only against the keys that are in its cache. A key that does not fit its parent, as a session
-//! without `foreign_key_checks` can leave one, is there on some members and not on others: a restart or a void failure takes it out.
+//! InnoDB holds a change against the keys as they are in its cache. A session without `foreign_key_checks` can leave a key that
+//! does not fit its parent, and what the cache says of that depends on the member's past: a void `TRUNCATE` makes it seem to fit.
 
 use synod_mariadb_record::without_foreign_key_checks;
 

@@ -78,9 +78,9 @@ async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
     assert_all_agree(&cluster).await;
 }
 
-/// The `TRUNCATE` is void, but takes the child's key out of InnoDB's cache on the primary.
+/// The `TRUNCATE` is void, but makes the child's key seem to fit in InnoDB's cache on the primary.
 #[tokio::test]
-async fn a_foreign_key_that_only_the_replicas_have_cached_does_not_stop_them() {
+async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     let cluster = mariadb(3).start().await;
     let tables = "SET foreign_key_checks = 0;
         CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id));
