@@ -229,6 +229,7 @@ impl Provider for Hooks {
     fn observe(&self, thread: &Thread, event: Event) {
         if let Event::Failing(code) = event {
             apply::note_error(code);
+            self.member.schema.note_error(thread);
         }
         session::observe(self.member, thread, event);
         match event {

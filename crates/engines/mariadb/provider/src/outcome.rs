@@ -163,6 +163,11 @@ fn look_again(member: &Member, known: &SchemaFiles) -> SchemaFiles {
         .unwrap_or_else(|error| member.fail(Fault::Disk(format!("cannot read the definitions: {error}"))))
 }
 
+/// Whether `sum` is the digest of a change that has left every definition as it was.
+pub fn is_digest_of_nothing(member: &Member, sum: u64) -> bool {
+    sum == digest(member, &Changes::default())
+}
+
 fn digest(member: &Member, changes: &Changes) -> u64 {
     (changes.sum() & !RELEASE) | (xxh3_64(member.server.release().as_bytes()) & RELEASE)
 }

@@ -26,7 +26,7 @@ use wsrep::{Applier, Flags, NewTable, Pass, Sql, Subject, Thread};
 use crate::awaited::Awaited;
 use crate::failure::{self, Failure};
 use crate::member::Member;
-use crate::outcome::{Ending, Observer, Outcome};
+use crate::outcome::{Ending, Observer, Outcome, is_digest_of_nothing};
 use crate::park::block_on;
 use crate::sequencer::{Offer, Sequencer};
 use crate::spacing::Spacing;
@@ -61,6 +61,8 @@ pub struct Schema {
     needs_tables: AtomicU64,
     /// How many of the sessions' changes may have renamed or dropped a table that has triggers.
     trigger_moves: AtomicU64,
+    /// Whether the session has met an error since its change began, even one that the server has passed over.
+    has_met_error: AtomicBool,
     spacing: Spacing,
     pub awaited: Awaited,
 }
@@ -89,6 +91,7 @@ impl Schema {
             is_known_to_succeed: false.into(),
             unacknowledged: Mutex::default(),
             last_begun: 0.into(),
+            has_met_error: false.into(),
             needs_tables: 0.into(),
             trigger_moves: 0.into(),
         }
@@ -118,6 +121,12 @@ impl Schema {
     /// Whether the change at `position` waits for other sessions to close its tables.
     pub fn needs_tables(&self, position: Position) -> bool {
         self.needs_tables.load(SeqCst) == position.0
+    }
+
+    pub fn note_error(&self, thread: &Thread) {
+        if thread.is_changing_schema() {
+            self.has_met_error.store(true, SeqCst);
+        }
     }
 
     pub fn note_drop(&self, thread: &Thread, names: [&[u8]; 2]) {
@@ -188,6 +197,7 @@ pub fn begin(
     member.order.claim(tip.position);
     start(member, tip, events, thread.subject().is_none_or(Subject::may_write_system_tables));
     approach::wait_for_others();
+    member.schema.has_met_error.store(false, SeqCst);
     member.schema.connection.store(thread.connection(), SeqCst);
     member.schema.is_of_view.store(thread.subject() == Some(Subject::ViewOrTrigger), SeqCst);
     *member.schema.running.lock() = Some((tip, sequencer));
@@ -296,6 +306,9 @@ fn own_outcome(member: &Member, thread: &Thread) -> Outcome {
     } else if is_stopped_quietly && !outcome.is_without_effect {
         // The limit came too late to stop it.
         outcome.errors.clear();
+    } else if error == 0 && thread.is_altering_table() && member.schema.has_met_error.load(SeqCst) {
+        // `OPTIMIZE PARTITION` may have failed for this session alone, and replicas then write the same definition anew.
+        outcome.digest.take_if(|digest| is_digest_of_nothing(member, *digest));
     }
     outcome
 }

@@ -140,6 +140,7 @@ impl SchemaFiles {
 }
 
 /// Files and folders, each with its new meaning, or with `None` if it is gone.
+#[derive(Default)]
 pub struct Changes(BTreeMap<PathBuf, Option<u64>>);
 
 impl Changes {

@@ -170,6 +170,14 @@ async fn an_optimize_that_fails_on_the_primary_alone_stops_nobody() {
     cluster.write("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u LIKE t").await;
     let mut session = cluster.connect_primary().await;
     session.query("CREATE TEMPORARY TABLE t (id INT); OPTIMIZE TABLE t, u").await.unwrap();
+    session
+        .query("CREATE TABLE parts (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2")
+        .await
+        .unwrap();
+    session
+        .query("LOCK TABLES u READ; ALTER TABLE parts OPTIMIZE PARTITION p0; UNLOCK TABLES")
+        .await
+        .unwrap();
     session.query("INSERT u VALUES (1)").await.unwrap();
     cluster.synod("verify").await.ok();
     assert_no_rows_were_replaced(&cluster, &cluster.members()).await;
