@@ -45,6 +45,7 @@ Whether a prepared statement was parsed under another `sql_mode` is read from th
 | `OR REPLACE`, and where a new table's name ends | The rehearsal needs a place in the text |
 | `CONVERT TABLE` beside temporary tables | `LEX` has it, but no function gives it, and we would not pin a field of that class for one crash |
 | backslashes before quotes, four character sets, version 99997 | These would mislead the rules above, so they are refused |
+| whether a statement waits its turn before it opens a table | It has not been parsed yet. This judges nothing |
 | whether a crash can split the statement (`Footprint`) | A replica must know before the server has parsed it. What is not recognised counts as splittable |
 
 Defaults and partitioning are matched against lists too, but as the server prints them, and not as they were typed.
@@ -88,6 +89,15 @@ A later seed waited for a lock on a procedure. The server tries only once to abo
 
 Giving every commit a second of patience would have been simpler, but would fail commits behind any change on a slow disk. For what we have not thought of,
 all sessions are closed once a change has waited for five seconds.
+
+## Two changes at once, and the stack
+
+The server opens a table to list its foreign keys before it offers an `ALTER TABLE`, and a running change interrupts that session like any reader. Nothing calls us
+between parsing and that point. Taking the kill back would race with the victim, which might then go on unlogged. So a statement's first word makes it wait its turn.
+A wrong guess costs only time or that error, and never a difference. Sixty plain changes from each of three sessions did not show the fault; the test widens the window.
+
+An applier has less stack left than a session, so the deepest expression that the primary took stopped the replicas. A limit on nesting would have to know every
+kind of expression, also in views. Instead the session's change has 64 KiB less, and the server's own check fails there first.
 
 ## The time limit
 
