@@ -385,11 +385,12 @@ fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool
 
 /// Gives `None` if a recovery could not tell how far the change has got.
 fn take_footprint(member: &Member, tip: Tip, events: &[u8]) -> Option<Footprint> {
-    let mut footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement_of(events)) {
+    let statement = statement_of(events);
+    let mut footprint = match Footprint::take(".".as_ref(), Stamp::of(tip), &statement) {
         Ok(footprint) => footprint?,
         Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
     };
-    if footprint.alters_table() {
+    if Footprint::alters_table(&statement) {
         let sum = |sql: &mut Sql| sql.cells(SUM_FOREIGN_KEYS).ok()?.concat().parse().ok();
         let summing = Sql::spawn(&member.server, "synod-footprint", sum).ok()?;
         footprint.foreign_keys = Some(summing.join().expect("a panic ends the process")?);

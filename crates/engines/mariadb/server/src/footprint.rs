@@ -16,17 +16,9 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use crate::{Stamp, definitions, tokens};
 
 /// How the statements begin that the server makes atomic. Each changes a definition, or else can safely run twice.
-const ATOMIC: [&str; 9] = [
-    "alter table ",
-    "create index ",
-    "create table ",
-    "create unique index ",
-    "drop index ",
-    "drop table ",
-    "rename table ",
-    "rename tables ",
-    "truncate ",
-];
+const ALTERATIONS: [&str; 4] = ["alter table ", "create index ", "create unique index ", "drop index "];
+const OTHER_ATOMIC: [&str; 5] =
+    ["create table ", "drop table ", "rename table ", "rename tables ", "truncate "];
 /// With one of these, a statement may move rows between files and leave the definitions as they are.
 const UNSEEN: [&str; 3] = ["partition", "partitioning", "tablespace"];
 
@@ -71,14 +63,15 @@ impl Footprint {
         Ok(Some(Self { stamp, sum: sum(dir, &tables)?, words, foreign_keys: None }))
     }
 
-    /// Whether the change may be an `ALTER TABLE`.
-    pub fn alters_table(&self) -> bool {
-        self.words.contains("alter")
+    /// Whether the server runs `statement` as an `ALTER TABLE`, which may copy the table.
+    pub fn alters_table(statement: &[u8]) -> bool {
+        let start = start_of(statement);
+        ALTERATIONS.iter().any(|it| start.starts_with(it.as_bytes()))
     }
 
-    /// If so, a crash near its end costs the rows, as it does in a statement without a footprint.
+    /// If an `ALTER TABLE` may, a crash near its end costs the rows, as it does in a statement without a footprint.
     pub fn may_change_foreign_keys(&self) -> bool {
-        self.alters_table() && FOREIGN_KEY_WORDS.iter().any(|word| self.words.contains(*word))
+        self.words.contains("alter") && FOREIGN_KEY_WORDS.iter().any(|word| self.words.contains(*word))
     }
 
     /// Whether any of the definitions has changed, come or gone.
@@ -108,15 +101,20 @@ impl fmt::Display for Footprint {
     }
 }
 
+/// Its first three words in lower case, with a space after each.
+fn start_of(statement: &[u8]) -> Vec<u8> {
+    tokens(statement).take(3).flat_map(|it| [it, b" "].concat().to_ascii_lowercase()).collect()
+}
+
 fn is_of_atomic_kind(statement: &[u8]) -> bool {
-    let start: Vec<u8> = tokens(statement).take(3).flat_map(|it| [it, b" "].concat()).collect();
-    let start = start.to_ascii_lowercase();
+    let start = start_of(statement);
+    let is_listed = ALTERATIONS.iter().chain(&OTHER_ATOMIC).any(|it| start.starts_with(it.as_bytes()));
     let drops_several = start.starts_with(b"drop table ") && statement.contains(&b',');
     let is_unseen = words(statement).iter().any(|word| UNSEEN.contains(&word.as_str()));
     // The server's recovery of an `ALTER TABLE` looks for the table under its new name in the wrong database.
     let may_move =
         start.starts_with(b"alter table ") && renames_table(statement) && statement.contains(&b'.');
-    ATOMIC.iter().any(|it| start.starts_with(it.as_bytes())) && !drops_several && !is_unseen && !may_move
+    is_listed && !drops_several && !is_unseen && !may_move
 }
 
 fn renames_table(alteration: &[u8]) -> bool {

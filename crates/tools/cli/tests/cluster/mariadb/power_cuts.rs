@@ -146,7 +146,7 @@ async fn a_power_cut_inside_the_drop_of_a_foreign_key_never_leaves_half_of_it() 
 /// The server's recovery finishes the copy, and lets the foreign key go with the old table.
 #[tokio::test]
 async fn a_power_cut_inside_the_copy_of_a_table_never_loses_its_foreign_key() {
-    assert_no_cut_leaves_half(CHILD, "ALTER TABLE t ADD v INT, ALGORITHM = COPY", 3).await;
+    assert_no_cut_leaves_half(CHILD, "CREATE INDEX i ON t (id, u) ALGORITHM = COPY", 3).await;
 }
 
 /// The server's recovery fails to drop the old table, and then takes the copy's definition all the same.
