@@ -207,6 +207,11 @@ impl Cluster {
         cores::crowd(self.supervisor.pids(&Process::of(&[member])), member.into(), neighbours)
     }
 
+    /// The ID of a process, if it is running.
+    pub fn pid(&self, process: Process) -> Option<libc::pid_t> {
+        self.folder.pid(process)
+    }
+
     /// Allows processes to exit with an error.
     pub fn excuse(&self, processes: &[Process]) -> Undo<'_> {
         self.supervisor.excuse(processes, true);

@@ -12,7 +12,7 @@ use synod_cluster::target::Target;
 use synod_cluster::{Engine, Knob, Rig, Setup, enter_namespaces};
 use synod_faults::fuzz::Fuzz;
 use synod_faults::report::Summary;
-use synod_faults::scenario::{self, Control, Failure, Sickness, Stage};
+use synod_faults::scenario::{self, Control, Failure, Sickness, Stage, Upset};
 use synod_faults::schedule::{self, Plan};
 use synod_faults::soak::{side_by_side, soak};
 use synod_faults::stories::{self, Programme, RACES, STORIES};
@@ -110,6 +110,15 @@ enum Scenario {
         /// Trials of each
         #[arg(long, default_value_t = 20)]
         trials: usize,
+    },
+    /// Measure that gap when the primary has been writing faster than its replicas can
+    Outrun {
+        /// What puts the replicas far behind
+        #[arg(long, value_delimiter = ',', default_value = "none,large-transaction,pause")]
+        upsets: Vec<Upset>,
+        /// How long the load lasts if nothing does
+        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+        duration: Duration,
     },
     /// Stalls of 300 ms and 1% packet loss must cause no failover
     Steady {
@@ -279,6 +288,7 @@ fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
         Scenario::StalePrimary => scenario::stale_primary(&stage),
         Scenario::ReturningPrimary => scenario::returning_primary(&stage),
         Scenario::Failover { failures, trials } => scenario::failover(&stage, &failures, trials),
+        Scenario::Outrun { upsets, duration } => scenario::outrun(&stage, &upsets, duration),
         Scenario::Steady { duration } => scenario::steady(&stage, duration),
         Scenario::SickPrimary { sicknesses } if sicknesses.is_empty() => {
             scenario::sick_primary(&stage, Sickness::value_variants())
