@@ -13,6 +13,10 @@ use synod_types::Pace;
 /// would need with no writes at all.
 const APPLIED_PER_SENT: u64 = 2;
 
+/// Credit is not saved up beyond this. A large transaction would otherwise earn a burst that puts the replica further
+/// behind than it was, since short rows take much longer to apply than their bytes suggest.
+const MAX_CREDIT: i64 = 1 << 20;
+
 /// While the replica is busy, sending and waiting take turns this often in a lease period.
 const TURNS_PER_PERIOD: u32 = 4;
 
@@ -34,7 +38,7 @@ impl Pacer {
         match (self.pace.and_then(Pace::applied), pace) {
             (Some(before), Some(Pace::Applying { applied, txn_bytes })) => {
                 let earned = applied.since(before).saturating_mul(txn_bytes) / APPLIED_PER_SENT;
-                self.credit = self.credit.saturating_add_unsigned(earned);
+                self.credit = self.credit.saturating_add_unsigned(earned).min(MAX_CREDIT);
             }
             _ => self.credit = 0,
         }
@@ -91,6 +95,12 @@ mod tests {
         assert_eq!(applying(20, 100), 5000 * 10);
         assert_eq!(applying(1, 2000), 5000 * 10);
         assert_eq!(applying(90, 100), 5000 * 40);
+    }
+
+    #[test]
+    fn a_large_transaction_earns_no_long_burst() {
+        let commits = race(|ms| Some(Pace::Applying { applied: Position(ms.min(1)), txn_bytes: 100 << 20 }));
+        assert!(commits < 5000 * 4, "{commits} commits");
     }
 
     #[test]
