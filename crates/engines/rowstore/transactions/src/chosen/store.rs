@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use super::prefix::Prefix;
 use super::recent::RecentChanges;
-use super::writer::Unflushed;
+use super::writer::{ENOUGH_BYTES, Unflushed};
 use super::{Layer, Snapshot, before_images};
 use crate::engine::{FirstFault, ReadView, Rocks, StorageEngine, Update};
 use crate::watermark::Watermark;
@@ -53,6 +53,8 @@ pub(super) struct Shared {
     pub writing: Mutex<Position>,
     pub written: AtomicU64,
     pub unwritten_bytes: AtomicUsize,
+    /// The size of the next write to the engine.
+    pub write_bytes: AtomicUsize,
     /// Wakes those who wait for the backlog to shrink.
     pub room: Notify,
 
@@ -103,6 +105,7 @@ impl Store {
             writing: Mutex::new(catalog.position()),
             written: AtomicU64::new(tip.position.0),
             unwritten_bytes: AtomicUsize::new(0),
+            write_bytes: ENOUGH_BYTES.into(),
             room: Notify::new(),
             unflushed: Mutex::default(),
             dirtied: Condvar::new(),
@@ -139,7 +142,7 @@ impl Store {
     async fn wait_for_room(&self) -> Result<()> {
         loop {
             let room = self.room().notified();
-            if self.has_room(0) {
+            if self.has_room(0) && !self.shared().is_writer_behind() {
                 return Ok(());
             }
             self.check()?;

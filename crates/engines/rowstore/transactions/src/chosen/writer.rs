@@ -22,8 +22,16 @@ const LINGER: Duration = Duration::from_millis(40);
 /// Every read searches all unwritten layers, so the writer stops waiting once there are this many.
 const ENOUGH_LAYERS: usize = 48;
 
-/// The size of one write, and so of the memory that it takes to prepare.
-const ENOUGH_BYTES: usize = 4 << 20;
+/// The largest size of one write, and so of the memory that it takes to prepare.
+pub(super) const ENOUGH_BYTES: usize = 4 << 20;
+
+/// The backlog gains room only at the end of a write, and a replica that waits long for that seems stuck.
+/// So on a slow machine, writes shrink until each takes about this long, but not below this size.
+const WRITE_TIME: Duration = Duration::from_millis(100);
+const SMALLEST_WRITE_BYTES: usize = 64 << 10;
+
+/// A replica applies ahead of the engine by at most this many writes.
+const UNWRITTEN_WRITES: usize = 3;
 
 /// What the engine holds that is not in its files.
 #[derive(Default)]
@@ -74,6 +82,7 @@ impl Shared {
     pub(super) fn write_through(&self, goal: Position) -> Result<()> {
         let mut stored_catalog = self.writing.lock();
         while self.written() < goal {
+            let began = Instant::now();
             let Group { layers, catalog, dropped, parts } = self.next_group();
             let tip =
                 layers.last().expect("what is published and not written is in a layer").batch().through();
@@ -87,9 +96,28 @@ impl Shared {
             })?;
             *stored_catalog = catalog.position();
             self.retire(layers.len())?;
-            self.note_written(tip.position, layers.iter().map(|layer| layer.bytes()).sum());
+            let bytes = layers.iter().map(|layer| layer.bytes()).sum();
+            self.note_written(tip.position, bytes);
+            self.resize_writes(bytes, began.elapsed());
         }
         Ok(())
+    }
+
+    fn resize_writes(&self, bytes: usize, took: Duration) {
+        let in_time = (bytes as f64 * WRITE_TIME.div_duration_f64(took)) as usize;
+        let in_time = in_time.clamp(SMALLEST_WRITE_BYTES, ENOUGH_BYTES);
+        if took > WRITE_TIME {
+            self.write_bytes.store(in_time, SeqCst);
+        } else {
+            // A short write is mostly overhead, and is no sign that the machine is slow.
+            self.write_bytes.fetch_max(in_time, SeqCst);
+        }
+    }
+
+    /// Whether a replica has as much unwritten as it may. A new primary's first read indexes all of that, so more would
+    /// lengthen a failover without showing as lag.
+    pub(super) fn is_writer_behind(&self) -> bool {
+        self.unwritten_bytes.load(SeqCst) >= UNWRITTEN_WRITES * self.write_bytes.load(SeqCst)
     }
 
     fn next_group(&self) -> Group {
@@ -108,7 +136,7 @@ impl Shared {
             group.parts.extend_from_slice(&unwritten.parts);
             bytes += unwritten.layer.bytes();
             // Stop where a snapshot is in use, to freeze the engine for it.
-            if bytes >= ENOUGH_BYTES || unwritten.view.strong_count() > 0 {
+            if bytes >= self.write_bytes.load(SeqCst) || unwritten.view.strong_count() > 0 {
                 break;
             }
         }
