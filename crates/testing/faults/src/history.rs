@@ -262,6 +262,15 @@ pub struct Observation {
     pub failure: Option<String>,
 }
 
+/// One answer of `synod status`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opinion {
+    /// When.
+    pub span: Span,
+    /// Whether it called the cluster healthy.
+    pub is_healthy: bool,
+}
+
 /// One injected fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Injection {
@@ -295,6 +304,9 @@ pub struct History {
     pub dumps: Vec<Dump>,
     /// What the harness saw for itself.
     pub observations: Vec<Observation>,
+    /// What `synod status` said, about once a second.
+    #[serde(default)]
+    pub opinions: Vec<Opinion>,
     /// What was done to the cluster.
     pub injections: Vec<Injection>,
 }

@@ -151,6 +151,8 @@ enum Scenario {
     UnseenRollback,
     /// The primary's disk fills up, and then everybody's
     FullDisks,
+    /// Writes stop while every process runs, and status must not say healthy
+    HeldUp,
     /// Clocks are set days ahead, and outcomes must still be known
     WrongClock,
 }
@@ -302,6 +304,7 @@ fn play(stage: Stage, scenario: Scenario) -> Result<Summary> {
         Scenario::Shrink => scenario::shrink(stage),
         Scenario::UnseenRollback => scenario::unseen_rollback(stage),
         Scenario::FullDisks => scenario::full_disks(stage),
+        Scenario::HeldUp => scenario::held_up(&stage),
         Scenario::WrongClock => scenario::wrong_clock(stage),
     }
 }

@@ -24,6 +24,7 @@ pub enum Promise {
     Steady,
     Handover,
     Binlog,
+    Status,
 }
 
 impl Promise {
@@ -48,6 +49,7 @@ impl Promise {
             Promise::Steady => "short stalls, overload and trouble that all members share cause no failover",
             Promise::Handover => "a sick primary is named, and replaced within three lease periods",
             Promise::Binlog => "a binlog reader gets each chosen transaction once, in order, and no other",
+            Promise::Status => "status does not say healthy through an outage",
         }
     }
 }

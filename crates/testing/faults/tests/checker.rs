@@ -324,3 +324,16 @@ fn a_binlog_with_a_gap_a_repeat_or_a_transaction_that_was_not_chosen() {
     }
     assert_eq!(broken(&[1, 2, 3], |groups| groups[1].changes.truncate(1)), [Promise::Binlog]);
 }
+
+#[test]
+fn status_that_says_healthy_in_the_middle_of_an_outage() {
+    const SECOND: Micros = 1_000_000;
+    let broken = |asked_at: Micros, is_healthy| {
+        broken_by(|h| {
+            h.transactions[1].span.ended = 10 * SECOND;
+            h.opinions = vec![Opinion { span: span(asked_at * SECOND), is_healthy }];
+        })
+    };
+    assert_eq!(broken(5, true), [Promise::Status]);
+    assert_eq!([broken(5, false), broken(1, true), broken(11, true)], [[], [], []]);
+}

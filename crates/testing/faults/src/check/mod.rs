@@ -10,6 +10,7 @@ mod inserts;
 mod log;
 mod outcomes;
 mod reads;
+mod status;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,7 @@ pub fn check(history: &History) -> Verdicts {
         outcomes::check(history, &log, &mut verdicts);
         binlog::check(history, &log, &mut verdicts);
     }
+    status::check(history, &mut verdicts);
     for observation in &history.observations {
         verdicts.require(observation.promise, observation.failure.is_none(), || {
             format!("at {} µs: {}", observation.at, observation.failure.as_deref().unwrap_or_default())

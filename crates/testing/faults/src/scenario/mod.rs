@@ -3,6 +3,7 @@
 mod clock;
 mod failover;
 mod full;
+mod held_up;
 mod load;
 mod outrun;
 mod pipeline;
@@ -27,6 +28,7 @@ use crate::workload::{Context, HEALTH_PATIENCE, Mix, WRITE_PATIENCE};
 pub use self::clock::wrong_clock;
 pub use self::failover::{Failure, failover};
 pub use self::full::full_disks;
+pub use self::held_up::held_up;
 pub use self::outrun::{Upset, outrun};
 pub use self::returning::returning_primary;
 pub use self::rollback::unseen_rollback;

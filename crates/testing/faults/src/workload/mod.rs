@@ -27,7 +27,7 @@ use synod_cluster::{MEMBER_NUMBERS, wait_until};
 
 use self::session::{Failure, Session};
 use self::writer::{Manner, Route};
-use crate::history::{Answer, Member, Position, Transaction};
+use crate::history::{Answer, Member, Opinion, Position, Transaction};
 use crate::promise::Promise;
 use crate::recorder::Recorder;
 
@@ -271,7 +271,19 @@ fn spawn_clients<'s>(
     if mix == Mix::Heavy {
         spawn(None, Box::new(move |rng| bystander::add_ballast(context, rng)));
     }
+    spawn(None, Box::new(move |rng| ask_status(context, rng)));
     clients
+}
+
+fn ask_status(context: &Context, mut rng: StdRng) {
+    while context.pause(Duration::from_secs(2), &mut rng) {
+        let began = context.recorder.now();
+        if let Ok(status) = context.target.status() {
+            let opinion =
+                Opinion { span: context.recorder.since(began), is_healthy: status.health == "healthy" };
+            context.recorder.history().opinions.push(opinion);
+        }
+    }
 }
 
 /// With the clients stopped: every open question settled, every store's rows, and every log once more from its files.
