@@ -1123,3 +1123,11 @@ The fuzzer's grammar had it among the schema changes, and so took its OK for a c
 rows were rightly gone. It is now one of the writes, and is drawn more often.
 
 *Check: pending.*
+
+### Status exits with 1, and lag is a time
+
+The tests' `status()` demanded exit 0. It now demands 1 exactly when the report has an alarm, and 0 otherwise. `advice::a_follower_that_is_cut_off...` made its follower count as
+behind with 10,001 transactions, and now waits until status says that it is. Loops that wait for some words of the status no longer demand exit 0 meanwhile, a stopped cluster must give 1, and a
+stopped binlog server is looked for in the JSON. Every fault run also asks for the status about once a second.
+
+*Check: pending.*

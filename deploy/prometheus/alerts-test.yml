@@ -98,17 +98,30 @@ tests:
           - exp_labels: {cluster: a, peer: "2", severity: ticket}
             exp_annotations: {summary: "The clock of member 2 of a is 3600 s from the others."}
 
-  - name: only a long schema change pages
+  - name: only a long holdup pages, and only a lasting lack of a successor
     interval: 15s
     input_series:
-      - {series: 'synod_mariadb_schema_change_running{instance="db1"}', values: "1 1 0 1x8"}
+      - {series: 'synod_store_writes_held_seconds{cluster="a"}', values: "0 2 0 0 7 22"}
+      - {series: 'synod_store_lacks_successor{cluster="a"}', values: "1 1 0 1x8"}
+      - {series: 'synod_store_unreadable_tables{instance="db1"}', values: "0 1"}
     alert_rule_test:
-      - {alertname: SynodSchemaChangeHoldsWrites, eval_time: 75s, exp_alerts: []}
-      - alertname: SynodSchemaChangeHoldsWrites
+      - {alertname: SynodWritesHeldUp, eval_time: 15s, exp_alerts: []}
+      - alertname: SynodWritesHeldUp
+        eval_time: 75s
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "No commit has completed in a for 22 s. `synod status` says why."}
+      - {alertname: SynodNoSuccessor, eval_time: 75s, exp_alerts: []}
+      - alertname: SynodNoSuccessor
         eval_time: 2m
         exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "If the primary of a fails, no member can take over at once. `synod status` says why."}
+      - alertname: SynodTableUnreadable
+        eval_time: 15s
+        exp_alerts:
           - exp_labels: {instance: db1, severity: page}
-            exp_annotations: {summary: "A schema change on db1 has held up all writes for a minute. See docs/mariadb.md."}
+            exp_annotations: {summary: "db1 has a table that cannot be read. `synod status` names it."}
 
   - name: a certificate is announced thirty days before it expires
     interval: 1m

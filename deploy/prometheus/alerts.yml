@@ -11,6 +11,25 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} takes no writes. Run `synod status`."
 
+      - alert: SynodWritesHeldUp
+        expr: max by (cluster) (synod_store_writes_held_seconds) >= 5
+        labels: {severity: page}
+        annotations:
+          summary: "No commit has completed in {{ $labels.cluster }} for {{ $value }} s. `synod status` says why."
+
+      - alert: SynodNoSuccessor
+        expr: max by (cluster) (synod_store_lacks_successor) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "If the primary of {{ $labels.cluster }} fails, no member can take over at once. `synod status` says why."
+
+      - alert: SynodTableUnreadable
+        expr: synod_store_unreadable_tables > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has a table that cannot be read. `synod status` names it."
+
       - alert: SynodWaitsAfterReboot
         expr: max by (cluster) (synod_log_surveying) == 1 unless max by (cluster) (synod_store_primary) == 1
         for: 1m
@@ -67,7 +86,7 @@ groups:
           summary: "The {{ $labels.process }} process at {{ $labels.instance }} does not answer."
 
       - alert: SynodReplicaBehind
-        expr: synod_store_lag_transactions > 100000 or synod_store_recovering == 1
+        expr: synod_store_lag_seconds > 10 or synod_store_recovering == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -165,13 +184,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A statement met a bug on {{ $labels.instance }}, and its session was closed. See the store's log."
-
-      - alert: SynodSchemaChangeHoldsWrites
-        expr: synod_mariadb_schema_change_running == 1
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "A schema change on {{ $labels.instance }} has held up all writes for a minute. See docs/mariadb.md."
 
       - alert: SynodSettingChanged
         expr: increase(synod_mariadb_restored_settings_total[1h]) > 0

@@ -7,6 +7,7 @@
 //! that renews the lease, or on one that serves sessions, and may do no more than take a short lock.
 //! Every future may be dropped before it finishes, and must lose nothing then.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -97,6 +98,17 @@ pub trait Engine: Clone + Send + Sync + 'static {
     /// that says no for five lease periods gives up its lease.
     fn is_responsive(&self) -> bool {
         true
+    }
+
+    /// Whether it is running a schema change, for which all later transactions wait. Status gives that as the cause.
+    fn is_changing_schema(&self) -> bool {
+        false
+    }
+
+    /// The tables on which reads are known to fail, each with the error. Damage that a rebuild would mend is for
+    /// [`failed`](Self::failed) to report.
+    fn unreadable_tables(&self) -> BTreeMap<String, String> {
+        BTreeMap::new()
     }
 
     /// Starts sequencing transactions of `epoch` after `tip`, which is where the log ends. The lease is held,

@@ -33,7 +33,7 @@ impl Counters {
             promotions: counter("promotions", "Times this store became the primary"),
             refused: counter("refused_transactions", "Commits in flight that a later epoch refused"),
             discarded: counter("discarded_transactions", "Unagreed transactions cut from the binlog"),
-            paced: counter("paced", "Times commits were held back for the best successor"),
+            paced: counter("paced", "Times commits were held back because no replica kept up"),
             damage: counter("damage", "Times the rows or the binlog were found damaged or diverged"),
             rebuilds: counter("rebuilds", "Checkpoints fetched from peers and installed"),
             scrubs: counter("scrubs", "Complete passes over the rows at rest"),
@@ -52,6 +52,20 @@ pub(crate) fn endpoints<E: Engine>(metrics: Metrics, config: &Config, state: &Ar
     show("written_position", "The last position in the engine", |state| state.engine().written().0);
     show("flushed_position", "The last position in the engine's files", |state| state.engine().flushed().0);
     show("lag_transactions", "Chosen and not yet applied", |state| state.lag.lock().meter.left());
+    show("lag_seconds", "How long the oldest of those has been chosen", |state| {
+        state.lag.lock().time.unwrap_or_default().as_secs()
+    });
+    show(
+        "writes_held_seconds",
+        "On the primary: how long commits have waited with none completing",
+        |state| state.flow.lock().holdup.map_or(0, |holdup| holdup.ms / 1000),
+    );
+    show("lacks_successor", "1 on a primary from which no member could take over", |state| {
+        lacks_successor(state).into()
+    });
+    show("unreadable_tables", "Tables on which reads are known to fail", |state| {
+        state.engine().unreadable_tables().len() as u64
+    });
     show("primary", "1 on the primary", |state| (state.role() == Role::Primary).into());
     show("recovering", "1 while nothing is served", |state| (state.role() == Role::Recovering).into());
     show("rebuild_bytes_left", "What remains of a checkpoint being fetched", |state| {
@@ -124,27 +138,47 @@ fn undisputed<E: Engine>(state: &State<E>) -> Result<(), String> {
     }
 }
 
+fn lacks_successor<E: Engine>(state: &State<E>) -> bool {
+    state.role() == Role::Primary && state.lag.lock().lacks_successor
+}
+
+/// What is wrong with a store that serves, if anything is.
+fn trouble<E: Engine>(state: &State<E>) -> Option<String> {
+    if let Some(holdup) = state.flow.lock().holdup {
+        return Some(holdup.to_string());
+    }
+    if let Some((table, why)) = state.engine().unreadable_tables().pop_first() {
+        return Some(format!("table {table} cannot be read: {why}"));
+    }
+    lacks_successor(state).then(|| "no other member could take over".into())
+}
+
 fn serving<E: Engine>(state: &State<E>) -> Health {
-    match state.role() {
-        Role::Recovering => Err("recovering".into()),
-        role => Ok(role.to_string()),
+    match (state.role(), trouble(state)) {
+        (Role::Recovering, _) => Err("recovering".into()),
+        (role, Some(trouble)) => Err(format!("{role}, but {trouble}")),
+        (role, None) => Ok(role.to_string()),
     }
 }
 
+/// A load balancer asks this, and has nowhere better to send writes. So a primary passes even when it is in trouble.
 fn primary<E: Engine>(state: &State<E>) -> Health {
-    match state.role() {
-        Role::Primary => Ok("primary".into()),
-        role => Err(role.to_string()),
+    match (state.role(), trouble(state)) {
+        (Role::Primary, Some(trouble)) => Ok(format!("primary, but {trouble}")),
+        (Role::Primary, None) => Ok("primary".into()),
+        (role, _) => Err(role.to_string()),
     }
 }
 
 fn fresh_replica<E: Engine>(state: &State<E>) -> Health {
+    if state.role() != Role::Replica {
+        return Err(state.role().to_string());
+    }
+    serving(state)?;
     let lag = state.lag.lock();
-    match state.role() {
-        Role::Replica if lag.is_fresh => Ok("a fresh replica".into()),
-        Role::Replica => {
-            Err(format!("a stale replica: cut off, or {} transactions behind", lag.meter.left()))
-        }
-        role => Err(role.to_string()),
+    match lag.time {
+        _ if lag.is_fresh => Ok("a fresh replica".into()),
+        Some(time) if !time.is_zero() => Err(format!("a stale replica: {:.1} s behind", time.as_secs_f64())),
+        _ => Err("a stale replica: it hears from no primary".into()),
     }
 }

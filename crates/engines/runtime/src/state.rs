@@ -16,7 +16,7 @@ use crate::compare::Shared;
 use crate::dispute::{Dispute, Mismatch, ProvenanceFile};
 use crate::pressure::Pressure;
 use crate::progress::Meter;
-use crate::{Engine, Error, KeptRows};
+use crate::{Engine, Error, Holdup, KeptRows};
 
 /// What a store is to its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +95,16 @@ pub(crate) struct Lag {
     pub time: Option<Duration>,
     /// The log node hears from a primary, and the lag is under a lease period.
     pub is_fresh: bool,
+    /// The log node leads, and knows of other voters, of which none is ready.
+    pub lacks_successor: bool,
+}
+
+/// How a primary's commits are getting on. It is measured at each renewal of the lease.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Flow {
+    pub holdup: Option<Holdup>,
+    /// Commits have waited for a replica within the last lease period.
+    pub is_paced: bool,
 }
 
 /// A checkpoint on its way here.
@@ -129,6 +139,7 @@ pub(crate) struct State<E: Engine> {
     /// The local log node's view; `None` while it is silent.
     pub view: watch::Receiver<Option<View>>,
     pub lag: Mutex<Lag>,
+    pub flow: Mutex<Flow>,
     pub pressure: Mutex<Pressure>,
     pub rebuild: Mutex<Option<Rebuild>>,
     /// The applied position at the last time that no peer could send a checkpoint.
@@ -160,6 +171,7 @@ impl<E: Engine> State<E> {
             role: watch::Sender::new(Role::Recovering),
             view,
             lag: Mutex::default(),
+            flow: Mutex::default(),
             pressure: Mutex::default(),
             rebuild: Mutex::default(),
             no_donor_at: Mutex::default(),

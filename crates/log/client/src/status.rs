@@ -113,7 +113,7 @@ pub struct Status {
     /// How a peer's log has contradicted its own, if one has. It then answers nothing else, and casts no vote.
     #[serde(default, with = "Added::<42>")]
     pub contradicted: Option<String>,
-    /// How ready its store is and, if it leads, each follower's. A silent store is left out.
+    /// How ready its store is and, if it leads, each follower's. One that it has not heard from is left out.
     #[serde(default, with = "Added::<71>")]
     pub readiness: Vec<(MemberId, Readiness)>,
 }

@@ -18,13 +18,13 @@ export function clusterPage(cluster, now, hasWayBack) {
       chart("rate", "Commits a second", key("mark", "failover"), short, 10, { rate: "first" }),
       chart("latency", "Time to reach a majority", [key("first", "mean"), key("second", "99% within")], millis, 1,
         { p99_ms: "second", mean_ms: "first" }),
-      chart("lag", "Lag", "transactions, of the slowest store that answers", short, 10, { lag: "first" })),
+      chart("lag", "Lag", "of the slowest store that answers", millis, 1000, { lag_ms: "first" })),
     failovers(cluster, now),
   ];
   return { title: `${cluster.name} is ${healthOf(cluster)}`, parts };
 }
 
-function figures({ status, rate, samples }) {
+function figures({ status, rate, samples, lacks_backup }) {
   const margin = (label, left) =>
     figure(label, count(left), left == null ? "unavailable" : left ? "" : "degraded");
   return h("div", { class: "figures" },
@@ -33,15 +33,16 @@ function figures({ status, rate, samples }) {
     figure("mean time to a majority", millis(samples.at(-1)?.mean_ms)),
     margin("more can fail, and writes go on", status.survives?.votes),
     margin("more can fail, and no data is lost", status.survives?.data),
-    backups(status.archives));
+    backups(status.archives, lacks_backup));
 }
 
 // With several archives, the freshest counts here, and the advice names any that is not.
-function backups(archives) {
+function backups(archives, lacksBackup) {
   const least = (key) => Math.min(...archives.map((archive) => archive[key] ?? Infinity));
   const [age, lag] = [least("backup_age_seconds"), least("lag_seconds")];
   return [
-    figure("since the last backup", age === Infinity ? "none" : duration(age)),
+    lacksBackup && figure("there is nothing to restore from", "no backup", "unavailable"),
+    age < Infinity && figure("since the last backup", duration(age)),
     lag < Infinity && figure("the archived log is behind by", duration(lag)),
   ];
 }
@@ -58,7 +59,7 @@ function members({ status, members }) {
       [dot(members[index]), ` ${member.id}`],
       [member.role, trouble && trouble !== member.role && h("small", { class: "warning" }, trouble)],
       zone ?? "–", member.sql, yesOrNo(member.voter), yesOrNo(member.copy),
-      count(member.chosen), count(member.applied), count(member.lag),
+      count(member.chosen), count(member.applied), millis(member.lag_ms),
       bytes(member.log_bytes), bytes(free.length ? Math.min(...free) : null),
     ];
   };

@@ -12,12 +12,14 @@ export function fleetPage(clusters, now) {
   const counted = (health) => clusters.filter((cluster) => healthOf(cluster) === health).length;
   const tally = (health) => figure(health, counted(health), counted(health) ? health : "none");
   const rates = clusters.map((cluster) => cluster.rate).filter((rate) => rate != null);
+  const withoutBackup = clusters.filter((cluster) => cluster.lacks_backup).length;
   const worst = ["unavailable", "degraded", "unknown"].find(counted) ?? "healthy";
   const parts = [
     h("div", { class: "figures" },
       figure("clusters", clusters.length),
       ["unavailable", "degraded", "healthy"].map(tally),
       counted("unknown") > 0 && tally("unknown"),
+      withoutBackup > 0 && figure("without a backup", withoutBackup, "unavailable"),
       figure("commits a second", count(rates.length ? rates.reduce((a, b) => a + b) : null))),
     attention(clusters.filter((cluster) => cluster.advice.length || (cluster.health ?? "healthy") !== "healthy")),
     h("div", { class: "beside" },
@@ -45,7 +47,7 @@ const tile = (cluster) =>
   h("a", {
     class: `tile ${healthOf(cluster)}`,
     href: linkTo(cluster),
-    title: [`${cluster.name} is ${healthOf(cluster)}`, ...troubles(cluster)].join("\n"),
+    title: [`${cluster.name} is ${healthOf(cluster)}`, ...troubles(cluster), ...(cluster.lacks_backup ? ["it has no backup"] : [])].join("\n"),
   }, h("b", {}, cluster.name), h("small", {}, short(cluster.rate)), h("span", { class: "dots" }, cluster.members.map(dot)));
 
 const legend = () => [

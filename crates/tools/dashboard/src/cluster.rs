@@ -30,6 +30,8 @@ pub struct Summary {
     health: Option<Health>,
     /// How many more voters it can lose and still take writes.
     spare_votes: Option<usize>,
+    /// Whether it is known to have no backup at all.
+    lacks_backup: bool,
     advice: Vec<String>,
     members: Vec<Member>,
     rate: Option<f64>,
@@ -93,6 +95,7 @@ impl Cluster {
             name: self.name.clone(),
             health: report.map(|report| report.health),
             spare_votes: report.and_then(|report| report.survives?.votes),
+            lacks_backup: report.is_some_and(lacks_backup),
             advice: report.map(|report| report.advice.clone()).unwrap_or_default(),
             rate: self
                 .samples
@@ -112,6 +115,11 @@ impl Cluster {
             samples: self.samples.all().copied().collect(),
         }
     }
+}
+
+/// Archives are known only if a log node answers, as is the lease period.
+fn lacks_backup(report: &ClusterReport) -> bool {
+    report.lease_ms.is_some() && report.archives.iter().all(|archive| archive.backup_age_seconds.is_none())
 }
 
 impl Summary {

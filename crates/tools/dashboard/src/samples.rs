@@ -20,8 +20,8 @@ pub struct Sample {
     mean_ms: Option<f32>,
     /// The upper bound of the histogram's bucket in which the 99th percentile lies.
     p99_ms: Option<f32>,
-    /// How many transactions the slowest store that answered had yet to apply.
-    lag: Option<u64>,
+    /// The lag of the slowest store that answered.
+    lag_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ impl Samples {
             rate,
             mean_ms: latency.map(|(mean, _)| mean),
             p99_ms: latency.and_then(|(_, p99)| p99),
-            lag: report.members.iter().filter_map(|member| member.lag).max(),
+            lag_ms: report.members.iter().filter_map(|member| member.applied.and(member.lag_ms)).max(),
         });
     }
 }

@@ -13,8 +13,11 @@ pub(super) fn on(primary: Option<MemberId>, votes: usize, members: &[MemberRepor
         )];
     }
     let has_majority = primary.is_some() || present(members) > votes / 2;
+    // While the primary runs a schema change, replicas lag only because they wait for its result.
+    let is_awaited = members.iter().any(|member| member.holdup.is_some() && member.is_changing_schema);
     let on_each = members
         .iter()
+        .filter(|member| !(is_awaited && member.role == Role::Replica && member.in_touch))
         .filter_map(|member| on_waiting(member, members).or_else(|| on_member(member, has_majority)));
     on_the_whole(primary, votes, members)
         .into_iter()
@@ -128,7 +131,7 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
         _ if !member.voter && !has_leader => {
             format!("Member {id} has no vote, and there is no leader to give it one.")
         }
-        (None, None, Some(progress)) => on_progress(id, progress, has_leader && !member.disks.is_full()),
+        (None, None, Some(progress)) => on_progress(member, progress, has_leader && !member.disks.is_full()),
         _ if !member.voter => {
             format!("Member {id} has no vote yet. The leader gives it one once it has caught up.")
         }
@@ -143,15 +146,16 @@ fn on_member(member: &MemberReport, has_majority: bool) -> Option<String> {
 }
 
 /// Only a gap that has been seen to shrink, with nothing in its way, is said to need no help.
-fn on_progress(id: MemberId, progress: &CatchUpProgress, is_unhindered: bool) -> String {
+fn on_progress(member: &MemberReport, progress: &CatchUpProgress, is_unhindered: bool) -> String {
     let outlook = match progress.is_closing {
+        _ if member.is_changing_schema => " It applies the rest once that ends.",
         Some(true) if is_unhindered => " It needs no help.",
         Some(false) => {
             " The gap did not shrink just now. If that lasts, check its messages, its disk and its network."
         }
         _ => "",
     };
-    format!("Member {id} is {progress}.{outlook}")
+    format!("Member {} is {}.{outlook}", member.id, member.describe_lag(progress))
 }
 
 #[cfg(test)]
@@ -175,6 +179,12 @@ mod tests {
             chosen: None,
             applied: None,
             lag: None,
+            lag_ms: None,
+            ready: is_up,
+            holdup: None,
+            is_paced: false,
+            is_changing_schema: false,
+            unreadable: Default::default(),
             in_touch: is_up,
             log_bytes: None,
             disks: Default::default(),

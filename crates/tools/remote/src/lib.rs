@@ -16,6 +16,7 @@ mod process;
 mod quick_report;
 mod report;
 mod versions;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -36,6 +37,7 @@ pub use self::obstacle::Obstacle;
 pub use self::poll::{ClusterPoll, PolledMember};
 pub use self::process::Process;
 pub use self::report::{CatchUpProgress, ClusterReport, Health, MemberReport, Role};
+pub use self::writes::in_seconds;
 
 /// How long a healthy member may take to say how it is. It includes a TLS handshake under load.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(1);

@@ -68,12 +68,19 @@ impl Margin {
 
 impl std::fmt::Display for Margin {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [votes, data] =
-            [self.votes, self.data].map(|left| left.map_or("-".into(), |left| left.to_string()));
-        write!(
-            f,
-            "more failures that it survives: {votes} with a majority of votes, {data} with all its data"
-        )
+        let members = |count| match count {
+            0 => "no more members".into(),
+            1 => "1 more member".into(),
+            _ => format!("{count} more members"),
+        };
+        match self.votes {
+            Some(count) => write!(f, "It can lose {} and keep a majority. ", members(count))?,
+            None => f.write_str("It has no majority. ")?,
+        }
+        match self.data {
+            Some(count) => write!(f, "It can lose {} and keep all its data.", members(count)),
+            None => f.write_str("The members that answer do not hold all its data."),
+        }
     }
 }
 

@@ -10,7 +10,6 @@ use synod_runtime::admin;
 use synod_types::Member;
 use tokio::time::{Instant, timeout};
 
-use super::report::BEHIND;
 use super::{ArchiveReport, ClusterReport, Disks, Health, MemberReport, Remote, Role};
 
 impl Remote {
@@ -27,8 +26,9 @@ impl Remote {
             if store.comparison.is_some_and(|comparison| !comparison.findings.is_empty()) {
                 return None;
             }
-            // Only the primary's store knows whether its own disk holds writes back.
-            (store.throttling.is_none() && store.disputes.is_empty())
+            // Only the primary's store knows whether writes are held back.
+            let is_flowing = store.throttling.is_none() && store.holdup.is_none();
+            (is_flowing && store.disputes.is_empty() && store.unreadable.is_empty())
                 .then(|| self.vouched_by(&leader, store.engine))?
         };
         match timeout(limit / 2, ask).await.ok().flatten() {
@@ -50,7 +50,7 @@ impl Remote {
         let vouch = |Member { id, addresses, .. }: &Member| {
             let &(_, applied) = leader.standbys.iter().chain([&own]).find(|(member, _)| member == id)?;
             let (is_primary, lag) = (*id == primary, leader.chosen.since(applied));
-            (lag <= BEHIND).then(|| MemberReport {
+            Some(MemberReport {
                 id: *id,
                 role: if is_primary { Role::Primary } else { Role::Replica },
                 voter: true,
@@ -59,6 +59,12 @@ impl Remote {
                 chosen: is_primary.then_some(leader.chosen),
                 applied: Some(applied),
                 lag: Some(lag),
+                lag_ms: leader.readiness_of(*id).map(|it| it.lag.as_millis() as u64),
+                ready: !is_primary,
+                holdup: None,
+                is_paced: false,
+                is_changing_schema: false,
+                unreadable: Default::default(),
                 in_touch: true,
                 log_build: is_primary.then(|| leader.build.clone()),
                 store_build: None,
@@ -82,6 +88,7 @@ impl Remote {
             primary: Some(primary),
             lease_ms: Some(leader.view.lease.as_millis() as u64),
             health: Health::Healthy,
+            lacks_successor: false,
             disputes: Vec::new(),
             survives: None,
             members: leader.view.membership.members().iter().map(vouch).collect::<Option<_>>()?,

@@ -1,22 +1,20 @@
 //! What `synod status` says, worked out from polls. `--json` prints these types as they are.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use synod_runtime::{Dispute, Throttling, Verdict};
-use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Symptom};
+use synod_runtime::{Dispute, Holdup, Throttling, Verdict};
+use synod_types::{Build, Candidacy, Epoch, Level, MemberId, Position, Readiness, Symptom};
 
 use super::{
     ANSWER_WITHIN, ArchiveReport, ClusterPoll, Difference, Disks, Margin, Obstacle, PolledMember, Remote,
-    advice, differences, disks, disputes, expiry, margin, versions,
+    advice, differences, disks, disputes, expiry, in_seconds, margin, versions, writes,
 };
 
 /// The time between two polls, and the second one's limit. Together with the first poll that makes 1.7 s
 /// at most.
 const SECOND_POLL: Duration = Duration::from_millis(600);
-/// A replica that lags by more transactions than this is reported as behind. At peak a healthy one trails
-/// by up to 3,000, and the members do not answer at the same moment.
-pub(super) const BEHIND: u64 = 10_000;
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +31,9 @@ pub struct ClusterReport {
     pub format_level: Option<Level>,
     /// All of it in one word.
     pub health: Health,
+    /// Whether it has a primary and other voters, of which none could take over within a lease period.
+    #[serde(default)]
+    pub lacks_successor: bool,
     /// How many more failures it can take. Unknown if not every member was asked.
     pub survives: Option<Margin>,
     /// The members, in order.
@@ -53,7 +54,7 @@ pub struct ClusterReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// It takes no writes.
+    /// It takes no writes, or holds them up.
     Unavailable,
     /// It takes writes, but some member is down, behind, sick, short of disk or without its vote, or members differ.
     Degraded,
@@ -89,6 +90,22 @@ pub struct MemberReport {
     pub applied: Option<Position>,
     /// How many chosen transactions its store has yet to apply.
     pub lag: Option<u64>,
+    /// How long the oldest of them has been chosen.
+    pub lag_ms: Option<u64>,
+    /// Whether it could take over within a lease period.
+    #[serde(default)]
+    pub ready: bool,
+    /// Set while it is a primary on which no commit completes.
+    pub holdup: Option<Holdup>,
+    /// Whether it is a primary that is slowing down for its replicas.
+    #[serde(default)]
+    pub is_paced: bool,
+    /// Whether its store is running a schema change.
+    #[serde(default)]
+    pub is_changing_schema: bool,
+    /// The tables that its store cannot read, each with the error.
+    #[serde(default)]
+    pub unreadable: BTreeMap<String, String>,
     /// Whether its store reaches its log node, and that reaches a leader.
     pub in_touch: bool,
     /// The size of its log's files.
@@ -188,6 +205,7 @@ impl ClusterReport {
             Some(_) if members.iter().any(|it| it.disks.throttling == Some(Throttling::Refused)) => {
                 Health::Unavailable
             }
+            Some(_) if members.iter().any(|member| member.holdup.is_some()) => Health::Unavailable,
             Some(_) if !differences.is_empty() => Health::Degraded,
             Some(_) if !disputes.is_empty() => Health::Degraded,
             Some(_) if margin.is_short_of_copies(votes) => Health::Degraded,
@@ -204,6 +222,7 @@ impl ClusterReport {
                 differences.iter().map(Difference::advice).collect(),
                 disputes.iter().map(disputes::advice).collect(),
                 disks::advice(&members),
+                writes::advice(votes, &members),
                 advice::on(primary, votes, &members),
                 Vec::from_iter(best.and(margin.advice(&members))),
                 archives.iter().filter_map(ArchiveReport::advice).collect(),
@@ -214,6 +233,7 @@ impl ClusterReport {
             .concat(),
             primary,
             health,
+            lacks_successor: writes::lacks_successor(votes, &members),
             archives,
             differences,
             disputes,
@@ -225,6 +245,30 @@ impl ClusterReport {
     /// The report on a cluster that cannot be asked, because its files cannot be used.
     pub fn of_unusable(error: &anyhow::Error) -> Self {
         Self { advice: vec![format!("{error:#}")], ..Self::of(&ClusterPoll(Default::default())) }
+    }
+
+    /// What needs an operator at once, if anything does. `synod status` then exits with 1.
+    pub fn alarm(&self) -> Option<&'static str> {
+        if !self.differences.is_empty() {
+            Some("members are known to differ")
+        } else if !self.disputes.is_empty() {
+            Some("not all members can apply the log")
+        } else if self.holdup().is_some() {
+            Some("writes are held up")
+        } else if self.health == Health::Unavailable {
+            Some("the cluster takes no writes")
+        } else if self.members.iter().any(|member| !member.unreadable.is_empty()) {
+            Some("a table cannot be read")
+        } else if self.lacks_successor {
+            Some("no member could take over")
+        } else {
+            None
+        }
+    }
+
+    /// Set while no commit completes on the primary.
+    pub fn holdup(&self) -> Option<Holdup> {
+        self.members.iter().find_map(|member| member.holdup)
     }
 
     /// One member's part.
@@ -246,9 +290,13 @@ impl MemberReport {
         let awaited = log.and_then(|log| log.awaited.clone());
         let sick = poll.best_log_node().map_or(&[][..], |(_, status)| &status.sick);
         let clocks = poll.best_log_node().map_or(&[][..], |(_, status)| &status.wrong_clocks);
+        let (role, readiness) = (role(id, seen, poll), readiness(id, seen, poll));
+        let lease = log.map_or(Duration::MAX, |log| log.view.lease);
+        let is_behind = role != Role::Primary && readiness.is_some_and(|it| it.lag >= lease);
+        let primary = store.filter(|_| role == Role::Primary);
         let report = Self {
             id,
-            role: role(id, seen, poll),
+            role,
             voter: voter && awaited.is_none(),
             copy: None,
             awaited,
@@ -259,6 +307,12 @@ impl MemberReport {
             chosen: log.map(|log| log.chosen),
             applied: store.map(|store| store.applied),
             lag: store.map(|store| head.since(store.applied)),
+            lag_ms: readiness.map(|it| it.lag.as_millis() as u64),
+            ready: role == Role::Replica && readiness.map_or_else(|| is_standby(id, poll), |it| it.is_ready),
+            holdup: primary.and_then(|store| store.holdup),
+            is_paced: primary.is_some_and(|store| store.is_paced),
+            is_changing_schema: store.is_some_and(|store| store.is_changing_schema),
+            unreadable: store.map(|store| store.unreadable.clone()).unwrap_or_default(),
             in_touch: log.is_some_and(|log| log.leader.is_some() && log.store.is_some())
                 && !matches!(obstacle, Some(Obstacle::NoLeader | Obstacle::CutOff)),
             log_bytes: log.map(|log| log.history.bytes),
@@ -267,7 +321,7 @@ impl MemberReport {
             store_build: store.map(|store| store.build.clone()),
             log_error: seen.log.clone().err(),
             store_error: seen.store.clone().err(),
-            progress: CatchUpProgress::of(seen, poll, head),
+            progress: CatchUpProgress::of(seen, poll, is_behind),
             obstacle,
         };
         Self { copy: margin::holds_a_copy(poll, &report), ..report }
@@ -278,24 +332,50 @@ impl MemberReport {
         Some(match (self.role, &self.progress) {
             _ if self.is_healthy() => return self.sick.map(|symptom| format!("sick: {symptom}")),
             (Role::Down, _) => "down".into(),
-            (_, Some(progress)) => progress.to_string(),
+            _ if self.holdup.is_some() => "holding up writes".into(),
+            _ if !self.unreadable.is_empty() => "unable to read a table".into(),
+            (_, Some(progress)) => self.describe_lag(progress),
             (Role::Recovering, _) => "recovering".into(),
             _ if !self.voter => "without a vote".into(),
             _ if !self.in_touch => "out of touch".into(),
             _ if self.disks.is_full() => "out of disk".into(),
-            _ => "holding writes back".into(),
+            (Role::Primary, _) => "holding writes back".into(),
+            _ => "not ready to take over".into(),
         })
+    }
+
+    /// How far it is behind, and what it is doing about that, to follow "Member 2 is".
+    pub fn describe_lag(&self, progress: &CatchUpProgress) -> String {
+        let doing =
+            if self.is_changing_schema { "running a schema change".into() } else { progress.to_string() };
+        match self.lag_ms {
+            Some(lag_ms) if !self.ready => format!("{} behind, and {doing}", in_seconds(lag_ms)),
+            _ => doing,
+        }
     }
 
     /// Whether it votes, serves and is up to date.
     pub fn is_healthy(&self) -> bool {
-        matches!(self.role, Role::Primary | Role::Replica)
+        (self.role == Role::Primary || self.ready)
+            && self.holdup.is_none()
+            && self.unreadable.is_empty()
             && self.voter
             && self.in_touch
             && self.progress.is_none()
             && !self.disks.is_full()
             && self.disks.throttling.is_none()
     }
+}
+
+/// The leader knows best, since a member that is cut off cannot tell what it lacks.
+fn readiness(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Option<Readiness> {
+    let by_leader = poll.best_log_node().ok().and_then(|(_, status)| status.readiness_of(id));
+    by_leader.or_else(|| seen.log.as_ref().ok()?.readiness_of(id))
+}
+
+/// This is all that log nodes of an earlier build say of readiness.
+fn is_standby(id: MemberId, poll: &ClusterPoll) -> bool {
+    poll.best_log_node().is_ok_and(|(_, status)| status.standbys.iter().any(|(member, _)| *member == id))
 }
 
 /// A deposed primary may not know it yet, so its word counts only in the highest epoch seen.
@@ -312,7 +392,8 @@ fn role(id: MemberId, seen: &PolledMember, poll: &ClusterPoll) -> Role {
 }
 
 impl CatchUpProgress {
-    fn of(seen: &PolledMember, poll: &ClusterPoll, head: Position) -> Option<Self> {
+    fn of(seen: &PolledMember, poll: &ClusterPoll, is_behind: bool) -> Option<Self> {
+        let head = poll.head();
         let (log, store) = (seen.log.as_ref().ok()?, seen.store.as_ref().ok());
         let task = |task: &str, done, total| Self {
             task: task.into(),
@@ -329,7 +410,7 @@ impl CatchUpProgress {
             return Some(reported("copying a checkpoint", rebuild));
         }
         // The store can apply only what its log node has, so its lag is the measure of the whole.
-        if let Some(store) = store.filter(|store| head.since(store.applied) > BEHIND) {
+        if let Some(store) = store.filter(|_| is_behind) {
             // In bytes where it can be, since a million payments may weigh less than one bulk update.
             let logs = poll.0.values().filter_map(|seen| seen.log.as_ref().ok());
             if let Some(left) = logs.filter_map(|log| log.history.bytes_after(store.applied)).max() {

@@ -2,6 +2,7 @@
 //!
 //! - [`serve_snapshot`] gives the rows, definitions and accounts at one position, to compare with other members'.
 //! - [`find_missing_file`] and [`find_damaged_page`] are the scrub, and a restore adds [`find_unreadable_table`].
+//! - [`try_each_table`] names the tables on which reads fail, for status.
 //! - [`tables_with_exact_keys`] says where replicas may apply transactions side by side, and
 //!   [`tables_of_independent_rows`] where a restore may skip all but the last version of a row.
 //! - [`check_tables`] names what cannot be replicated, before a database is adopted.
@@ -14,6 +15,7 @@ mod client;
 mod eligibility;
 mod files;
 mod keys;
+mod opening;
 mod rows;
 mod session;
 
@@ -21,5 +23,6 @@ pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file, find_unreadable_table, write_pages};
 pub use keys::{plain_columns, tables_of_independent_rows, tables_with_exact_keys};
+pub use opening::{UNREADABLE, try_each_table};
 pub use rows::{RowSum, Rows, begin_snapshot, prepare_session, serve_snapshot};
 pub use session::{QueryError, Row, Session};

@@ -1,11 +1,11 @@
 //! Looking the server over from the inside: the snapshots by which members are compared, the scrub, and the catalog.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use synod_mariadb_audit::{self as audit, QueryError, Row, Rows, Session};
 use synod_mariadb_server::find_damaged_definition;
 use synod_runtime::Fault;
@@ -31,8 +31,15 @@ const SUSPICION_REST: Duration = Duration::from_secs(60);
 /// How soon a primary reads the catalog after a schema change. A migration of many steps costs one reading in this time.
 const CATALOG_REST: Duration = Duration::from_millis(500);
 
+/// After all tables have been tried, the next try waits this long, and this many times as long as that took.
+const TRYING_REST: Duration = Duration::from_secs(2);
+const TRYING_REST_FACTOR: u32 = 20;
+
 pub struct Audits {
     suspicion: Notify,
+    failed_read: Notify,
+    /// The tables on which reads failed when they were last tried, each with the error.
+    pub unreadable: Mutex<BTreeMap<String, String>>,
     /// Shared by the threads that have a session open.
     sessions: RwLock<()>,
     /// Its blocking threads serve the snapshots, and never end. A new thread for each would take another of glibc's
@@ -45,13 +52,22 @@ impl Audits {
         let mut threads = Builder::new_current_thread();
         let snapshot_threads =
             threads.thread_name("synod-verify").thread_keep_alive(Duration::MAX).build()?;
-        Ok(Self { suspicion: Notify::new(), sessions: RwLock::default(), snapshot_threads })
+        Ok(Self {
+            suspicion: Notify::new(),
+            failed_read: Notify::new(),
+            unreadable: Mutex::default(),
+            sessions: RwLock::default(),
+            snapshot_threads,
+        })
     }
 
     /// Something has failed with this error. If that points to damage, the files are scrubbed at once.
     pub fn note_error(&self, code: u32) {
         if SIGNS_OF_DAMAGE.contains(&code) {
             self.suspect_damage();
+        }
+        if audit::UNREADABLE.contains(&code) {
+            self.failed_read.notify_one();
         }
     }
 
@@ -202,6 +218,27 @@ pub async fn scrub_on_suspicion(member: &'static Member) {
             tracing::warn!("the scrub stopped early: {error}");
         }
         tokio::time::sleep(SUSPICION_REST).await;
+    }
+}
+
+/// Tries every table at the start, whenever a statement's error points to an unreadable one, and for as long as there is one.
+pub async fn follow_unreadable_tables(member: &'static Member) {
+    let try_tables = move || {
+        in_session(member, "synod-tables", audit::try_each_table)?.join().expect("a panic ends the process")
+    };
+    while !member.closed.initialized() {
+        let (began, position) = (Instant::now(), member.order.position());
+        let tried = tokio::task::spawn_blocking(try_tables).await.expect("a panic ends the process");
+        // Tables come and go during a schema change.
+        let found = tried.ok().filter(|_| member.schema.last_begun() <= position);
+        let is_all_well = found.as_ref().is_some_and(BTreeMap::is_empty);
+        if let Some(found) = found {
+            *member.audits.unreadable.lock() = found;
+        }
+        tokio::time::sleep(TRYING_REST + began.elapsed() * TRYING_REST_FACTOR).await;
+        if is_all_well {
+            member.audits.failed_read.notified().await;
+        }
     }
 }
 

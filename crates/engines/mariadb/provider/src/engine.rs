@@ -1,5 +1,6 @@
 //! What the runtime calls.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -93,6 +94,14 @@ impl Engine for MariaDb {
 
     fn is_responsive(&self) -> bool {
         self.0.keeper.is_responsive()
+    }
+
+    fn is_changing_schema(&self) -> bool {
+        self.0.schema.last_begun() > self.position()
+    }
+
+    fn unreadable_tables(&self) -> BTreeMap<String, String> {
+        self.0.audits.unreadable.lock().clone()
     }
 
     fn promote(&self, epoch: Epoch, tip: Tip) -> (MariaDbTerm, Arc<Sequencer>) {

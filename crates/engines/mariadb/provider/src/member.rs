@@ -213,6 +213,7 @@ impl Member {
         tokio::spawn(reads::confirm_rounds(self, runtime));
         tokio::spawn(self.slots.expire());
         tokio::spawn(audit::scrub_on_suspicion(self));
+        tokio::spawn(audit::follow_unreadable_tables(self));
         tokio::spawn(audit::follow_catalog(self));
         tokio::spawn(audit::follow_definitions(self));
         tokio::spawn(self.follow_roles(runtime));

@@ -1,5 +1,6 @@
 //! Asking a store about itself.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,7 +10,7 @@ use synod_types::codec::Added;
 use synod_types::{Build, DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
-use crate::{ComparisonStatus, Dispute, KeptRows, Mismatch, Progress, Role, Throttling};
+use crate::{ComparisonStatus, Dispute, Holdup, KeptRows, Mismatch, Progress, Role, Throttling};
 
 /// One store's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +66,18 @@ pub struct StoreStatus {
     /// The records that it or another store cannot apply, with its own count of the votes.
     #[serde(default, with = "Added::<24>")]
     pub disputes: Vec<Dispute>,
+    /// Set while it is a primary on which no commit completes.
+    #[serde(default, with = "Added::<72>")]
+    pub holdup: Option<Holdup>,
+    /// It is a primary that has lately slowed down for a replica.
+    #[serde(default, with = "Added::<73>")]
+    pub is_paced: bool,
+    /// It is running a schema change.
+    #[serde(default, with = "Added::<74>")]
+    pub is_changing_schema: bool,
+    /// The tables on which reads fail, each with the error.
+    #[serde(default, with = "Added::<75>")]
+    pub unreadable: BTreeMap<String, String>,
 }
 
 /// The histogram `synod_store_commit_seconds` since the store started, in microseconds.

@@ -127,7 +127,7 @@ async fn give_rows<E: Engine>(
 
 fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &Histogram) -> StoreStatus {
     let (engine, lag, pressure) = (state.engine(), state.lag.lock(), state.pressure.lock());
-    let rebuild = state.rebuild.lock();
+    let (rebuild, flow) = (state.rebuild.lock(), *state.flow.lock());
     StoreStatus {
         engine: E::NAME.into(),
         build: Build::this(),
@@ -141,6 +141,10 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         copied_through: state.provenance.look(|it| it.copied_through),
         skipped: state.provenance.look(|it| it.skipped.keys().copied().collect()),
         disputes: state.disputes.borrow().clone(),
+        holdup: flow.holdup,
+        is_paced: flow.is_paced,
+        is_changing_schema: engine.is_changing_schema(),
+        unreadable: engine.unreadable_tables(),
         is_fresh: lag.is_fresh,
         catch_up: (!lag.is_fresh && lag.meter.left() > 0).then(|| lag.meter.progress()),
         catch_up_bytes: lag.catch_up_bytes,

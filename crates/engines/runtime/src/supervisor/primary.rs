@@ -19,7 +19,8 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use super::pacing::Pacer;
 use super::watchdog::{Observation, Stall, Watchdog};
 use super::{Carryover, Interruption, Supervisor, rejoin};
-use crate::{Binlog, Dispute, Engine, Term, Verdict};
+use crate::state::Flow;
+use crate::{Binlog, Dispute, Engine, Holdup, HoldupCause, Term, Verdict};
 
 /// While a batch is in flight, the next follows it no sooner than this. Each batch costs system calls on all
 /// members, and a commit waits half of this on average.
@@ -140,6 +141,8 @@ struct Pipeline<'a, E: Engine> {
     chosen: Position,
     pacer: Pacer,
     is_paced: bool,
+    /// When commits last began to wait for a replica.
+    paced_at: Option<Instant>,
     throttled_at: Instant,
     watchdog: Watchdog,
 }
@@ -158,6 +161,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             chosen: start,
             pacer: Pacer::new(period, Instant::now()),
             is_paced: false,
+            paced_at: None,
             throttled_at: Instant::now(),
             watchdog: Watchdog::new(period, supervisor.sessions.clone()),
         }
@@ -244,8 +248,11 @@ impl<'a, E: Engine> Pipeline<'a, E> {
             hears_log_node: self.supervisor.state.view.borrow().is_some(),
             binlog_has_room: self.supervisor.binlog.has_room(),
             is_responsive: self.supervisor.state.engine().is_responsive(),
+            // This call takes the engine's commit lock, so an engine whose commit path is stuck renews nothing.
+            sequenced: self.term.sequenced(),
             sent: self.in_flight.back().map_or(self.chosen, |sent| sent.through),
             chosen: self.chosen,
+            applied: self.supervisor.state.engine().position(),
             written: self.supervisor.state.engine().written(),
         };
         match self.watchdog.check(observation) {
@@ -256,8 +263,7 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         self.pace(observation.at);
         self.throttle(observation.at);
         self.term.set_clock(self.attachment.clock());
-        // This call takes the engine's commit lock, so an engine whose commit path is stuck renews nothing.
-        self.term.sequenced();
+        self.publish_flow(observation.at);
         self.lease.renew();
         // Send what has queued up however many batches are in flight, so that every sequenced
         // transaction reaches the binlog while the log is stalled.
@@ -315,7 +321,26 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         let was_paced = std::mem::replace(&mut self.is_paced, self.pacer.must_wait(now));
         if self.is_paced && !was_paced {
             self.supervisor.counters.paced.inc();
+            self.paced_at = Some(now);
         }
+    }
+
+    /// Tells status and the health checks whether commits are held up, and by what.
+    fn publish_flow(&self, now: Instant) {
+        let state = &self.supervisor.state;
+        let cause = if state.engine().is_changing_schema() {
+            HoldupCause::SchemaChange
+        } else if !self.in_flight.is_empty() {
+            HoldupCause::Log
+        } else if self.is_paced {
+            HoldupCause::Replicas
+        } else {
+            HoldupCause::Store
+        };
+        *state.flow.lock() = Flow {
+            holdup: Holdup::after(self.watchdog.commits_held_for(), cause),
+            is_paced: self.paced_at.is_some_and(|at| now - at < self.attachment.period()),
+        };
     }
 
     /// Limits commits to what the store's disk and the log's disks can take.
@@ -360,5 +385,6 @@ impl<'a, E: Engine> Pipeline<'a, E> {
         self.term.depose();
         self.supervisor.state.withdraw();
         self.supervisor.state.pressure.lock().headroom = None;
+        *self.supervisor.state.flow.lock() = Flow::default();
     }
 }

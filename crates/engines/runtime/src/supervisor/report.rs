@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use synod_client::{Report, Reporter};
+use synod_client::{Report, Reporter, Status};
 use synod_types::Headroom;
 use tokio::time::{sleep, timeout};
 
@@ -66,6 +66,7 @@ pub(super) async fn watch_lag<E: Engine>(supervisor: &Supervisor<E>) -> Infallib
             lag.time = status.as_ref().and_then(|it| it.readiness_of(it.node.member)).map(|it| it.lag);
             let has_primary = status.as_ref().is_some_and(|it| it.view.primary.is_some());
             lag.is_fresh = has_primary && lag.time.is_some_and(|time| time < period);
+            lag.lacks_successor = status.as_ref().is_some_and(lacks_successor);
             if lag.is_fresh {
                 lag.catch_up_bytes = 0;
             }
@@ -76,4 +77,11 @@ pub(super) async fn watch_lag<E: Engine>(supervisor: &Supervisor<E>) -> Infallib
         supervisor.measure_disk();
         sleep(period).await;
     }
+}
+
+fn lacks_successor(status: &Status) -> bool {
+    let me = status.node.member;
+    status.leader == Some(me)
+        && status.view.membership.voters().any(|voter| voter.member != me)
+        && !status.peer_stores.iter().any(|store| store.stands)
 }

@@ -23,8 +23,10 @@ pub(super) struct Observation {
     pub binlog_has_room: bool,
     /// See [`Engine::is_responsive`](crate::Engine::is_responsive).
     pub is_responsive: bool,
+    pub sequenced: Position,
     pub sent: Position,
     pub chosen: Position,
+    pub applied: Position,
     /// See [`Engine::written`](crate::Engine::written).
     pub written: Position,
 }
@@ -45,6 +47,7 @@ pub(super) struct Watchdog {
     /// An empty task on the sessions' threads. Its finishing shows that they still run tasks.
     probe: JoinHandle<()>,
     log_node: Streak,
+    commits: Streak,
     appends: Streak,
     disk: Streak,
     threads: Streak,
@@ -60,6 +63,7 @@ impl Watchdog {
             probe: sessions.spawn(async {}),
             sessions,
             log_node: Streak::default(),
+            commits: Streak::default(),
             appends: Streak::default(),
             disk: Streak::default(),
             threads: Streak::default(),
@@ -73,6 +77,8 @@ impl Watchdog {
         let step = (now.at - before.at).min(self.period / 4);
         let appends_move = now.chosen >= now.sent || now.chosen > before.chosen;
         let disk_moves = now.binlog_has_room && (now.written >= now.chosen || now.written > before.written);
+        let is_any_waiting = now.sequenced > now.applied || !disk_moves || !now.is_responsive;
+        self.commits.count(is_any_waiting && now.applied == before.applied, step);
         // Probing at every tick would wake an idle store's threads for nothing, so it is done once a period.
         let threads_move = self.threads.0 >= self.period && self.probe.is_finished();
         if threads_move {
@@ -90,6 +96,12 @@ impl Watchdog {
         }
         let limit = (self.period * STUCK_AFTER_PERIODS).max(STUCK_AFTER_AT_LEAST);
         streaks.into_iter().find(|&(length, _)| length > limit).map(|(_, what)| Stall::Stuck(what))
+    }
+
+    /// For how long commits have been waiting with none completing. That alone does not end the term, since the cause
+    /// may be one that any primary would have.
+    pub fn commits_held_for(&self) -> Duration {
+        self.commits.0
     }
 }
 
@@ -132,8 +144,10 @@ mod tests {
             hears_log_node: true,
             binlog_has_room: true,
             is_responsive: true,
+            sequenced: sent,
             sent,
             chosen,
+            applied: chosen,
             written,
         }
     }

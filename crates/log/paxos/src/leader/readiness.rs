@@ -15,7 +15,8 @@ use crate::{Core, StoreProgress, Time};
 const LONGEST_TRANSACTION_PERIODS: u32 = 60;
 
 impl Core {
-    /// How ready the local store is and, if this node leads, each follower's. A silent store is left out.
+    /// How ready the local store is and, if this node leads, each follower's. A follower's store that has fallen silent is
+    /// judged by its last report.
     pub fn readiness(&self, now: Time) -> Vec<(MemberId, Readiness)> {
         let (local, mut all) = (&self.local, Vec::new());
         let own = local.store.progress(now);
@@ -25,7 +26,7 @@ impl Core {
             all.push((local.member(), Readiness { lag: local.lag_of(&own, now), is_ready }));
         }
         let peers = self.leading().into_iter().flat_map(|leader| &leader.peers);
-        for peer in peers.filter(|peer| peer.is_live(now) && peer.store.live) {
+        for peer in peers.filter(|peer| peer.store != StoreProgress::default()) {
             all.push((
                 peer.member,
                 Readiness { lag: peer.lag(local, now), is_ready: peer.is_ready(local, now) },

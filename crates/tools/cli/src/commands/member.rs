@@ -279,23 +279,40 @@ async fn wait_for_vote(remote: &Remote, id: MemberId, limit: Duration) -> Result
     loop {
         let report = remote.report().await;
         let member = report.member(id).with_context(|| format!("member {id} is not in the cluster"))?;
-        if member.is_healthy() {
+        // While nothing is committed, any member looks caught up.
+        if member.is_healthy() && report.holdup().is_none() {
             say!("Member {id} has caught up, and votes.");
+            if let Some(alarm) = report.alarm() {
+                say!("But {alarm}: see `synod status`.");
+            }
             return Ok(());
         }
-        ensure!(began.elapsed() < limit, "member {id} has not caught up yet: watch it with `synod status`");
+        let cause = describe_wait(&report, member);
+        ensure!(
+            began.elapsed() < limit,
+            "member {id} has not caught up yet: watch it with `synod status`. {cause}"
+        );
         if shown.elapsed() >= SHOW_PROGRESS_EVERY {
             shown = Instant::now();
-            let obstacle = member.obstacle.and_then(|obstacle| obstacle.advice(id));
-            match (&member.progress, member.log_error.as_ref().or(member.store_error.as_ref())) {
-                (_, None) if obstacle.is_some() => say!("{}", obstacle.unwrap_or_default()),
-                (Some(progress), _) => say!("Member {id} is {progress}."),
-                (None, Some(error)) => say!("Waiting for member {id} to answer ({error})."),
-                (None, None) => say!("Waiting for member {id} to get its vote and serve."),
-            }
+            say!("{cause}");
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+fn describe_wait(report: &ClusterReport, member: &MemberReport) -> String {
+    let (id, error) = (member.id, member.log_error.as_ref().or(member.store_error.as_ref()));
+    if let Some(holdup) = report.holdup() {
+        return format!("Waiting: {holdup}.");
+    }
+    let obstacle = member.obstacle.and_then(|obstacle| obstacle.advice(id));
+    let cause = match (obstacle, &member.progress, error) {
+        (Some(advice), _, None) => advice,
+        (_, Some(progress), _) => format!("Member {id} is {}.", member.describe_lag(progress)),
+        (_, None, Some(error)) => format!("Waiting for member {id} to answer ({error})."),
+        (None, None, None) => format!("Member {id} is {}.", member.trouble().unwrap_or_default()),
+    };
+    if report.lacks_successor { format!("{cause} No member could take over meanwhile.") } else { cause }
 }
 
 async fn remove(target: &Target, id: MemberId, limit: Duration) -> Result<()> {

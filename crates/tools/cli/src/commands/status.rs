@@ -4,14 +4,14 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow};
 use serde::Serialize;
 use synod_types::{Candidacy, Preference};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Target;
-use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport};
+use crate::remote::{ANSWER_WITHIN, ClusterReport, MemberReport, in_seconds};
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -45,20 +45,15 @@ pub async fn run(args: Args) -> Result<()> {
         let (report, binlog_listens) = tokio::join!(remote.report(), listens(remote.binlog.as_deref()));
         let text = match &remote.binlog {
             binlog if args.json => serde_json::to_string(&Json { report: &report, binlog, binlog_listens })?,
-            Some(address) if binlog_listens == Some(false) => {
-                format!(
-                    "{}\n\nThe binlog server at {address} does not answer. Start it again.",
-                    describe(&report)
-                )
+            // The binlog server is optional, so nothing is said of one that does not run.
+            Some(address) if binlog_listens == Some(true) => {
+                format!("{}\n\nBinlog readers connect to {address}.", describe(&report))
             }
-            Some(address) => format!("{}\n\nBinlog readers connect to {address}.", describe(&report)),
-            None => describe(&report),
+            _ => describe(&report),
         };
         let written = writeln!(io::stdout(), "{}{text}", if is_redrawn { CLEAR_SCREEN } else { "" });
         if !args.watch || written.is_err() {
-            ensure!(report.differences.is_empty(), "members are known to differ");
-            ensure!(report.disputes.is_empty(), "not all members can apply the log");
-            return Ok(());
+            return report.alarm().map_or(Ok(()), |alarm| Err(anyhow!(alarm)));
         }
         next.await;
     }
@@ -105,7 +100,7 @@ fn member_row(member: &MemberReport) -> String {
         or_dash(member.copy.map(yes_or_no)),
         or_dash(member.chosen),
         or_dash(member.applied),
-        or_dash(member.lag),
+        or_dash(member.lag_ms.map(in_seconds)),
         or_dash(member.log_bytes.map(|bytes| format!("{} MiB", bytes >> 20))),
         standing(member),
         or_dash(member.version()),

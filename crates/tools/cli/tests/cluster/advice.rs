@@ -18,10 +18,10 @@ async fn a_follower_that_is_cut_off_is_no_spare_vote_and_is_not_catching_up() {
     let follower = cluster.others(cluster.primary().await)[0];
     cluster.isolate(follower);
     // Enough for it to count as behind.
-    let load = "load --duration 1s --rate max --accounts 1000 --connections 32";
-    while cluster.status().await.member(MemberId::new(follower)).unwrap().lag < Some(10_001) {
-        cluster.synod(load).await.ok();
-    }
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster
+        .wait_for("it to lag", |report| report.member(MemberId::new(follower)).unwrap().progress.is_some())
+        .await;
     let advice = expect_no_promise(&cluster, &format!("Member {follower} ")).await;
     assert!(advice.starts_with("No vote to spare") && advice.contains("is cut off"), "{advice}");
 }

@@ -21,7 +21,13 @@ async fn up_prints_a_command_that_works_and_down_keeps_the_data() {
 
     assert!(synod(&format!("down --dir {home}")).await.ok().contains("Stopped 7 processes"));
     assert!(!home.path().join("m1/log.pid").exists());
-    assert!(synod(&format!("status --dir {home}")).await.ok().contains("No log node answers"));
+    assert!(
+        synod(&format!("status --dir {home}"))
+            .await
+            .fails(1, "no writes")
+            .stdout
+            .contains("No log node answers")
+    );
 
     assert!(synod(&up).await.ok().contains(mysql));
     assert_eq!(sql("SELECT id FROM t").await, "42\n");
@@ -230,6 +236,6 @@ async fn each_folder_that_init_writes_runs_where_it_is_copied() {
         }
     }
     let status = format!("status --dir {home}");
-    wait_until("health", async || synod(&status).await.ok().starts_with("healthy")).await;
+    wait_until("health", async || synod(&status).await.stdout.starts_with("healthy")).await;
     assert_eq!(synod(&format!("log --config {}/etc/synod.toml --create", machines[0])).await.code, Some(1));
 }

@@ -117,7 +117,7 @@ async fn the_machine_that_is_to_serve_a_binlog_runs_its_server() {
     synod(&format!("fleet init --dir {home} {shape} --hosts 127.0.0.2")).await.ok();
     synod(&format!("fleet export --dir {home} --host 127.0.0.2 --to {share}")).await.ok();
     synod(&format!("fleet up --dir {share} --host 127.0.0.2 --create")).await.ok();
-    let status = async |options: &str| synod(&format!("status --dir {home}/c001{options}")).await.ok();
+    let status = async |options: &str| synod(&format!("status --dir {home}/c001{options}")).await.stdout;
     wait_until("the binlog server", async || status(" --json").await.contains(r#""binlog_listens":true"#))
         .await;
 
@@ -128,7 +128,7 @@ async fn the_machine_that_is_to_serve_a_binlog_runs_its_server() {
     assert!(eventually("the end of the binlog", ask).await.text()[0][0].starts_with("synod-"));
 
     synod(&format!("fleet down --dir {share}")).await.ok();
-    assert!(status("").await.contains("The binlog server at 127.0.0.2"));
+    assert!(status(" --json").await.contains(r#""binlog_listens":false"#));
 }
 
 /// The last number of each primary's address, in order.
@@ -161,7 +161,7 @@ async fn primaries_are_drained_from_a_zone_and_a_machine_under_load_and_spread_a
     let load = format!("load --dir {home}/c001 --rate 200 --connections 8 --accounts 100 --duration 6s");
     let operate = async {
         let is_paying = async || {
-            let status = synod(&format!("status --json --dir {home}/c001")).await.ok();
+            let status = synod(&format!("status --json --dir {home}/c001")).await.stdout;
             serde_json::from_str::<Value>(&status).unwrap()["members"][0]["chosen"].as_u64() > Some(100)
         };
         wait_until("the load", is_paying).await;

@@ -8,6 +8,7 @@ pub mod support;
 mod access;
 mod addresses;
 mod advice;
+mod alarms;
 mod audit;
 mod backup;
 mod catch_up;

@@ -106,7 +106,7 @@ async fn a_primary_that_is_starved_of_cpu_is_replaced_and_named() {
     cluster.wake(store(sick));
     assert_eq!(cluster.metric(log(sick), "synod_log_handovers_total").await, 1.0);
     let named = format!("Member {sick} is sick: it is starved of CPU.");
-    wait_until("the advice", async || cluster.synod("status").await.ok().contains(&named)).await;
+    wait_until("the advice", async || cluster.synod("status").await.stdout.contains(&named)).await;
     let series = format!("synod_log_peer_sick{{peer=\"{sick}\"}} 1");
     wait_until("the metric", async || cluster.get(log(successor), "/metrics").await.1.contains(&series))
         .await;

@@ -58,7 +58,7 @@ async fn a_browser_sees_a_primary_killed_and_replaced() {
     let has_commits =
         async || browser.texts(".figure b").await[1].starts_with(|digit| ('1'..='9').contains(&digit));
     wait_until("a rate", has_commits).await;
-    browser.wait_for(".figure", "none since the last backup").await;
+    browser.wait_for(".figure.unavailable", "no backup").await;
     cluster.synod(&format!("backup create --to {}/archive", cluster.folder)).await.ok();
     browser.wait_for(".figure", "s since the last backup").await;
 

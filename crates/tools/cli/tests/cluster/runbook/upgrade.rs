@@ -114,7 +114,7 @@ async fn upgrade(scene: Scene) {
     scene.switch(2, Release::Next, &upgrade).await;
     scene.switch(3, Release::Next, &upgrade).await;
     scene.assert_versions([Release::Next; 3]).await;
-    let is_advised = async || cluster.synod("status").await.ok().contains("run `synod finish-upgrade`");
+    let is_advised = async || cluster.synod("status").await.stdout.contains("run `synod finish-upgrade`");
     wait_until("the advice to finish", is_advised).await;
     wait_until("the upgrade to finish", async || site.attempt(Operator, &finish[0]).await.code == Some(0))
         .await;
@@ -227,7 +227,7 @@ impl Scene {
             let shown = report.member(MemberId::new(member)).unwrap().version();
             assert_eq!(shown.unwrap(), format!("{}{suffix}", env!("CARGO_PKG_VERSION")), "member {member}");
         }
-        let is_shown = async || self.site.cluster.synod("status").await.ok().contains("+next");
+        let is_shown = async || self.site.cluster.synod("status").await.stdout.contains("+next");
         wait_until("the status to show the versions", is_shown).await;
     }
 }

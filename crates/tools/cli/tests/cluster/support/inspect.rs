@@ -24,9 +24,15 @@ impl Cluster {
         synod(&format!("{line} --dir {}", self.folder)).await
     }
 
-    /// What `synod status --json` says.
+    /// What `synod status --json` says. It must exit with 1 exactly if that needs an operator at once.
     pub async fn status(&self) -> ClusterReport {
-        serde_json::from_str(&self.synod("status --json").await.ok()).unwrap()
+        let run = self.synod("status --json").await;
+        let report: ClusterReport = serde_json::from_str(&run.stdout).unwrap();
+        match report.alarm() {
+            Some(alarm) => drop(run.fails(1, alarm)),
+            None => drop(run.ok()),
+        }
+        report
     }
 
     /// Waits until the status meets `condition`.

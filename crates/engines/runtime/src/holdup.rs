@@ -1,0 +1,48 @@
+//! A primary that keeps its lease, and yet completes no commit.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Commits have been waiting on a primary, and none has completed, for a second or more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdup {
+    /// For how long.
+    pub ms: u64,
+    /// What they wait for.
+    pub cause: HoldupCause,
+}
+
+/// What commits wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldupCause {
+    /// A schema change, which nothing may overtake.
+    SchemaChange,
+    /// A replica, because none keeps up.
+    Replicas,
+    /// A majority of the log nodes.
+    Log,
+    /// The primary's own engine or its disk.
+    Store,
+}
+
+impl Holdup {
+    /// Nothing, unless commits have waited for long enough to tell an operator.
+    pub(crate) fn after(waited: Duration, cause: HoldupCause) -> Option<Self> {
+        (waited >= Duration::from_secs(1)).then_some(Self { ms: waited.as_millis() as u64, cause })
+    }
+}
+
+impl fmt::Display for Holdup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = match self.cause {
+            HoldupCause::SchemaChange => "a schema change is running on the primary",
+            HoldupCause::Replicas => "the primary is waiting for a replica to catch up",
+            HoldupCause::Log => "no majority of the log nodes has saved the latest commits",
+            HoldupCause::Store => "the primary's store is stuck",
+        };
+        write!(f, "writes have been held up for {} s, because {cause}", self.ms / 1000)
+    }
+}
