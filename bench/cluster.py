@@ -38,7 +38,11 @@ class Cluster:
             self.synod("down")
 
     def status(self):
-        return json.loads(self.synod("status", "--json"))
+        return json.loads(self.describe("--json"))
+
+    def describe(self, *flags):
+        """What `synod status` prints. It exits with 1 about a cluster in trouble, and is believed all the same."""
+        return run(self.binary, "status", *flags, "--dir", self.folder, good_exits=(0, 1))
 
     def load(self, *flags):
         """Returns the report of `synod load`, which fails unless every acknowledged payment is there."""

@@ -21,7 +21,7 @@ def say(line):
     print(line, file=sys.stderr, flush=True)
 
 
-def run(*command, **environment):
+def run(*command, good_exits=(0,), **environment):
     """Returns what the command printed."""
     command = [str(word) for word in command]
     try:
@@ -35,7 +35,7 @@ def run(*command, **environment):
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise Failure(f"{error}; `make bench` builds and installs what is needed") from None
-    if done.returncode != 0:
+    if done.returncode not in good_exits:
         raise Failure(f"`{' '.join(command)}` ended with: {(done.stdout[-600:] + done.stderr[-600:]).strip()}")
     return done.stdout
 

@@ -293,10 +293,10 @@ fn collect_final_evidence(context: &Context, mix: Mix, first: Position) {
     recorder
         .observe(Promise::SameRows, verified.map(drop).map_err(|error| format!("synod verify {error:#}")));
     // Members mend a difference by themselves, and then only the rows that they keep tell of it.
-    if let Ok(status) = target.run(&["status"], Duration::from_secs(60))
-        && status.contains("a majority outvoted")
+    if let Ok(status) = finish(&mut target.command(&["status"]), Duration::from_secs(60))
+        && status.stdout.contains("a majority outvoted")
     {
-        recorder.observe(Promise::SameRows, Err(status));
+        recorder.observe(Promise::SameRows, Err(status.stdout));
     }
 
     let questions = std::mem::take(&mut *context.questions.lock());
