@@ -149,6 +149,17 @@ fn a_primary_whose_entries_stop_arriving_is_replaced_within_a_period_and_named()
     })
 }
 
+/// Its store may release the lease before the next heartbeat, and the election must know whom to avoid.
+#[test]
+fn a_sick_primary_names_itself_as_soon_as_it_begins_to_hand_over() -> Verdict {
+    play(|world, members| {
+        world.sicken(members[0], ThinLink(12_000), FOR_GOOD);
+        world.run_until("a handover", 3 * LEASE, |world| world.counts.handovers > 0)?;
+        assert!(sick_members(world).contains(&(members[0], Symptom::Network)));
+        Ok(())
+    })
+}
+
 /// The old primary has the highest log, and its promise comes before those of the other voters.
 #[test]
 fn a_successor_does_not_fetch_over_the_link_that_made_the_primary_sick() -> Verdict {

@@ -89,11 +89,11 @@ impl Leader {
     }
 
     /// Names this member as sick to the followers, so that it stands last in the election that follows.
-    pub(super) fn blame_own_link(local: &mut Local, now: Time) {
-        if !local.health.is_sick(local.member()) {
-            local.health.begin_probation(now, &local.config, Symptom::Network);
-            local.health.sick.push((local.me.node.member, Symptom::Network));
-        }
+    pub(super) fn blame_itself(local: &mut Local, now: Time, symptom: Symptom) {
+        let me = local.member();
+        local.health.begin_probation(now, &local.config, symptom);
+        local.health.sick.retain(|&(member, _)| member != me);
+        local.health.sick.push((me, symptom));
     }
 
     /// For how long a follower has reached a voter that this leader does not hear, if that is long enough to matter.

@@ -15,7 +15,7 @@ mod readiness;
 mod replication;
 mod succession;
 
-use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot};
+use synod_types::{Entry, Epoch, Mark, MemberId, Membership, NodeId, Record, Slot, Symptom};
 
 use self::copies::Holdback;
 use self::diagnosis::Rehearsals;
@@ -143,7 +143,9 @@ impl Leader {
         if now >= self.heartbeat_at {
             // A planned handover would only wait for commits that cannot finish.
             if self.is_blocked(local, now) {
-                Self::blame_own_link(local, now);
+                if !local.health.is_sick(local.member()) {
+                    Self::blame_itself(local, now, Symptom::Network);
+                }
                 return Err(Reason::NoMajority);
             }
             match self.reason_to_resign(local, now) {

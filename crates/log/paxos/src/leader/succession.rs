@@ -81,7 +81,7 @@ impl Leader {
         }
         let Some((to, cause)) = self.due_handover(local, now) else { return };
         match cause {
-            HandoverCause::Sick(delay) => local.health.begin_probation(now, &local.config, delay.symptom),
+            HandoverCause::Sick(delay) => Self::blame_itself(local, now, delay.symptom),
             HandoverCause::Preference => local.health.note_trial(now, &local.config, to),
         }
         (self.nominee, self.handover_by) = (Some(to), Some(now + local.config.lease_validity()));
