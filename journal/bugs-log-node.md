@@ -48,4 +48,4 @@ but by our reading its rows serve nothing until they are checked against the log
 | 6024450 | After `force`, four members stayed away. Waiting for each of them three times over held a vote up for 30 s | [They are waited for once](outcomes.md#gaps) |
 | 4016503 | Member 1 came back on an older disk that no peer could tell from a current one. It surveyed, adopted the highest log and voted, and so the simulator let member 3 lose its disk. Then an `Ack` from before the loss arrived, a fifth of a second later. It showed that the disk was old, member 1 gave up its vote, and one voter of three was left | [A finished survey excuses such testimony](old-disks.md#testimony-that-comes-too-late). No answer was wrong, but only `force` got the cluster going again |
 | 7058805 | Member 1 lost its disk, and the new one caught up and got the vote. Then member 3 lost its disk. An `Ack` from member 1's *former* disk arrived a second late, and the leader took the vote from the new disk in order to give it to that one | No vote moves for a disk until it has answered a heartbeat as new as any that its member's other disks have. No answer was wrong and nothing was lost, but one voter of three was left, and only `force` would have recovered |
-| 7187718 | `force` was refused because the rows could be rebuilt only up to position 152 of 171. By the simulator's account another survivor's log files held what was missing | **Open,** and not yet traced. It fails in the same way before the fix above. A refusal loses nothing, but it leaves the cluster down |
+| 7187718 | `force` was refused because the rows could be rebuilt only up to position 152 of 171. By the simulator's account another survivor's log files held what was missing | The best log had forgotten those transactions' epoch. An entry that two logs share now bears out all before it |

@@ -1,5 +1,7 @@
 # Sick primaries
 
+[Faults that last](lasting-faults.md) has since changed the store's probes, and how waits add up.
+
 **The problem.** A lease shows that the primary is alive. With 200 ms of delay on it, or starved of CPU, it renewed for as long as
 the fault lasted, and every commit took 300 ms while two healthy members stood by. It should hand over within three lease periods.
 But a failover closes every session, so overload, a stall, or a network that is slow for everybody must not cause one. Nothing may
@@ -172,7 +174,7 @@ Zipf over 1,000 connections. After a stall all of them are busy at once, and in 
 **A store disk of 150 ms a sync is missed.** It counts only from 200 ms, on the belief that no commit waits for it. The stand-in lost nothing,
 but MariaDB fell from 1,300 commits a second to between 160 and 390, in three runs of three, and stayed the primary. We suppose that InnoDB syncs
 a file that it extends while it holds a latch, and did not check. A lower threshold would hand over in the middle of a table's rebuild, which keeps that
-disk busy too. The probe needs evidence of harm beside it, and that is open.
+disk busy too. The probe needs evidence of harm beside it, we thought. It now [allows for the store's own traffic](lasting-faults.md#one-rule-as-far-as-it-goes) instead.
 
 Overload caused no handover when each member had a core to itself either, with 584 runnable threads in the primary's server.
 
