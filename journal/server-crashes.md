@@ -16,3 +16,12 @@ replicas run it. One that crashes the server would end every member, and again a
 The server calls `wsrep_node_isolation_mode_set_v1` on that thread. What we do there is not safe in a handler, but the other threads still run, the worst
 is a deadlock, and a timer of the kernel's kills the process after 3 s. A void result is right whatever the recovery finds: if the change has taken effect
 on that member, it is outvoted. In six crashes of an `ALTER TABLE`, beside a client that kept connecting, writes resumed after 0.4 to 0.5 s, and no member was rebuilt.
+
+## An UPDATE of a join that opens its tables twice
+
+The fuzzer crashed a primary in `Item_field::used_tables`. Such a statement resolves its columns, and then opens the tables of its triggers. If that ends in a deadlock
+over table locks, the server closes all tables and starts over, but the columns still point into the old ones. With a `FLUSH TABLES` in between, a stock 10.11.19 crashed
+on one statement of four, and said OK to the other three though they had changed nothing. So a statement of that kind that gives a table back before it has locked any
+gets 1205. That also fails one which starts over early enough to be safe, which we cannot tell apart.
+
+900,000 random statements, mostly such updates, on a member without this guard did not bring back two older crashes of such updates, so it is a guess that they had this cause.

@@ -63,6 +63,8 @@ pub(crate) const NO_UNIQUE_CHECKS: i64 = 1 << 27;
 const MODE_BEFORE_OPTIONS: usize = 2;
 /// The word of an arena that points to its `MEM_ROOT`.
 const ARENA_MEMORY: usize = 2;
+/// The next one begins with its state, which is this until a statement has been prepared.
+const UNPREPARED: i32 = 0;
 
 /// What decides how a statement is parsed: the bits of `sql_mode`, and the address of the client's character set.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -287,6 +289,15 @@ impl Thread {
         let fields = Fields::get().filter(|fields| fields.is_nested(self))?;
         // SAFETY: the search has shown where the options are.
         Some(Dialect(unsafe { dialect(self, fields.options) }))
+    }
+
+    /// Whether the current statement is only being prepared.
+    pub(crate) fn is_preparing(&self) -> bool {
+        // SAFETY: the search has shown where the arena is.
+        unsafe {
+            let statement = Fields::get().and_then(|fields| prepared_statement(self, fields.arena));
+            statement.is_some_and(|it| *it.add(ARENA_MEMORY + 1).cast::<i32>() == UNPREPARED)
+        }
     }
 
     /// The dialect in which the current statement was prepared, if it was.

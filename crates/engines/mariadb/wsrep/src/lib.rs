@@ -63,6 +63,7 @@ mod interruptions;
 mod loan;
 mod overrides;
 mod provider;
+mod reopening;
 mod retry;
 mod server;
 mod skip_locked;

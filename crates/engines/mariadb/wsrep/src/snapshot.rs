@@ -338,6 +338,7 @@ unsafe extern "C" fn store_lock(table: Opaque, thread: Opaque, locks: Opaque, wa
         let is_guarded = thread.isolation() == Isolation::Serializable && !thread.is_flushing();
         let rest = if is_guarded { under_guard(own) } else { own() };
         skip_locked::note_lock(&thread, wanted);
+        crate::reopening::note_lock(&thread);
         rest
     })
 }

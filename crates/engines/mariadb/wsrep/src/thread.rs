@@ -11,6 +11,7 @@ const CREATE_TABLE: i32 = 1;
 const CREATE_INDEX: i32 = 2;
 const ALTER_TABLE: i32 = 3;
 const DELETE: i32 = 7;
+const UPDATE_JOIN: i32 = 72;
 const TRUNCATE: i32 = 8;
 const DROP_TABLE: i32 = 9;
 const DROP_INDEX: i32 = 10;
@@ -118,6 +119,11 @@ impl Thread {
     /// Whether the current statement is a `DELETE` from one table.
     pub(crate) fn is_deleting(&self) -> bool {
         ask!(self, thd_sql_command) == DELETE
+    }
+
+    /// Whether the current statement is an `UPDATE` of a join.
+    pub(crate) fn is_updating_join(&self) -> bool {
+        ask!(self, thd_sql_command) == UPDATE_JOIN
     }
 
     /// Whether the current statement is a `SHOW VARIABLES` or a `SHOW STATUS`.

@@ -1,10 +1,11 @@
-//! A statement that crashes a stock server too costs a failover and nothing else.
+//! A statement that crashes a stock server is stopped in time, or costs a failover and nothing else.
 
 use std::os::unix::process::ExitStatusExt;
 
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::schema::assert_no_rows_were_replaced;
+use super::write_sets::play;
 use super::{ask, error_of, mariadb};
 use crate::support::{Cluster, store, wait_until};
 
@@ -49,4 +50,37 @@ async fn a_schema_change_that_crashes_the_primary_is_not_run_by_the_others() {
     let thread = ask(&mut watcher, &format!("SELECT TID {copying}")).await.parse().unwrap();
     kill_process(Pid::from_raw(thread).unwrap(), Signal::SEGV).unwrap();
     assert_fails_over(&cluster, primary).await;
+}
+
+/// The update holds `t` and waits for `gate`, and then for `a`, whose holder waits for `t`.
+#[tokio::test]
+async fn an_update_of_a_join_that_must_open_its_tables_again_fails() {
+    let cluster = mariadb(1).start().await;
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, v INT); INSERT t VALUES (1, 0);
+        CREATE TABLE gate LIKE t; CREATE TABLE a LIKE t;
+        CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW DELETE FROM gate;
+        CREATE TRIGGER h AFTER UPDATE ON t FOR EACH ROW DELETE FROM a";
+    cluster.write(schema).await;
+    let update = "UPDATE t x JOIN t y USING (id) SET x.v = y.v + 1";
+    let waiting = "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE STATE LIKE '%metadata lock'";
+    let (mut updater, mut holder, mut rival) =
+        (cluster.connect(1).await, cluster.connect(1).await, cluster.connect(1).await);
+    play(&mut updater, &format!("PREPARE s FROM '{update}' | EXECUTE s")).await;
+    for request in [update, "EXECUTE s"] {
+        play(&mut holder, "LOCK TABLES gate WRITE").await;
+        for (session, request, count) in
+            [(&mut updater, request, "1"), (&mut rival, "LOCK TABLES a WRITE, t WRITE; UNLOCK TABLES", "2")]
+        {
+            session.send(request);
+            session.flush().await.unwrap();
+            wait_until("it to wait", async || ask(&mut holder, waiting).await == count).await;
+        }
+        play(&mut holder, "UNLOCK TABLES").await;
+        assert_eq!(updater.receive().await.unwrap().error.map(|error| error.code), Some(1205), "{request}");
+        assert!(rival.receive().await.unwrap().error.is_none());
+        play(&mut updater, request).await;
+    }
+    // The statement is prepared anew after this.
+    play(&mut updater, "ALTER TABLE t FORCE | EXECUTE s").await;
+    assert_eq!(ask(&mut updater, "SELECT v FROM t").await, "4");
 }
