@@ -17,6 +17,9 @@ The server calls `wsrep_node_isolation_mode_set_v1` on that thread. What we do t
 is a deadlock, and a timer of the kernel's kills the process after 3 s. A void result is right whatever the recovery finds: if the change has taken effect
 on that member, it is outvoted. In six crashes of an `ALTER TABLE`, beside a client that kept connecting, writes resumed after 0.4 to 0.5 s, and no member was rebuilt.
 
+The price is paid by a crash that comes from a race, after the change has taken effect, which the fuzzer has met once. The others would have run that change
+unharmed, and now the former primary is rebuilt. We take one rebuild over the risk that all members crash.
+
 ## An UPDATE of a join that opens its tables twice
 
 The fuzzer crashed a primary in `Item_field::used_tables`. Such a statement resolves its columns, and then opens the tables of its triggers. If that ends in a deadlock
