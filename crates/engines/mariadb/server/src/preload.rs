@@ -9,9 +9,10 @@ use crate::programs::LIBRARY;
 
 const VARIABLE: &str = "LD_PRELOAD";
 
-/// The path is relative, since the variable cannot hold one with a space or a colon.
+/// The path is relative, since the variable cannot hold one with a space or a colon. It also holds in the data
+/// directory, where the server runs `addr2line` after a crash.
 fn entry() -> String {
-    format!(":plugins/{LIBRARY}")
+    format!(":../plugins/{LIBRARY}")
 }
 
 fn other_entries() -> String {
@@ -20,7 +21,7 @@ fn other_entries() -> String {
 
 /// Adds the library for a server whose store's folder is `dir`.
 pub(crate) fn preload(server: &mut Command, dir: &Path) {
-    server.current_dir(dir).env(VARIABLE, other_entries() + &entry());
+    server.current_dir(dir.join("plugins")).env(VARIABLE, other_entries() + &entry());
 }
 
 /// Leaves the library out for a program that would otherwise inherit it from the server.
