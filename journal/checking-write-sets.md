@@ -103,3 +103,14 @@ The command was `synod load --rate max --warmup 5s --duration 60s --skew uniform
 
 The medians differ by 3.7%, and the ranges overlap. That covers every change between the two commits. A database this small is compared only now and then, so the
 [comparison's cost at full pace](comparing-members.md) comes on top.
+
+## Foreign keys that the write set does not name
+
+Appliers run side by side by the keys that InnoDB appends, and a fuzzer with a foreign key on every table showed two gaps in those. Each made a replica fail
+with 1452 or 1451, and restart to apply the records one at a time.
+
+- A child names its parent by an index entry, whose bytes equal the parent's own key only for the whole primary key. Any other parent's table now counts as one row.
+- Through an index to which another foreign key refers, a deletion names no parent at all. A write to such a parent now waits for the last use of that child's table.
+  Doing so for every foreign key would also cover children without a parent, but would make each update of an account wait for the last transfer.
+
+Both are known only from the catalog, so until the primary has read that after a schema change, each transaction waits for the one before.

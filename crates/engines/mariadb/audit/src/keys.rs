@@ -70,6 +70,21 @@ fn parents_by_other_keys(sql: &mut dyn Session) -> io::Result<Vec<[String; 2]>> 
     Ok(parents)
 }
 
+/// Each parent, with a child whose deletions do not name it. InnoDB's `row_upd` looks for no parent through an index to
+/// which a foreign key refers in turn.
+pub fn parents_of_silent_children(sql: &mut dyn Session) -> io::Result<Vec<[[String; 2]; 2]>> {
+    let first_columns = format!(
+        "SELECT table_schema, table_name, LOWER(column_name),
+             referenced_table_schema, referenced_table_name, LOWER(referenced_column_name)
+         FROM information_schema.key_column_usage
+         WHERE table_schema {NOT_THE_SERVERS} AND referenced_table_name IS NOT NULL AND ordinal_position = 1"
+    );
+    let keys: Vec<[String; 6]> = texts(sql, &first_columns)?;
+    let referenced: HashSet<&[String]> = keys.iter().map(|key| &key[3..]).collect();
+    let silent = keys.iter().filter(|key| referenced.contains(&key[..3]));
+    Ok(silent.map(|key| [3, 0].map(|at| [key[at].clone(), key[at + 1].clone()])).collect())
+}
+
 /// The names of a table's columns, less the generated ones and those that the server adds for itself.
 pub fn plain_columns(sql: &mut dyn Session, database: &str, table: &str) -> io::Result<HashSet<String>> {
     let columns = format!(

@@ -22,7 +22,9 @@ mod session;
 pub use client::Client;
 pub use eligibility::{Eligibility, Finding, check_tables};
 pub use files::{find_damaged_page, find_missing_file, find_unreadable_table, write_pages};
-pub use keys::{plain_columns, tables_of_independent_rows, tables_with_exact_keys};
+pub use keys::{
+    parents_of_silent_children, plain_columns, tables_of_independent_rows, tables_with_exact_keys,
+};
 pub use opening::{UNREADABLE, try_each_table};
 pub use rows::{RowSum, Rows, begin_snapshot, prepare_session, serve_snapshot};
 pub use session::{QueryError, Row, Session};

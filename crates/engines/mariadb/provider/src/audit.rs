@@ -14,6 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, oneshot};
 use wsrep::{Sql, SqlError};
 
+use crate::conflicts::Tables;
 use crate::member::{Member, WAIT};
 use crate::park::block_on_unless;
 
@@ -245,9 +246,12 @@ pub async fn follow_unreadable_tables(member: &'static Member) {
 /// Keeps a primary's conflict table informed of the tables' keys. Until it is, replicas only apply more slowly.
 pub async fn follow_catalog(member: &'static Member) {
     let read = move || {
-        in_session(member, "synod-catalog", audit::tables_with_exact_keys)?
-            .join()
-            .expect("a panic ends the process")
+        in_session(member, "synod-catalog", |sql| {
+            let exact = audit::tables_with_exact_keys(sql)?;
+            audit::parents_of_silent_children(sql).map(|parents| Tables::new(&exact, &parents))
+        })?
+        .join()
+        .expect("a panic ends the process")
     };
     while !member.closed.initialized() {
         let sequencer = member.runtime().and_then(|runtime| runtime.admit().ok()?.primary().cloned());

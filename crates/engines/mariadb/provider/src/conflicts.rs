@@ -1,10 +1,10 @@
 //! Works out, on the primary, which earlier transaction each one must wait for on a replica.
 //!
 //! The server names each row by the bytes of its unique keys. That shows all conflicts only in a table whose keys are
-//! [exact](synod_mariadb_audit::tables_with_exact_keys). Any other table counts as one row, and so does every table
-//! until the catalog has been read, which is done again after each schema change.
+//! [exact](synod_mariadb_audit::tables_with_exact_keys). Any other table counts as one row. Each transaction waits
+//! for the one before until the catalog has been read, which is done again after each schema change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use synod_types::Position;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,8 +40,12 @@ struct Key {
 
 impl Key {
     fn slot(&self) -> usize {
-        (self.hash % SLOTS as u64) as usize
+        slot_of(self.hash)
     }
+}
+
+fn slot_of(hash: u64) -> usize {
+    (hash % SLOTS as u64) as usize
 }
 
 fn hash<'a>(seed: u64, parts: impl Iterator<Item = &'a [u8]>) -> u64 {
@@ -67,6 +71,24 @@ impl Keys {
     }
 }
 
+/// What the catalog says of the tables, each of which is named by its hash.
+pub struct Tables {
+    exact: BTreeSet<u64>,
+    /// By parent, the children whose deletions [do not name it](synod_mariadb_audit::parents_of_silent_children).
+    silent_children: BTreeMap<u64, Vec<u64>>,
+}
+
+impl Tables {
+    pub fn new(exact: &[[String; 2]], parents_of_silent_children: &[[[String; 2]; 2]]) -> Self {
+        let hash_of = |names: &[String; 2]| hash(0, names.iter().map(String::as_bytes));
+        let mut silent_children = BTreeMap::<u64, Vec<u64>>::new();
+        for [parent, child] in parents_of_silent_children {
+            silent_children.entry(hash_of(parent)).or_default().push(hash_of(child));
+        }
+        Self { exact: exact.iter().map(hash_of).collect(), silent_children }
+    }
+}
+
 pub struct Conflicts {
     /// For each slot, the last position that wrote it, and the last that touched it at all.
     slots: Vec<[u64; 2]>,
@@ -74,8 +96,8 @@ pub struct Conflicts {
     barrier: Position,
     /// The last schema change, or the start.
     catalog: Position,
-    /// The hashes of the tables with exact keys, if they have been read since then.
-    exact: Option<BTreeSet<u64>>,
+    /// Is `None` until the catalog has been read since then.
+    tables: Option<Tables>,
     /// A bit for each recent transaction, which is set if it wrote a hot row.
     hot: u128,
 }
@@ -83,24 +105,23 @@ pub struct Conflicts {
 impl Conflicts {
     /// Nothing is known about the keys up to `start`.
     pub fn new(start: Position) -> Self {
-        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, exact: None, hot: 0 }
+        Self { slots: vec![[0; 2]; SLOTS], barrier: start, catalog: start, tables: None, hot: 0 }
     }
 
     /// A schema change has ended at `position`.
     pub fn change_schema(&mut self, position: Position) {
-        (self.barrier, self.catalog, self.exact) = (position, position, None);
+        (self.barrier, self.catalog, self.tables) = (position, position, None);
     }
 
     /// The version of the catalog, if that has yet to be read.
     pub fn unread_catalog(&self) -> Option<Position> {
-        self.exact.is_none().then_some(self.catalog)
+        self.tables.is_none().then_some(self.catalog)
     }
 
     /// Takes what was read from that version, unless there is a newer one by now.
-    pub fn set_exact_tables(&mut self, catalog: Position, tables: &[[String; 2]]) {
+    pub fn set_tables(&mut self, catalog: Position, tables: Tables) {
         if catalog == self.catalog {
-            self.exact =
-                Some(tables.iter().map(|names| hash(0, names.iter().map(String::as_bytes))).collect());
+            self.tables = Some(tables);
         }
     }
 
@@ -110,20 +131,22 @@ impl Conflicts {
 
     /// Records the transaction at `position`, and returns the last earlier one that it conflicts with.
     pub fn add(&mut self, position: Position, keys: &Keys) -> Position {
-        if keys.is_serial {
+        let Some(tables) = self.tables.as_ref().filter(|_| !keys.is_serial) else {
             self.barrier = position;
             return position.previous();
-        }
+        };
         let is_recent = |written| written > 0 && position.0 - written <= HOT_DISTANCE;
         let is_hot = |key: &Key| key.is_write && !key.is_of_table && is_recent(self.slots[key.slot()][0]);
         self.hot = self.hot << 1 | u128::from(keys.keys.iter().any(is_hot));
-        let is_exact = |table| self.exact.as_ref().is_some_and(|exact| exact.contains(table));
         let uses = keys
             .keys
             .iter()
-            .map(|key| (key.slot(), key.is_write && !(key.is_of_table && is_exact(&key.hash))));
+            .map(|key| (key.slot(), key.is_write && !(key.is_of_table && tables.exact.contains(&key.hash))));
         let conflict = |(slot, is_write): (usize, bool)| self.slots[slot][usize::from(is_write)];
-        let depends_on = uses.clone().map(conflict).fold(self.barrier.0, u64::max);
+        let written_tables = keys.keys.iter().filter(|key| key.is_of_table && key.is_write);
+        let children = written_tables.filter_map(|key| tables.silent_children.get(&key.hash)).flatten();
+        let awaited = uses.clone().chain(children.map(|&child| (slot_of(child), true)));
+        let depends_on = awaited.map(conflict).fold(self.barrier.0, u64::max);
         for (slot, is_write) in uses {
             let [written, touched] = &mut self.slots[slot];
             *touched = position.0;
@@ -142,7 +165,7 @@ mod tests {
     #[test]
     fn readers_wait_for_writers_and_writers_for_both() {
         let (mut conflicts, mut position) = (Conflicts::new(Position(10)), Position(10));
-        conflicts.set_exact_tables(position, &[["bank".into(), "exact".into()]]);
+        conflicts.set_tables(position, Tables::new(&[["bank".into(), "exact".into()]], &[]));
         let mut add = |touched: &[(&str, bool)]| {
             let mut keys = Keys::default();
             for (key, is_write) in touched {
@@ -171,6 +194,7 @@ mod tests {
     #[test]
     fn rows_are_hot_while_many_transactions_write_the_same_one() {
         let (mut conflicts, mut position) = (Conflicts::new(Position(0)), Position(0));
+        conflicts.set_tables(position, Tables::new(&[], &[]));
         let mut is_hot_if_one_in = |count: u64| {
             for _ in 0..200 {
                 position = position.next();

@@ -17,7 +17,7 @@ use synod_types::{Batch, BatchBuilder, CommitClock, Epoch, MAX_TXN_BYTES, Positi
 use tokio::sync::Notify;
 use wsrep::{Flags, Lending, Loan, Thread};
 
-use crate::conflicts::{Conflicts, Keys};
+use crate::conflicts::{Conflicts, Keys, Tables};
 use crate::failure::{self, Failure};
 use crate::ids::Ids;
 use crate::member::{Member, WAIT};
@@ -329,10 +329,10 @@ impl Sequencer {
     }
 
     /// Tells the conflict table which tables have exact keys, if it does not know. `read` finds them.
-    pub fn read_catalog<E>(&self, read: impl FnOnce() -> Result<Vec<[String; 2]>, E>) -> Result<(), E> {
+    pub fn read_catalog<E>(&self, read: impl FnOnce() -> Result<Tables, E>) -> Result<(), E> {
         let Some(catalog) = self.state.lock().conflicts.unread_catalog() else { return Ok(()) };
         let tables = read()?;
-        self.state.lock().conflicts.set_exact_tables(catalog, &tables);
+        self.state.lock().conflicts.set_tables(catalog, tables);
         Ok(())
     }
 

@@ -339,6 +339,32 @@ async fn a_replica_applies_no_child_before_its_parent_whichever_key_it_refers_to
     assert_agreement(&cluster, 0).await;
 }
 
+/// InnoDB names no parent for the deletion of a child whose own children refer to the same index.
+#[tokio::test]
+async fn a_replica_deletes_no_parent_before_a_child_that_is_a_parent_itself() {
+    let cluster = mariadb(3).start().await;
+    let schema =
+        "CREATE TABLE ballast (id INT PRIMARY KEY, pad LONGBLOB); CREATE TABLE parent (id INT PRIMARY KEY);
+        CREATE TABLE child (id INT PRIMARY KEY REFERENCES parent (id));
+        CREATE TABLE grandchild (id INT PRIMARY KEY REFERENCES child (id));
+        INSERT parent SELECT * FROM seq_1_to_16; INSERT child SELECT * FROM parent";
+    cluster.write(schema).await;
+    cluster.wait_until_settled().await;
+    // The pauses give the primary time to read its catalog.
+    let deletions = "FOR i IN 1..16 DO
+        START TRANSACTION; REPLACE ballast VALUES (i, REPEAT(UUID(), 30000)); DELETE FROM child WHERE id = i; COMMIT;
+        DELETE FROM parent WHERE id = i; DO SLEEP(0.1);
+    END FOR";
+    let mut session = cluster.connect_primary().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    cluster.freeze(store(replica));
+    session.query(deletions).await.unwrap();
+    cluster.wake(store(replica));
+    cluster.wait_until_settled().await;
+    let output = cluster.output(store(replica));
+    assert!(!output.contains("cannot apply"), "{output}");
+}
+
 const WRITING_FUNCTION: &str = "CREATE TABLE t (id SERIAL PRIMARY KEY);
     CREATE FUNCTION f() RETURNS INT DETERMINISTIC BEGIN INSERT t VALUES (); RETURN 1; END";
 
