@@ -14,7 +14,7 @@ After all but the fifth of these mends, 1 of about 310 such seeds did, and that 
 | the table cache | The parser takes a kill for the end of a trigger's text. A reader's time limit left a table cached with broken triggers, and the applier got that | An interrupted statement closes its tables |
 | what a statement read before its turn | `DROP TRIGGER` had looked up a table that the change before it renamed or dropped | It gets 1213 if that change touched a trigger's file |
 | InnoDB's dictionary | A failed `RENAME TABLE` moved a foreign key to another parent and changed no file, so it was void | A failure is void only if the keys are as they were |
-| InnoDB's cache of that | A void `TRUNCATE` made an ill-fitting key seem to fit in the primary's cache, so only replicas refused the next `ALTER` of its parent | They run it again without `foreign_key_checks` |
+| InnoDB's cache of that | A void `TRUNCATE` made an ill-fitting key seem to fit in the primary's cache, so only replicas refused the next `ALTER` of its parent | That `TRUNCATE` is refused. For other ways to such a cache, replicas run the change again without `foreign_key_checks` |
 | the same | A void `ALTER` that copied the child lost such a key, and the primary then took rows that replicas refused with 1452 | That copy is refused |
 | a temporary table | Replicas copy what `SHOW CREATE TABLE` prints, which lacks a stale name, or under `ANSI` the character set | The copy must equal its rehearsal's |
 | a list of warnings | The next primary logged its applier's last warning as the error | It logs the first error that was raised |
@@ -32,6 +32,6 @@ After all but the fifth of these mends, 1 of about 310 such seeds did, and that 
 
 ## What I got wrong
 
-I thought that the `TRUNCATE` took the key out of the cache. It links the key to its parent instead, which can still [stop writes](../docs/known-issues.md#through-schema-changes).
+I thought that the `TRUNCATE` took the key out of the cache. It links the key to its parent instead, so the primary also took rows that replicas refused.
 I took the broken trigger for a torn file, and the `DROP TRIGGER` for a stored program that ran twice. My first two hooks for closing a table missed partitioned ones, since that
 engine passes neither on. One seed (20136), in which one replica alone found other definitions, is not traced.

@@ -17,7 +17,7 @@ use crate::park::block_on_unless;
 use crate::sequencer::Offer;
 use crate::session::{self, refuse};
 use crate::victims::Fate;
-use crate::{apply, approach, reads, schema, sequences, time_limit, unlogged, write_sets};
+use crate::{apply, approach, foreign_keys, reads, schema, sequences, time_limit, unlogged, write_sets};
 
 pub struct Hooks {
     member: &'static Member,
@@ -150,10 +150,18 @@ impl Provider for Hooks {
         self.member.victims.decide(transaction, Fate::Aborted)
     }
 
-    fn begin_schema_change(&self, thread: &Thread, events: &[u8]) -> Result<Gtid, Refusal> {
+    fn begin_schema_change(
+        &self,
+        thread: &Thread,
+        events: &[u8],
+        table: Option<[&[u8]; 2]>,
+    ) -> Result<Gtid, Refusal> {
         session::with(thread, |local| local.id.begin_schema_change());
         approach::end();
         crate::users::check(self.member, thread).map_err(|failure| refuse(thread, failure))?;
+        if let Some(table) = table.filter(|_| thread.is_truncating_table()) {
+            foreign_keys::check_truncation(self.member, table).map_err(|failure| refuse(thread, failure))?;
+        }
         let sequencer = self.member.sequencer_for(thread);
         let begun = sequencer.and_then(|sequencer| schema::begin(self.member, thread, sequencer, events));
         begun.map(apply::gtid).map_err(|failure| refuse(thread, failure))

@@ -278,8 +278,8 @@ unsafe extern "C" fn abort<P: Provider>(_: Opaque, _: i64, victim: u64, victim_s
 unsafe extern "C" fn begin_schema_change<P: Provider>(
     _: Opaque,
     connection: u64,
-    _keys: *const Key,
-    _key_count: usize,
+    keys: *const Key,
+    key_count: usize,
     pieces: *const Buffer,
     count: usize,
     _flags: u32,
@@ -291,7 +291,14 @@ unsafe extern "C" fn begin_schema_change<P: Provider>(
             unsafe { slice(pieces, count).iter().flat_map(|it| it.bytes()).copied().collect() };
         (placement.origin, placement.transaction, placement.connection) = (Server::ID, u64::MAX, connection);
         let thread = Thread::current();
-        let decision = provider::<P>().begin_schema_change(&thread, &events);
+        // SAFETY: the server passes `key_count` keys, each with its parts.
+        let table = unsafe {
+            match slice(keys, key_count).first().map(|key| slice(key.parts, key.count)) {
+                Some([database, table]) => Some([database.bytes(), table.bytes()]),
+                _ => None,
+            }
+        };
+        let decision = provider::<P>().begin_schema_change(&thread, &events, table);
         if decision.is_ok() {
             crate::stack::hold_back(&thread);
         }

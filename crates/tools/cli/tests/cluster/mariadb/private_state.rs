@@ -78,7 +78,22 @@ async fn a_failure_that_has_changed_only_a_foreign_key_is_not_void() {
     assert_all_agree(&cluster).await;
 }
 
-/// The `TRUNCATE` is void, but makes the child's key seem to fit in InnoDB's cache on the primary.
+/// The `TRUNCATE` would fail, but make the key seem to fit on the primary, which would then take the row.
+#[tokio::test]
+async fn a_table_is_not_truncated_while_its_foreign_key_does_not_fit() {
+    let cluster = mariadb(3).start().await;
+    let tables = "SET foreign_key_checks = 0;
+        CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id)); TRUNCATE child;
+        CREATE TABLE parent (id INT UNSIGNED PRIMARY KEY); INSERT INTO parent VALUES (1)";
+    cluster.connect_primary().await.query(tables).await.unwrap();
+    let mut session = cluster.connect_primary().await;
+    assert_eq!(error_of(&mut session, "TRUNCATE child").await, Some(1235));
+    assert_eq!(error_of(&mut session, "INSERT INTO child VALUES (1)").await, Some(1452));
+    session.query("ALTER TABLE child DROP FOREIGN KEY child_ibfk_1; TRUNCATE child").await.unwrap();
+    assert_all_agree(&cluster).await;
+}
+
+/// The owner's `TRUNCATE` fails, but makes the child's key seem to fit in InnoDB's cache on the primary.
 #[tokio::test]
 async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
     let cluster = mariadb(3).start().await;
@@ -86,9 +101,11 @@ async fn a_foreign_key_that_only_the_replicas_find_unfit_does_not_stop_them() {
         CREATE TABLE child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parent (id));
         CREATE TABLE parent (id CHAR(8) PRIMARY KEY, v INT)";
     cluster.connect_primary().await.query(tables).await.unwrap();
-    let mut session = cluster.connect_primary().await;
-    assert_eq!(error_of(&mut session, "TRUNCATE child").await, Some(1215));
-    session.query("ALTER TABLE parent ADD CHECK (v < 5)").await.unwrap();
+    let truncation = as_owner(&cluster, cluster.primary().await, "SET wsrep_on = OFF; TRUNCATE child").await;
+    assert!(truncation.stderr.contains("ERROR 1215"), "{}", truncation.stderr);
+    cluster.connect_primary().await.query("ALTER TABLE parent ADD CHECK (v < 5)").await.unwrap();
+    let replica = cluster.others(cluster.primary().await)[0];
+    cluster.wait_for_output(store(replica), "is run again without foreign_key_checks").await;
     assert_all_agree(&cluster).await;
 }
 
