@@ -120,6 +120,22 @@ fn other_than(balance: Option<i64>, random: &mut SmallRng) -> Option<i64> {
 }
 
 #[tokio::test]
+async fn a_row_that_was_updated_or_deleted_long_ago_is_not_taken_for_its_earlier_self() {
+    for last in [Some(12), None] {
+        let mut bank = Bank::open().await;
+        let (replica, _dir) = replica_with(&bank.log, Options::default()).await;
+        let others = (3..7).map(|id| (id, None, Some(0)));
+        for change in [(1, Some(10), Some(11)), (1, Some(11), last)].into_iter().chain(others) {
+            replica.apply(batch_of(&replica, &[record_of(&mut bank, &[change]).await])).await.unwrap();
+            replica.flush().unwrap();
+        }
+        let stale = record_of(&mut bank, &[(1, Some(11), Some(13))]).await;
+        let refusal = replica.apply(batch_of(&replica, &[stale])).await;
+        assert!(matches!(refusal, Err(Error::Fault(Fault::Mismatch(..)))), "{refusal:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_replica_does_not_go_by_what_it_remembers_from_before_its_term_as_primary() {
     let mut bank = Bank::open().await;
     bank.put(&[(1, 11)]).await;
