@@ -25,8 +25,8 @@ class Cluster:
     def __exit__(self, *_):
         self.down()
 
-    def synod(self, *words):
-        return run(self.binary, *words, "--dir", self.folder)
+    def synod(self, *words, **limits):
+        return run(self.binary, *words, "--dir", self.folder, **limits)
 
     def create(self, *flags):
         self.synod("up", "--port", self.port, *flags)
@@ -44,9 +44,9 @@ class Cluster:
         """What `synod status` prints. It exits with 1 about a cluster in trouble, and is believed all the same."""
         return run(self.binary, "status", *flags, "--dir", self.folder, good_exits=(0, 1))
 
-    def load(self, *flags):
+    def load(self, *flags, **limits):
         """Returns the report of `synod load`, which fails unless every acknowledged payment is there."""
-        return json.loads(self.synod("load", "--json", "--quiet", *flags))
+        return json.loads(self.synod("load", "--json", "--quiet", *flags, **limits))
 
     def metric(self, member, name):
         """A metric of the member's store."""

@@ -21,7 +21,7 @@ def say(line):
     print(line, file=sys.stderr, flush=True)
 
 
-def run(*command, good_exits=(0,), **environment):
+def run(*command, good_exits=(0,), patience=PATIENCE_SECONDS, **environment):
     """Returns what the command printed."""
     command = [str(word) for word in command]
     try:
@@ -30,7 +30,7 @@ def run(*command, good_exits=(0,), **environment):
             env={**os.environ, **environment},
             capture_output=True,
             text=True,
-            timeout=PATIENCE_SECONDS,
+            timeout=patience,
             check=False,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
