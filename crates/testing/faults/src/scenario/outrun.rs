@@ -80,6 +80,7 @@ struct Race {
     /// The CPU that each replica's store may use, or 0 for no limit.
     quota: AtomicU64,
     is_paused: AtomicBool,
+    has_lost_a_session: AtomicBool,
     is_over: AtomicBool,
 }
 
@@ -112,6 +113,10 @@ fn measure(cluster: &Cluster, context: &Context, upset: Upset, delay: Duration) 
             }
         })?;
         recorder.say(&format!("{} commits a second until the crash", race.rate_over(delay)));
+        ensure!(
+            !race.has_lost_a_session.load(Relaxed),
+            "the load ended before the crash; was there a failover?"
+        );
         recorder.injecting("Crash", format!("member {member}"), || {
             let (began, _dead) = (recorder.now(), cluster.kill(&Process::of(&[member])));
             ensure!(context.demand_write(), "no member has taken over");
@@ -153,7 +158,7 @@ impl Race {
             match session.query(&update) {
                 Ok(_) => drop(self.commits.fetch_add(1, Relaxed)),
                 Err(failure) if failure.code().is_some() => {}
-                Err(_) => return,
+                Err(_) => return self.has_lost_a_session.store(true, Relaxed),
             }
         }
     }
