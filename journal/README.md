@@ -76,6 +76,7 @@ Why Synod is as it is: each file has a problem, the options with their numbers, 
 - [large-checkpoints](large-checkpoints.md): keep-alives that mean progress
 - [decoding-write-sets](decoding-write-sets.md): MariaDB's row events as JSON, and what column names cost
 - [keeping-the-lease](keeping-the-lease.md): when a store renews, and when it lets go
+- [readiness](readiness.md): lag as a time, pacing, and telling when writes are held up
 - [checkpoints](checkpoints.md): rebuilding a store, and comparing stores
 - [backups](backups.md): how the log waits for an archive, what the archive looks like, and how it is replayed
 - [restorable](restorable.md): a verify that restores, a catalog in two files, and a replay that is like a replica

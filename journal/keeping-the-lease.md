@@ -35,7 +35,7 @@ The end-to-end tests, run twelve at a time through proxies on the same machine, 
 restart, and once 1,184 ms for a frozen log node. There a killed log node costs 820 to 940 ms, most likely because the proxy
 goes on accepting connections, so that its peers cannot tell it from a frozen one.
 
-**Pacing.** A successor's backlog counts toward the gap, so the primary holds back while the best one's is older than an eighth of
+**Pacing** ([since replaced](readiness.md)). A successor's backlog counts toward the gap, so the primary holds back while the best one's is older than an eighth of
 a period. We measure that in time, not in transactions, whose sizes differ a millionfold; for the same reason a
 store that is a whole period behind withdraws from elections by itself (6d50d28). Only a successor that is advancing and less than a
 period behind is waited for, so a dead or rebuilding one slows nobody.
