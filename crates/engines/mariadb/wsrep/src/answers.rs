@@ -56,7 +56,9 @@ unsafe extern "C" fn write_tls(transport: Opaque, bytes: *const u8, length: usiz
 
 fn send(transport: Opaque, write: impl FnOnce() -> isize) -> isize {
     let session = Thread::current_if_any().filter(|_| WATCHED.get() == transport);
-    let Some(thread) = session.filter(Thread::has_answered) else { return write() };
+    // A preparation commits nothing. It is answered while the statement is the current one, which would seem to have run.
+    let is_last = |thread: &Thread| thread.has_answered() && !thread.is_in_prepare_request();
+    let Some(thread) = session.filter(is_last) else { return write() };
     if !JUDGE.get().expect("the provider is loaded first")(&thread) {
         // The server closes a connection to which it cannot write.
         set_errno(libc::EPIPE);

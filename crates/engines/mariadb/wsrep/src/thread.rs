@@ -37,6 +37,7 @@ const CREATE_SEQUENCE: i32 = 147;
 const BACKUP_LOCK: i32 = 160;
 const UNPARSED: i32 = 161;
 const TEXT_REQUEST: i32 = 3;
+const PREPARATION: i32 = 22;
 const READ_HANDLER: i32 = 69;
 /// `ANALYZE TABLE` and `CHECKSUM TABLE`.
 const INSPECTIONS: [i32; 2] = [51, 85];
@@ -103,6 +104,11 @@ impl Thread {
     /// Whether the current request came as text, and not through the protocol for prepared statements.
     pub fn is_in_text_request(&self) -> bool {
         ask!(self, thd_current_command) == TEXT_REQUEST
+    }
+
+    /// Whether the current request only prepares a statement.
+    pub(crate) fn is_in_prepare_request(&self) -> bool {
+        ask!(self, thd_current_command) == PREPARATION
     }
 
     /// Whether a request has arrived, and none of its statements has been parsed yet.

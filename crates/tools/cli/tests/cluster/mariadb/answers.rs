@@ -119,3 +119,21 @@ async fn a_deletion_that_is_killed_does_not_say_ok() {
         assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM t").await, left, "{microseconds}");
     }
 }
+
+#[tokio::test]
+async fn a_kill_during_the_preparation_of_a_commit_does_not_spend_its_id() {
+    let cluster = mariadb(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    let mut killer = cluster.connect_primary().await;
+    let kill = format!("KILL QUERY {}", ask(&mut session, "SELECT CONNECTION_ID()").await);
+    let id = ask(&mut session, "BEGIN; SELECT synod_txn_id()").await;
+    for _ in 0..3000 {
+        let (prepared, killed) = tokio::join!(session.prepare("COMMIT"), killer.query(&kill));
+        killed.unwrap();
+        if let Ok(statement) = prepared {
+            session.close_statement(statement);
+        }
+    }
+    session.ping().await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT synod_txn_id()").await, id);
+}
