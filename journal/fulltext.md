@@ -40,7 +40,12 @@ With such a column the user numbers the documents, and InnoDB refuses a number b
 inserted 5 and committed, and the first committed a second later. Both replicas refused 4, which stopped all writes. Failing that commit on the
 primary would fail ordinary concurrent inserts, and the column only saves a rebuild when the first index is added. So it is refused.
 
+## System versioning
+
+A `REPLACE` and a later `DELETE HISTORY` remove the same document twice, with no rollback. A replica that had been paused applied both as one transaction, and crashed.
+So a system-versioned table cannot have such an index.
+
 ## What I got wrong
 
 - In two seeds several members had crashed, and we took that for appliers. Each had been primary in its turn, and had met the same procedure.
-  An applier never rolls back a part of a transaction.
+  An applier never rolls back a part of a transaction. I then took appliers to be safe from the assertion, until the fuzzer met system versioning.

@@ -82,6 +82,13 @@ fn check_versioning(member: &Member, table: &NewTable, definition: &Definition) 
             "transaction IDs differ between members; version the table by timestamps",
         ));
     }
+    // `REPLACE` and then `DELETE HISTORY` remove one document twice, and a replica may apply both in one transaction.
+    if definition.has_fulltext_key {
+        return Err(Failure::new(
+            failure::NOT_SUPPORTED,
+            "a FULLTEXT index on a system-versioned table can crash the replicas; keep the text in a table of its own",
+        ));
+    }
     let mut words = tokens(&definition.partitioning);
     let is_by_time = words.any(|word| word == b"SYSTEM_TIME");
     if is_by_time && words.any(|word| word == b"LIMIT" || word == b"AUTO") {

@@ -15,6 +15,8 @@ const SYSTEM_TIME: usize = 4;
 const BIGINT: usize = 8;
 /// The server's `HA_KEY_ALG_LONG_HASH`.
 const LONG_HASH: usize = 5;
+/// The server's `HA_FULLTEXT`, among a key's flags.
+const FULLTEXT: usize = 128;
 /// The kind of an expression that is a column's default.
 const DEFAULT: usize = 2;
 
@@ -25,6 +27,8 @@ pub struct Definition {
     pub has_primary_key: bool,
     /// Whether it has a unique key that the server checks by a hash, as for `USING HASH` or on a `BLOB`.
     pub has_hashed_key: bool,
+    /// Whether it has a `FULLTEXT` index.
+    pub has_fulltext_key: bool,
     /// Whether it has a column `FTS_DOC_ID`, from which InnoDB takes a row's number in a `FULLTEXT` index.
     pub has_document_id: bool,
     /// Whether it is a sequence, which has one row and no key.
@@ -67,10 +71,11 @@ impl Definition {
             }
             Some(_) => Some(Versioning::Timestamps),
         };
-        let (algorithms, key_names) = keys(part(file, number(file, 6, 2)?, number(file, 28, 2)?)?)?;
+        let (kinds, key_names) = keys(part(file, number(file, 6, 2)?, number(file, 28, 2)?)?)?;
         Some(Self {
             has_primary_key: key_names.starts_with(b"\xffPRIMARY\xff"),
-            has_hashed_key: algorithms.contains(&LONG_HASH),
+            has_hashed_key: kinds.iter().any(|&[_, algorithm]| algorithm == LONG_HASH),
+            has_fulltext_key: kinds.iter().any(|&[flags, _]| flags & FULLTEXT != 0),
             has_document_id: names.split(|&byte| byte == 255).any(|name| name == b"FTS_DOC_ID"),
             is_sequence: number(file, 39, 1)? >> 4 & 3 == 2,
             versioning,
@@ -102,18 +107,18 @@ fn extension(mut extensions: &[u8], wanted: usize) -> Option<&[u8]> {
     }
 }
 
-/// The keys' algorithms, and their names, each after a byte of 255. The primary key sorts first.
-fn keys(keys: &[u8]) -> Option<(Vec<usize>, &[u8])> {
+/// The keys' flags and algorithms, and their names, each after a byte of 255. The primary key sorts first.
+fn keys(keys: &[u8]) -> Option<(Vec<[usize; 2]>, &[u8])> {
     let first = number(keys, 0, 1)?;
     let count = if first < 128 { first } else { number(keys, 1, 1)? << 7 | (first - 128) };
     let mut rest = keys.get(6..)?;
-    let mut algorithms = Vec::new();
+    let mut kinds = Vec::new();
     for _ in 0..count {
-        algorithms.push(number(rest, 5, 1)?);
+        kinds.push([number(rest, 0, 2)?, number(rest, 5, 1)?]);
         let columns = number(rest, 4, 1)?;
         rest = rest.get(8 + 9 * columns..)?;
     }
-    Some((algorithms, rest))
+    Some((kinds, rest))
 }
 
 fn partitioning(file: &[u8]) -> Option<&[u8]> {

@@ -69,6 +69,7 @@ async fn a_refusal_changes_nothing_however_the_statement_is_written() {
         ("CREATE TABLE w (id INT KEY) PARTITION BY HASH (id) (PARTITION p DATA DIRECTORY '/nowhere')", 1235),
         ("ALTER TABLE parts ADD PARTITION (PARTITION p DATA DIRECTORY '/nowhere')", 1235),
         ("CREATE TABLE w (FTS_DOC_ID BIGINT UNSIGNED KEY, body TEXT, FULLTEXT (body))", 1235),
+        ("CREATE TABLE w (id INT KEY, body TEXT, FULLTEXT (body)) WITH SYSTEM VERSIONING", 1235),
         ("ALTER TABLE child ADD SYSTEM VERSIONING", 1235),
         (
             "SET STATEMENT system_versioning_alter_history = KEEP FOR ALTER TABLE history ADD FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE",
