@@ -26,6 +26,11 @@ Many changes were weaker as first made, and their entries say how that was put r
 - The SQL fuzzer sends no function whose handler swallows a failed statement (5e427d5).
 - No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
 - The test of upgrades no longer lengthens the header of a schema change's result (bb8825f).
+- Only the scenario `outrun`, which no `make` target runs, shows that pacing keeps a backlog short (41ef790).
+- The cluster tests' `status()` no longer fails on a dispute, and no test demands that an operator is told of a stopped binlog server (fdeddea).
+- No test crashes a wrong primary before it has flushed the disputed record (fed51c2).
+- No test crashes a member while it records a schema change that has failed, and only root can run the one for a change without effect (35ad7a5).
+- No test cuts the power inside an `ALTER TABLE` that copies a child table. `CREATE INDEX` stands in for it (b9cf1dc).
 
 ## The simulator and the scripted tests
 
@@ -307,6 +312,42 @@ operator vouches whenever a member waits only for itself, which now includes one
 
 *Check:* The model is stricter. The operator does more than the entry on its vouching says, though its code is the same. It still never
 vouches for a disk that has been lost, and the wait that it ends is on purpose.
+
+### Readiness in time
+
+The core's `ready_lag` was a count of transactions, and is now a time. The simulator drew 5 or 100,000, and draws a tenth of the lease period or all of it.
+Two scripts set it to 1 so that a store two or three transactions behind was not ready. They set half and a tenth of a period, which their stores exceed, and
+assert the same. The other scripts' stores never apply anything, and were always within 100,000, so for them the limit is infinite. The script of the successor no longer
+asserts the position that paces the primary, which `scripts/readiness.rs` does.
+
+*Check:* As strict. Seeds 0 to 1999 have 11,516 epochs against 11,430 before, 21,509 candidacies against 20,830, and 2,282 lost disks against 2,293.
+Three small models with a crash or a wipe have the same numbers of states as before. The two scripts still need a store that is passed over, and the
+others never reached the old limit. The new script asserts the pacing position in more cases than the old one did.
+
+### The simulator's store reports its waits (9b347cf, 123664c, a928b67)
+
+A frozen store now reports the freeze as a wait for the CPU. A store with a slow disk reports a fifth of each sync, where the core used to divide by five.
+A sick member's delays draw from the seed's random numbers, but only for the new sickness `Lossy`.
+
+*Check:* As strict: the core decides by the same figure for a disk, and a freeze can now cause a handover too. No limit changed. The fifth is an assumption,
+so only the scenario `sick-primary` tests the real store's discount.
+
+### Pauses among the lasting faults (2cf18e8)
+
+Seed 300000006727 failed, and the simulator was changed: a recurring pause is left out while its machine is paused already.
+
+*Check:* The simulator was wrong. `Fault::Pause` overwrites the end of the pause, so a short one woke the machine and left its postponed events asleep, which no real
+machine does. The limits are the same. The faults are a little milder, since a long pause that falls within a short one is dropped too, where taking the later end would have kept it.
+That needs two pausing faults on one member. The seed was not replayed for this check.
+
+### The pacer's unit tests (41ef790)
+
+`a_slow_successor_keeps_a_short_backlog_and_is_never_idle` and `a_successor_that_is_quick_stuck_or_far_behind_slows_nobody` went with the old pacer. Four new
+tests count what the primary sends at a given pace. This had no entry.
+
+*Check:* Weaker. The old tests closed the loop, and bounded the backlog at 250 ms and the rate from below. The new ones have no replica, and so no backlog. That is left to
+`outrun`, which is run by hand and [misses its limit](readiness.md#where-it-stands) after a large transaction. The second test's demand was given up on purpose: a
+replica that is far behind now paces the primary, and a stuck one halves its time for 60 periods.
 
 ## The model checker
 
@@ -910,6 +951,33 @@ which now has a digest in that place.
 
 *Check:* The levels are as strict. Slightly weaker for results: no test has an older build read one whose header goes on after the digest.
 
+### Status exits with 1, and lag is a time
+
+The tests' `status()` demanded exit 0. It now demands 1 exactly when the report has an alarm, and 0 otherwise. `advice::a_follower_that_is_cut_off...` made its follower count as
+behind with 10,001 transactions, and now waits until status says that it is. Loops that wait for some words of the status no longer demand exit 0 meanwhile, a stopped cluster must give 1, and a
+stopped binlog server is looked for in the JSON. Every fault run also asks for the status about once a second.
+
+*Check:* Weaker in two ways. Exit 0 meant that there was no difference and no dispute, so each call of `status()` asserted that. It now takes the expected code from
+`ClusterReport::alarm`, the very function under test, and accepts both. A difference still fails a test when its cluster is dropped, but a dispute does not. And plain
+`status` no longer says that the binlog server is down, so the test that demanded those words now reads a field that an operator does not see.
+The rest is as strict: the follower is in the same state with the same advice, and the loops wait for the same words. The harness is stricter, since it used to miss
+"a majority outvoted" whenever status exited with 1. Its new client is started last, so the others draw what they did.
+
+### A wrong primary flushes before it is crashed (fed51c2)
+
+The test of a wrong primary in `runbook::disputes` now runs on the row store too. On both engines it waits until the primary has flushed the disputed records, and only
+then kills all stores. This had no entry.
+
+*Check:* Weaker on MariaDB, where the test passed without the wait. A primary that comes back without the record must apply it again or meet the void first, and then keeps its
+wrong row. No test has that now, though the runbook says that restarts change nothing. By hand, a MariaDB primary that was killed just after the commit came back with the
+record, and was rebuilt after the void. That was one run, and the row store was not tried.
+
+### A store that waits at a record is stopped, and not killed (7f6937b, fed51c2)
+
+`void_what_nobody_can_apply` killed two stores before the ruling. It now kills one, and stops the other, which must exit with 0. On the row store it repeats an insert too.
+
+*Check:* Stricter: a killed store still hears of the ruling when it starts, and the old repeated schema change has a test of its own.
+
 ## Cluster tests on MariaDB
 
 ### Seeding the binlog's replicas, and the unit test of failed statements
@@ -1106,28 +1174,36 @@ context, and `wsrep_handle_locked` spares the holder of `LOCK TABLES`. The test 
 demands that the row is on no member. The fuzzer makes claims about transactions with a `DO` again. `mariadb::outcomes` expected a closed connection for a failed change
 whose result is not chosen, and now expects 1180.
 
-*Check: pending.*
-
-### Readiness in time
-
-The core's `ready_lag` was a count of transactions, and is now a time. The simulator drew 5 or 100,000, and draws a tenth of the lease period or all of it.
-Two scripts set it to 1 so that a store two or three transactions behind was not ready. They set half and a tenth of a period, which their stores exceed, and
-assert the same. The other scripts' stores never apply anything, and were always within 100,000, so for them the limit is infinite. The script of the successor no longer
-asserts the position that paces the primary, which `scripts/readiness.rs` does.
-
-*Check:* not yet made by a second person.
+*Check:* As strict. The client is told of the deadlock a statement sooner, and the rows that must be on each member are the same. A `COMMIT` that must fail after a swallowed
+rollback is still in `a_write_set_that_is_not_what_innodb_holds_is_refused`. The fuzzer is stricter. Error 1180 says "unknown", as a closed connection does, and any other answer still fails.
 
 ### `DELETE HISTORY` commits nothing
 
 The fuzzer's grammar had it among the schema changes, and so took its OK for a commit of the open transaction. In seed 21009 the `COMMIT` after it got 1213, and the
 rows were rightly gone. It is now one of the writes, and is drawn more often.
 
-*Check: pending.*
+*Check:* The fuzzer was wrong: the server parses it as `SQLCOM_DELETE`, which has no implicit commit. It is now held to the claims of any write, which is stricter.
+Every seed draws other statements than it did, so a pass of 21009 shows nothing by itself.
 
-### Status exits with 1, and lag is a time
+### The marker's draft (35ad7a5)
 
-The tests' `status()` demanded exit 0. It now demands 1 exactly when the report has an alarm, and 0 otherwise. `advice::a_follower_that_is_cut_off...` made its follower count as
-behind with 10,001 transactions, and now waits until status says that it is. Loops that wait for some words of the status no longer demand exit 0 meanwhile, a stopped cluster must give 1, and a
-stopped binlog server is looked for in the JSON. Every fault run also asks for the status about once a second.
+`a_crash_while_a_change_without_effect_is_recorded_costs_no_rows` was deleted with the code that read a draft, since the position is now stored after the marker.
+`a_power_cut_inside_a_truncation_costs_no_rows` is new. This had no entry.
 
-*Check: pending.*
+*Check:* The old test could not stay, and the new one is stricter where it runs: it cuts a real replica's power at every disk operation. But it passes without running unless it
+may mount, and its statement succeeds, whereas the old one failed with 1051. The round trip of a marker with errors and dropped tables is kept.
+
+### A write set that is not what InnoDB holds (d9fbcc0)
+
+The test provoked that with a duplicate under a hashed key, which is now rolled back properly. It uses an overlap of periods instead. This had no entry.
+
+*Check:* As strict: the same three scripts must get 1213, and four refusals are still counted. The hashed key has a test of its own, which demands the right rows on each member.
+
+### Three new tests of schema changes got other statements (2c299c8, b9cf1dc, 36a269b)
+
+The test of the time limit dropped a hashed key, and now drops an ordinary one by copying. The sweep of power cuts over a child table ran `ALTER TABLE ... ADD`, and now runs
+`CREATE INDEX`, both by copying. The `TRUNCATE` that spoils a cached foreign key is refused now, so the machine's owner sends it. None had an entry.
+
+*Check:* The first test was wrong: dropping a hashed key from 100,000 rows took 40 ms with the client's start, so it does not go through them. The third is stricter, since it
+waits for a replica to run the change again. The second is weaker, because the new statement replaced the old one instead of joining it. Sweeps of `ALTER TABLE` remain for a parent,
+and for dropping a key.
