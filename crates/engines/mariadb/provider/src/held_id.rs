@@ -4,6 +4,8 @@
 //! that takes an ID and then calls a stored program cannot see that program's transactions. If a handler there tries
 //! again and commits, `aborted` would make the client pay twice. So such an ID goes to the program's first commit.
 
+use synod_types::TxnId;
+
 use crate::sequencer::Reservation;
 
 #[derive(Default)]
@@ -44,6 +46,10 @@ impl HeldId {
         }
         self.has_failed = false;
         self.reservation.get_or_insert_with(reserve)
+    }
+
+    pub fn get(&self) -> Option<TxnId> {
+        self.reservation.as_ref().map(|it| it.id)
     }
 
     /// Gives it up, for a commit or for good.

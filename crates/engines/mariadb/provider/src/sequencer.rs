@@ -134,11 +134,16 @@ impl Sequencer {
     /// Puts the thread's transaction in the log, and returns once it is chosen. The caller must then commit it,
     /// and if it is rows, end the loan under which the committer is running the thread.
     pub fn commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
-        let (session, mut reservation, slot) =
-            session::with(thread, |local| (local.session.clone(), local.id.take(), local.take_slot()));
+        self.try_commit(thread, draft, offer)
+            .inspect_err(|_| session::with(thread, |local| local.id.abandon()))
+    }
+
+    fn try_commit(&self, thread: &Thread, draft: &mut Draft, offer: Offer) -> Result<Tip, Failure> {
+        let (session, held_id, slot) =
+            session::with(thread, |local| (local.session.clone(), local.id.get(), local.take_slot()));
         // This wakes another session, which takes time. Once this one is sequenced, all later commits would wait for that.
         drop(slot);
-        if reservation.as_ref().is_some_and(|it| it.id.epoch != self.epoch) {
+        if held_id.is_some_and(|it| it.epoch != self.epoch) {
             return Err(self.member.not_primary());
         }
         if draft.bytes() > MAX_TXN_BYTES {
@@ -170,6 +175,8 @@ impl Sequencer {
                 draft.schema_change(Flags::SCHEMA_CHANGE.0)
             }
         };
+        // The session keeps its ID until nothing can refuse the commit, since a procedure's handler may try again.
+        let mut reservation = session::with(thread, |local| local.id.take());
         let reserved = reservation.as_mut().and_then(|it| it.sequencer.take().map(|_| it.id.number));
         let lending = self.member.lending.filter(|_| matches!(offer, Offer::Rows { .. }));
         let (lender, loan) = lending.map(Lending::lend).unzip();
