@@ -28,3 +28,13 @@ on one statement of four, and said OK to the other three though they had changed
 gets 1205. That also fails one which starts over early enough to be safe, which we cannot tell apart.
 
 900,000 random statements, mostly such updates, on a member without this guard did not bring back two older crashes of such updates, so it is a guess that they had this cause.
+
+## A cascade that an applier has not prepared for
+
+Seed 22444 crashed both replicas at each start, on a record that the primary had committed. To cascade into an index on a virtual column, InnoDB needs the
+server to have that table open. An applier opens such tables once for a statement, and chooses them by the kind of the statement's first row. So after an insert,
+a trigger's deletion cascaded into a table that nobody had opened. Our first guess, that any cascade of that kind would do, was wrong.
+
+The primary now ends the statement in the write set before an update or a deletion that follows an opening row of another kind. It already did so when a trigger
+changes `foreign_key_checks`. The price is one more set of table maps. An insert cascades nowhere and never splits a statement, so an update whose trigger writes
+a ledger row pays nothing. Records that earlier builds wrote stay as they are.

@@ -55,6 +55,24 @@ pub(crate) enum Change {
     Delete(Opaque),
 }
 
+/// Which rows event the server logs for a change.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Insert,
+    Update,
+    Delete,
+}
+
+impl Change {
+    fn kind(self) -> Kind {
+        match self {
+            Self::Insert(_) => Kind::Insert,
+            Self::Update { .. } => Kind::Update,
+            Self::Delete(_) => Kind::Delete,
+        }
+    }
+}
+
 #[derive(Default)]
 struct Transaction {
     /// The server's number for it, as of its last change.
@@ -62,6 +80,8 @@ struct Transaction {
     tally: Tally,
     /// The checks that were off for the last change.
     skipped_checks: i64,
+    /// The first change of what an applier will take for the present statement.
+    opening: Option<Kind>,
     last_insert: Option<Insert>,
     /// Whether one of its statements has succeeded, so that the client counts on its locks.
     has_run_statement: bool,
@@ -118,6 +138,7 @@ impl Session {
         TRANSACTION.with_borrow_mut(|it| {
             mark(&mut it.tally, undo, bytes);
             it.number = self.thread.transaction();
+            it.opening = None;
             it.last_insert = None;
         });
     }
@@ -132,6 +153,7 @@ impl Session {
         });
         if let (Some(length), Some(cache)) = (length, Cache::of(&self.thread)) {
             cache.truncate(length);
+            TRANSACTION.with_borrow_mut(|it| it.opening = None);
         }
         error
     }
@@ -170,15 +192,30 @@ impl Session {
         });
     }
 
+    /// Makes the next row the first of a statement, as far as an applier is concerned.
+    fn split_statement(&self) {
+        if let Some(cache) = Cache::of(&self.thread) {
+            cache.end_statement();
+        }
+        TRANSACTION.with_borrow_mut(|it| it.opening = None);
+    }
+
+    /// An applier opens the tables that a statement may cascade into once, going by the kind of its first row. InnoDB
+    /// crashes if it needs a virtual column of any other, so a row that may cascade otherwise begins a new statement.
+    fn allow_cascades(&self, kind: Kind) {
+        let opening = TRANSACTION.with_borrow(|it| it.opening);
+        if kind != Kind::Insert && opening.is_some_and(|opening| opening != kind) {
+            self.split_statement();
+        }
+    }
+
     /// Has InnoDB change a row under the checks that the write set will name for it.
     fn with_logged_checks(&self, own: impl FnOnce() -> c_int) -> c_int {
         // An applier sets its checks once for a statement, and a trigger can change them in the middle of one.
         let skipped = self.thread.options() & (NO_FOREIGN_KEY_CHECKS | NO_CONSTRAINT_CHECKS);
         let before = TRANSACTION.with_borrow_mut(|it| std::mem::replace(&mut it.skipped_checks, skipped));
-        if skipped != before
-            && let Some(cache) = Cache::of(&self.thread)
-        {
-            cache.end_statement();
+        if skipped != before {
+            self.split_statement();
         }
         // Without `unique_checks`, InnoDB fills an empty table in bulk. It then names no keys, and has one undo record
         // for all rows, so that any error undoes them all.
@@ -294,6 +331,9 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     {
         return session.take_back(insert);
     }
+    // The two halves of a move are logged as one update.
+    let kind = if unlogged.is_some() { Kind::Update } else { change.kind() };
+    session.allow_cascades(kind);
     let watched = || cascades::watching(name, || own(change));
     let error = session.with_logged_checks(|| match change {
         Change::Insert(_) => watched(),
@@ -323,7 +363,10 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
                     return FAILED;
                 }
             }
-            _ if error == 0 || after > before => row.note(handler, change, before, after),
+            _ if error == 0 || after > before => {
+                row.note(handler, change, before, after);
+                TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
+            }
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
             _ => {
                 if let Some(insert) = unlogged.filter(|_| after == before) {

@@ -143,3 +143,23 @@ async fn a_trigger_in_an_update_of_several_tables_leaves_no_index_behind() {
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// An applier opens a table's children by the kind of a statement's first row change, and InnoDB needs them for their columns.
+#[tokio::test]
+async fn a_cascade_from_a_later_change_of_a_statement_reaches_a_virtual_index() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE log (id INT PRIMARY KEY, n INT);
+        CREATE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON DELETE CASCADE, v INT AS (id + 1), KEY (v));
+        CREATE TRIGGER g AFTER UPDATE ON log FOR EACH ROW DELETE FROM parent WHERE id = NEW.id;
+        CREATE TRIGGER h AFTER INSERT ON log FOR EACH ROW DELETE FROM parent WHERE id = NEW.n;
+        INSERT log VALUES (1, 0)";
+    cluster.write(schema).await;
+    for statement in ["REPLACE parent VALUES (9), (1)", "UPDATE log SET n = 7", "INSERT log VALUES (2, 1)"] {
+        cluster
+            .write("DELETE FROM parent; INSERT parent VALUES (1), (2); INSERT t (id) VALUES (1), (2)")
+            .await;
+        cluster.write(statement).await;
+        assert_everywhere(&cluster, "SELECT GROUP_CONCAT(v) FROM t", "3", statement).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
