@@ -27,10 +27,9 @@ Many changes were weaker as first made, and their entries say how that was put r
 - No test inserts into a MariaDB table that has kept a default from a sequence (96a71fb).
 - The test of upgrades no longer lengthens the header of a schema change's result (bb8825f).
 - Only the scenario `outrun`, which no `make` target runs, shows that pacing keeps a backlog short (41ef790).
-- The cluster tests' `status()` no longer fails on a dispute, and no test demands that an operator is told of a stopped binlog server (fdeddea).
-- No test crashes a wrong primary before it has flushed the disputed record (fed51c2).
+- No test demands that an operator is told of a stopped binlog server, since status no longer says so in words (fdeddea).
+- On the row store no test crashes a wrong primary before it has flushed the disputed record (fed51c2).
 - No test crashes a member while it records a schema change that has failed, and only root can run the one for a change without effect (35ad7a5).
-- No test cuts the power inside an `ALTER TABLE` that copies a child table. `CREATE INDEX` stands in for it (b9cf1dc).
 
 ## The simulator and the scripted tests
 
@@ -961,7 +960,8 @@ stopped binlog server is looked for in the JSON. Every fault run also asks for t
 `ClusterReport::alarm`, the very function under test, and accepts both. A difference still fails a test when its cluster is dropped, but a dispute does not. And plain
 `status` no longer says that the binlog server is down, so the test that demanded those words now reads a field that an operator does not see.
 The rest is as strict: the follower is in the same state with the same advice, and the loops wait for the same words. The harness is stricter, since it used to miss
-"a majority outvoted" whenever status exited with 1. Its new client is started last, so the others draw what they did.
+"a majority outvoted" whenever status exited with 1. Its new client is started last, so the others draw what they did. Put right since: `status()` demands that there is no
+dispute and no difference.
 
 ### A wrong primary flushes before it is crashed (fed51c2)
 
@@ -970,7 +970,7 @@ then kills all stores. This had no entry.
 
 *Check:* Weaker on MariaDB, where the test passed without the wait. A primary that comes back without the record must apply it again or meet the void first, and then keeps its
 wrong row. No test has that now, though the runbook says that restarts change nothing. By hand, a MariaDB primary that was killed just after the commit came back with the
-record, and was rebuilt after the void. That was one run, and the row store was not tried.
+record, and was rebuilt after the void. That was one run, and the row store was not tried. Put right since: MariaDB's case does not wait.
 
 ### A store that waits at a record is stopped, and not killed (7f6937b, fed51c2)
 
@@ -1206,4 +1206,4 @@ The test of the time limit dropped a hashed key, and now drops an ordinary one b
 
 *Check:* The first test was wrong: dropping a hashed key from 100,000 rows took 40 ms with the client's start, so it does not go through them. The third is stricter, since it
 waits for a replica to run the change again. The second is weaker, because the new statement replaced the old one instead of joining it. Sweeps of `ALTER TABLE` remain for a parent,
-and for dropping a key.
+and for dropping a key. Put right since: both statements are swept.

@@ -146,6 +146,12 @@ async fn a_power_cut_inside_the_drop_of_a_foreign_key_never_leaves_half_of_it() 
 /// The server's recovery finishes the copy, and lets the foreign key go with the old table.
 #[tokio::test]
 async fn a_power_cut_inside_the_copy_of_a_table_never_loses_its_foreign_key() {
+    assert_no_cut_leaves_half(CHILD, "ALTER TABLE t ADD v INT, ALGORITHM = COPY", 3).await;
+}
+
+/// The server runs this as an `ALTER TABLE`.
+#[tokio::test]
+async fn a_power_cut_inside_the_copy_for_an_index_never_loses_a_foreign_key() {
     assert_no_cut_leaves_half(CHILD, "CREATE INDEX i ON t (id, u) ALGORITHM = COPY", 3).await;
 }
 

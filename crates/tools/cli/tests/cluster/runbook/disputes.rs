@@ -124,18 +124,18 @@ async fn a_wrong_primary_is_stopped_and_its_record_voided_on_the_row_store() {
     let (cluster, _, [wrong, _]) = ledger(Cluster::of(3).set("store.flush_interval=1s")).await;
     tamper(&cluster, wrong).await;
     cluster.synod(&format!("switchover --to {wrong}")).await.ok();
-    stop_a_wrong_primary_and_void_its_record(cluster, wrong, 101).await;
+    stop_a_wrong_primary_and_void_its_record(cluster, wrong, 101, true).await;
 }
 
 #[tokio::test]
 async fn a_wrong_primary_is_stopped_and_its_record_voided_on_mariadb() {
     let (cluster, primary, _) = ledger(mariadb(3)).await;
     plant(&cluster, primary, "UPDATE account SET balance = 900 WHERE id = 1").await;
-    stop_a_wrong_primary_and_void_its_record(cluster, primary, 900).await;
+    stop_a_wrong_primary_and_void_its_record(cluster, primary, 900, false).await;
 }
 
-/// The primary has the `wrong` balance for account 1.
-async fn stop_a_wrong_primary_and_void_its_record(cluster: Cluster, primary: u8, wrong: i32) {
+/// The primary has the `wrong` balance for account 1. With `flushes`, it is not crashed before its rows are sure to keep the record.
+async fn stop_a_wrong_primary_and_void_its_record(cluster: Cluster, primary: u8, wrong: i32, flushes: bool) {
     let replicas = cluster.others(primary);
     // The replicas get all of these at once, and merge them.
     replicas.iter().for_each(|&member| cluster.freeze(store(member)));
@@ -155,9 +155,9 @@ async fn stop_a_wrong_primary_and_void_its_record(cluster: Cluster, primary: u8,
         assert!(said.contains(words), "{said}");
     }
 
-    // Crashes change nothing about that, whoever they hit, once the primary's rows are sure to keep the record.
+    // Crashes change nothing about that, whoever they hit.
     let flushed = async || cluster.metric(store(primary), "synod_store_flushed_position").await;
-    wait_until("the primary to flush", async || flushed().await >= indirect.0 as f64).await;
+    wait_until("the primary to flush", async || !flushes || flushed().await >= indirect.0 as f64).await;
     for member in cluster.members() {
         cluster.restart(store(member)).await;
     }

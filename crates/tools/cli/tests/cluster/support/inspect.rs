@@ -24,10 +24,11 @@ impl Cluster {
         synod(&format!("{line} --dir {}", self.folder)).await
     }
 
-    /// What `synod status --json` says. It must exit with 1 exactly if that needs an operator at once.
+    /// What `synod status --json` says. It must exit with 1 exactly if that needs an operator at once, and members must agree.
     pub async fn status(&self) -> ClusterReport {
         let run = self.synod("status --json").await;
         let report: ClusterReport = serde_json::from_str(&run.stdout).unwrap();
+        assert!(report.disputes.is_empty() && report.differences.is_empty(), "{}", run.stdout);
         match report.alarm() {
             Some(alarm) => drop(run.fails(1, alarm)),
             None => drop(run.ok()),
