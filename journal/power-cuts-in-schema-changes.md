@@ -53,7 +53,11 @@ beside the old definition (2 of 17 stops). And when the recovery finishes a copy
 | Count every `ALTER TABLE` of a table with foreign keys as one that a crash can split | That is most of them, and for all the hours that one may run, while the gap is a few fsyncs at its end |
 | **Sum all foreign keys before it, and again after the recovery** | One more query. A change of them that is whole, but not yet in the marker, costs the rows too |
 
-A statement that speaks of foreign keys waits for a replica, as those do that a crash can split. Other `ALTER TABLE`s do not.
+A statement that speaks of foreign keys waits for a replica, as those do that a crash can split. At first other `ALTER TABLE`s did not, since their gap
+seemed too short to matter. But the primary then copies a parent while both replicas add or drop a key, as in any ordinary migration. With all three servers
+killed at the end of that copy, 4 of 51 rounds cost every member its rows, and a cluster whose log had been trimmed did not come back.
+So while there is any foreign key, every `ALTER TABLE` waits too. That costs a migration its overlap with the quickest replica.
+A session with table locks is let through, since it would get 1205 after two seconds, and a dump disables each table's keys under a lock.
 
 The copy of a table that a foreign key *refers to* fails otherwise: the recovery cannot drop the old table, and leaves it with the copy's definition (3 stops).
 The copy's file is then still there, which is how we tell.

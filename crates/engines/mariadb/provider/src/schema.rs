@@ -57,6 +57,8 @@ pub struct Schema {
     last_begun: AtomicU64,
     /// The position of the last change that a crash could have split, or of a later one, or 0.
     last_non_atomic: AtomicU64,
+    /// The position of the last `ALTER TABLE` that began while there were foreign keys, or 0.
+    last_beside_foreign_keys: AtomicU64,
     /// The position of the change that waits for other sessions to close its tables, or 0.
     needs_tables: AtomicU64,
     /// How many of the sessions' changes may have renamed or dropped a table that has triggers.
@@ -79,6 +81,7 @@ impl Schema {
         };
         Self {
             last_non_atomic: last.as_ref().map_or(0, |(position, _)| position.0).into(),
+            last_beside_foreign_keys: 0.into(),
             spacing: Spacing::default(),
             awaited: Awaited::default(),
             last: Mutex::new(last),
@@ -103,6 +106,11 @@ impl Schema {
 
     pub fn last_non_atomic(&self) -> Position {
         Position(self.last_non_atomic.load(SeqCst))
+    }
+
+    /// The last change in which a crash could have cost a member its rows, if only at its very end.
+    pub fn last_at_risk(&self) -> Position {
+        self.last_non_atomic().max(Position(self.last_beside_foreign_keys.load(SeqCst)))
     }
 
     pub fn trigger_moves(&self) -> u64 {
@@ -181,7 +189,12 @@ pub fn begin(
     if thread.is_creating_table() || thread.is_creating_sequence() {
         rehearsal::check(member, thread, events)?;
     }
-    let _turn = member.schema.spacing.wait_for_turn(member, thread, || is_atomic(member, events))?;
+    let _turn = member.schema.spacing.wait_for_turn(
+        member,
+        thread,
+        || is_atomic(member, events),
+        || alters_beside_foreign_keys(member, events),
+    )?;
     let exact = synod_mariadb_record::with_clock(events, thread.microseconds(), &thread.time_zone());
     let mut draft = Draft::default();
     draft.append(&exact.expect("the server's own events are well formed"));
@@ -211,6 +224,11 @@ pub fn begin(
 fn is_atomic(member: &Member, events: &[u8]) -> bool {
     member.schema.running() != Some(member.schema.last_non_atomic())
         && Footprint::covers(".".as_ref(), &statement_of(events)).unwrap_or(false)
+}
+
+/// Whether a crash at the very end of the next change may cost a member its rows, even if it is atomic otherwise.
+fn alters_beside_foreign_keys(member: &Member, events: &[u8]) -> bool {
+    Footprint::alters_table(&statement_of(events)) && sum_foreign_keys(member) != Some(0)
 }
 
 /// Logs a void result for a change that has not begun, and returns the error for its client.
@@ -377,6 +395,9 @@ fn start(member: &Member, tip: Tip, events: &[u8], may_write_system_tables: bool
     if footprint.as_ref().is_none_or(Footprint::may_change_foreign_keys) {
         member.schema.last_non_atomic.store(tip.position.0, SeqCst);
     }
+    if footprint.as_ref().is_some_and(|it| it.foreign_keys.is_some_and(|sum| sum != 0)) {
+        member.schema.last_beside_foreign_keys.store(tip.position.0, SeqCst);
+    }
     *member.schema.footprint.lock() = footprint;
     // A new definition can be durable though InnoDB has flushed nothing, and it is of no use beside older rows.
     flush(member, tip.position.previous());
@@ -391,11 +412,14 @@ fn take_footprint(member: &Member, tip: Tip, events: &[u8]) -> Option<Footprint>
         Err(error) => member.fail(Fault::Disk(format!("cannot read the tables' definitions: {error}"))),
     };
     if Footprint::alters_table(&statement) {
-        let sum = |sql: &mut Sql| sql.cells(SUM_FOREIGN_KEYS).ok()?.concat().parse().ok();
-        let summing = Sql::spawn(&member.server, "synod-footprint", sum).ok()?;
-        footprint.foreign_keys = Some(summing.join().expect("a panic ends the process")?);
+        footprint.foreign_keys = Some(sum_foreign_keys(member)?);
     }
     Some(footprint)
+}
+
+fn sum_foreign_keys(member: &Member) -> Option<u64> {
+    let sum = |sql: &mut Sql| sql.cells(SUM_FOREIGN_KEYS).ok()?.concat().parse().ok();
+    Sql::spawn(&member.server, "synod-footprint", sum).ok()?.join().expect("a panic ends the process")
 }
 
 /// Any statements before the last only prepare for it.

@@ -5,6 +5,8 @@
 //!   A migration is not: it ends, and any member works off a few hundred changes.
 //! - A crash can split some statements, which costs that member its rows. The primary runs one while the replicas run
 //!   the one before, so a power cut could cost every copy. So such a statement waits until a replica is past the last.
+//! - So does an `ALTER TABLE` where there are foreign keys, since a crash at its end can cost the rows too. But a session
+//!   with table locks cannot wait for long, and a dump alters each table under those, so it is let through.
 
 use std::time::{Duration, Instant};
 
@@ -61,6 +63,7 @@ impl Spacing {
         member: &Member,
         thread: &Thread,
         is_atomic: impl Fn() -> bool,
+        alters_beside_foreign_keys: impl Fn() -> bool,
     ) -> Result<Option<MutexGuard<'_, Pace>>, Failure> {
         // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
         let holds_locks = session::with(thread, |local| local.session.holds_locks());
@@ -91,7 +94,10 @@ impl Spacing {
             // Waiting does not help a store whose disk is full.
             stores.retain(|store| !store.report.is_full);
             let is_early = pace.is_too_fast(Instant::now(), &stores, member.schema.last_begun());
-            if !is_early && (!are_all_before(&stores, member.schema.last_non_atomic()) || is_atomic()) {
+            let last =
+                if holds_locks { member.schema.last_non_atomic() } else { member.schema.last_at_risk() };
+            let is_safe = || is_atomic() && (holds_locks || !alters_beside_foreign_keys());
+            if !is_early && (!are_all_before(&stores, last) || is_safe()) {
                 pace.pass(Instant::now());
                 return Ok(Some(pace));
             }

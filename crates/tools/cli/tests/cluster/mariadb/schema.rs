@@ -198,6 +198,29 @@ async fn one_blow_never_finds_every_member_inside_a_change_that_it_would_split()
     assert_eq!(cluster.write("SELECT id FROM u FOR UPDATE").await.text(), [["1"], ["2"]]);
 }
 
+/// A crash at the end of either statement would cost a member its rows, though neither speaks of foreign keys.
+#[tokio::test]
+async fn one_blow_never_finds_every_member_altering_a_table_that_a_foreign_key_involves() {
+    let cluster = mariadb(3).start().await;
+    cluster.write("CREATE TABLE p (id INT PRIMARY KEY, v INT)").await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY REFERENCES p (id))").await;
+    let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+    for replica in cluster.others(primary) {
+        cluster.connect(replica).await.query("SELECT id FROM t").await.unwrap();
+        let pipe = cluster.data(store(replica)).join("engine/synod/t.TRG");
+        run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+    }
+    let mut session = cluster.connect(primary).await;
+    session.query("ALTER TABLE t RENAME TO u").await.unwrap();
+    let second = "SET max_statement_time = 2; ALTER TABLE p MODIFY v BIGINT";
+    assert!(matches!(error_of(&mut session, second).await, Some(1317 | 1969)));
+
+    // A dump must load however far behind the replicas are.
+    let dump = "SET max_statement_time = 0; LOCK TABLES p WRITE; ALTER TABLE p DISABLE KEYS";
+    session.query(dump).await.unwrap();
+    cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+}
+
 /// The replicas are stuck inside a `RENAME`, so a change that a crash could split waits for them, ahead of all others.
 #[tokio::test]
 async fn a_session_that_holds_table_locks_does_not_wait_long_for_the_replicas() {
