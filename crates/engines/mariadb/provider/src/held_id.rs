@@ -19,7 +19,7 @@ pub struct HeldId {
     has_failed: bool,
     /// Whether a `BEGIN` was in force when the last statement ended.
     had_begun: bool,
-    /// Whether the transaction has used a table. With `autocommit` off, nothing else shows that one is open.
+    /// Whether the transaction has used a table, or tried to. With `autocommit` off, nothing else shows that one is open.
     has_used_table: bool,
     /// Whether a transaction was open when the last statement ended.
     was_left_open: bool,
@@ -96,6 +96,9 @@ impl HeldId {
             self.has_used_table = false;
             // It may have failed before InnoDB heard of it. A handler may also go on, and the statement around it commit.
             self.has_failed |= ending.has_failed && !ending.is_select;
+        } else {
+            // It may have failed before it opened a table, but its client will still take a `ROLLBACK` for the end of the ID.
+            self.has_used_table |= ending.has_failed && self.reservation.is_some();
         }
         self.was_left_open = self.is_open();
         if self.depth > 0 && !ending.ends_request {

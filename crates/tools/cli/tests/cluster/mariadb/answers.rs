@@ -161,3 +161,17 @@ async fn a_procedure_that_tries_again_after_a_refused_commit_keeps_its_id() {
         assert_eq!(status, if is_paid { "committed" } else { "aborted" }, "{microseconds}");
     }
 }
+
+/// With `autocommit` off, nothing in the server shows that such a transaction has begun.
+#[tokio::test]
+async fn a_rollback_spends_the_id_of_a_transaction_that_failed_before_it_opened_a_table() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE payment (id INT PRIMARY KEY)").await;
+    let mut session = cluster.connect_primary().await;
+    for (end, status) in [("ROLLBACK", "aborted"), ("DO 0", "committed")] {
+        let id = ask(&mut session, "SET autocommit = 0; SELECT synod_txn_id()").await;
+        assert_eq!(error_of(&mut session, "INSERT nowhere VALUES (1)").await, Some(1146));
+        play(&mut session, &format!("{end} | INSERT payment VALUES (LENGTH('{end}')) | COMMIT")).await;
+        assert_eq!(ask(&mut session, &format!("SELECT synod_txn_status('{id}')")).await, status);
+    }
+}
