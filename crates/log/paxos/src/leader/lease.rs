@@ -91,18 +91,21 @@ impl Leader {
                 self.lease = Lease::Held { until: now + local.config.lease_validity() };
                 local.out.push(Output::Granted { epoch: local.promised, tip: local.log.tip() });
             }
-            Lease::Held { until } if now >= until => {
-                let reason =
-                    if self.handover_by.is_some() { Reason::NotHandedOver } else { Reason::NotRenewed };
-                self.end_lease(local, now, reason);
-            }
-            _ => {}
+            _ => self.lapse(now).into_iter().for_each(|reason| self.end_lease(local, now, reason)),
         }
+    }
+
+    /// Why the store's lease has run out, if it has.
+    fn lapse(&self, now: Time) -> Option<Reason> {
+        let reason = if self.handover_by.is_some() { Reason::NotHandedOver } else { Reason::NotRenewed };
+        matches!(self.lease, Lease::Held { until } if now >= until).then_some(reason)
     }
 
     /// Ends the lease for good, and tells the followers at once so that they need not wait for it to
     /// expire.
     pub(crate) fn end_lease(&mut self, local: &mut Local, now: Time, reason: Reason) {
+        // A candidate that has seen the lease run out may be heard before this node's own timer.
+        let reason = self.lapse(now).filter(|_| reason == Reason::Preempted).unwrap_or(reason);
         match self.lease {
             Lease::Vacant | Lease::Released => return,
             Lease::Held { .. } => local.out.push(Output::LeaseEnded { epoch: local.promised, reason }),
