@@ -1207,3 +1207,11 @@ The test of the time limit dropped a hashed key, and now drops an ordinary one b
 *Check:* The first test was wrong: dropping a hashed key from 100,000 rows took 40 ms with the client's start, so it does not go through them. The third is stricter, since it
 waits for a replica to run the change again. The second is weaker, because the new statement replaced the old one instead of joining it. Sweeps of `ALTER TABLE` remain for a parent,
 and for dropping a key. Put right since: both statements are swept.
+
+### An unmount waits while the file system is busy
+
+Twice on a busy machine a sweep of power cuts ended in the harness, at `umount: target is busy`, after the store had been killed and waited for. Who held the file system
+was not traced. A child that another test has just forked holds our descriptors until its `exec`, and the kernel may close a dead server's files late. `Disk::unmount` now tries
+again while it is busy, for as long as any tool may take. The power has been cut by then, so nothing more reaches the image.
+
+*Check: pending.*

@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rand::Rng;
@@ -72,9 +73,18 @@ impl Disk {
         self.mount()
     }
 
-    /// Leaves the bare image.
+    /// Leaves the bare image. The file system can be busy for a moment after its last user has gone, as while a child of
+    /// ours has yet to `exec` and close what it has inherited, so this waits for that.
     pub fn unmount(&self) -> Result<()> {
-        tool(Command::new("umount").arg(&self.0))
+        let deadline = Instant::now() + TOOL_PATIENCE;
+        loop {
+            match tool(Command::new("umount").arg(&self.0)) {
+                Err(error) if format!("{error:#}").contains("busy") && Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Takes up all of the file system's room but `spared` bytes, until the file that it returns is removed.
