@@ -35,6 +35,15 @@ Seed 22444 crashed both replicas at each start, on a record that the primary had
 server to have that table open. An applier opens such tables once for a statement, and chooses them by the kind of the statement's first row. So after an insert,
 a trigger's deletion cascaded into a table that nobody had opened. Our first guess, that any cascade of that kind would do, was wrong.
 
-The primary now ends the statement in the write set before an update or a deletion that follows an opening row of another kind. It already did so when a trigger
-changes `foreign_key_checks`. The price is one more set of table maps. An insert cascades nowhere and never splits a statement, so an update whose trigger writes
-a ledger row pays nothing. Records that earlier builds wrote stay as they are.
+The first mend (1ecb51e) had the primary end the statement in the write set before any row that differed in kind from the opening one. A reader then found two more
+cases in minutes, one of which that mend had made worse: a system-versioned row is deleted by an update, and `ON DELETE SET NULL` goes on as an update. The invariant is that
+**an applier has open every table that any cascade from its statement could reach**, whatever the kind.
+
+| option | against |
+|---|---|
+| Refuse an index on a virtual column, or a hashed key, beside a cascading foreign key | Ordinary schemas have both |
+| Set both kinds in the applier's own note of the statement | InnoDB reads that note too, and would take an update of a versioned row for a deletion |
+| **Show an applier each cascading key as cascading in both ways** | An update of a parent opens children that only a deletion would change. That cost has not been measured |
+
+An applier opens no children for an insert, so the primary still begins a new statement where an update or a deletion follows an opening insert. That costs one more set
+of table maps. A primary opens children as a stock server does, so a bare deletion that goes on as an update may still crash it, which costs a failover.

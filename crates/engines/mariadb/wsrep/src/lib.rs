@@ -37,6 +37,7 @@
 //!   cannot have such an index, so that is checked only when a transaction has a list.
 //! - A table's generated columns and their expressions are where `generated` says, and a session's variables where
 //!   `defaults` finds them, which is tried out.
+//! - A list of foreign keys is laid out as `children` says, which is checked for each key.
 //! - No panic leaves an entry point: each runs under [`guarded`], which ends the process instead.
 
 mod abi;
@@ -47,6 +48,7 @@ mod audit;
 mod cache;
 mod cascades;
 mod changes;
+mod children;
 mod command;
 mod cork;
 mod crash;

@@ -26,7 +26,7 @@ use crate::fields::Fields;
 use crate::symbols::{address, symbols};
 use crate::table_cache::release;
 use crate::thread::Isolation;
-use crate::{Pass, Sql, Thread, alarm, cascades, generated, guarded, skip_locked};
+use crate::{Pass, Sql, Thread, alarm, cascades, children, generated, guarded, skip_locked};
 
 const INNODB: c_int = 12;
 
@@ -54,16 +54,16 @@ enum Mode {
 }
 
 /// Lists the methods that lead here, each with the name of the same method of the Aria engine. InnoDB's own are not
-/// exported, but a method has the same place in every engine's table.
+/// exported, but a method has the same place in every engine's table. One that Aria lacks is so many places after another.
 macro_rules! methods {
-    ($($name:ident = $aria:literal: fn($($argument:ty),*) -> $result:ty,)*) => {
+    ($($name:ident = $aria:literal $(+ $after:literal)?: fn($($argument:ty),*) -> $result:ty,)*) => {
         /// InnoDB's own.
         #[expect(dead_code, reason = "`table_cache` calls the one that all engines share")]
         struct Methods {
             $($name: unsafe extern "C" fn(Opaque, $($argument),*) -> $result,)*
         }
 
-        const ARIA_METHODS: &[&str] = &[$($aria),*];
+        const ARIA_METHODS: &[(&str, usize)] = &[$(($aria, 0 $(+ $after)?)),*];
 
         /// Puts ours into `table` at `places`, which are in the order above, and returns those that were there.
         unsafe fn exchange(table: &mut [usize], places: &[usize]) -> Methods {
@@ -102,6 +102,7 @@ methods! {
     delete_row = "_ZN8ha_maria10delete_rowEPKh": fn(Opaque) -> c_int,
     create = "_ZN8ha_maria6createEPKcP5TABLEP14HA_CREATE_INFO": fn(*const c_char, Opaque, Opaque) -> c_int,
     hint = "_ZN8ha_maria5extraE17ha_extra_function": fn(c_int) -> c_int,
+    list_children = "_ZN8ha_maria20indexes_are_disabledEv" + 7: fn(Opaque, Opaque) -> c_int,
     release = "_ZN7handler10unbind_psiEv": fn() -> (),
     plan_alter = "_ZN7handler32check_if_supported_inplace_alterEP5TABLEP18Alter_inplace_info": fn(Opaque, Opaque) -> c_int,
 }
@@ -166,7 +167,13 @@ pub fn prove_snapshots(sql: &mut Sql) -> Result<(), String> {
 /// The server must have started InnoDB, and have no thread that opens tables yet.
 pub(crate) unsafe fn install(guard: Guard) -> Result<(), String> {
     let aria = words_of("_ZTV8ha_maria")?;
-    let places = ARIA_METHODS.iter().map(|name| place_in(aria, name)).collect::<Result<_, String>>()?;
+    let places = ARIA_METHODS.iter().map(|(name, after)| Ok(place_in(aria, name)? + after));
+    let places = places.collect::<Result<_, String>>()?;
+    // `list_children` lies between these two, so it is where it was while they are as far apart.
+    let before = place_in(aria, "_ZN8ha_maria20indexes_are_disabledEv")?;
+    if place_in(aria, "_ZNK8ha_maria11index_flagsEjjb")? != before + 18 {
+        return Err("its engines have other methods for foreign keys than those of MariaDB 10.11".into());
+    }
     generated::install()?;
     // SAFETY: a built-in engine's description lives as long as the process, and no other thread is using it.
     let (engine, found) = unsafe {
@@ -447,6 +454,16 @@ unsafe extern "C" fn hint(table: Opaque, what: c_int) -> c_int {
     }
     // SAFETY: see above.
     unsafe { (subclass().own.hint)(table, what) }
+}
+
+/// The server asks for the foreign keys that point to a table, so as to open the tables that a change may cascade into.
+unsafe extern "C" fn list_children(table: Opaque, thread: Opaque, keys: Opaque) -> c_int {
+    // SAFETY: see above. InnoDB has filled the list.
+    guarded(|| unsafe {
+        let error = (subclass().own.list_children)(table, thread, keys);
+        children::widen(&Thread::new(thread), keys);
+        error
+    })
 }
 
 /// Defines the other methods that read a row.

@@ -65,6 +65,7 @@ symbols! {
     wsrep_thd_transaction_id: unsafe extern "C" fn(Opaque) -> u64,
     wsrep_on: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local_toi: unsafe extern "C" fn(Opaque) -> c_char,
+    wsrep_thd_is_applying: unsafe extern "C" fn(Opaque) -> c_char,
     wsrep_thd_is_local: unsafe extern "C" fn(Opaque) -> c_char,
     thd_start_utime: unsafe extern "C" fn(Opaque) -> u64,
     has_temporary_tables = "_ZN3THD24has_thd_temporary_tablesEv": unsafe extern "C" fn(Opaque) -> bool,

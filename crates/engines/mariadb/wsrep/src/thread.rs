@@ -243,6 +243,11 @@ impl Thread {
         ask!(self, wsrep_on) != 0 && ask!(self, wsrep_thd_is_local) != 0
     }
 
+    /// Whether it applies the rows of a write set.
+    pub(crate) fn is_applying(&self) -> bool {
+        ask!(self, wsrep_thd_is_applying) != 0
+    }
+
     /// Whether the server is writing a table that it keeps out of write sets, such as its own `gtid_slave_pos`.
     pub(crate) fn ignores_table(&self) -> bool {
         ask!(self, ignores_table) != 0

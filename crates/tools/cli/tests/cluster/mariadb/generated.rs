@@ -163,3 +163,25 @@ async fn a_cascade_from_a_later_change_of_a_statement_reaches_a_virtual_index() 
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// The server logs the first deletion as an update, and InnoDB goes on from the second with one.
+#[tokio::test]
+async fn a_cascade_of_another_kind_than_the_logged_row_reaches_a_virtual_index() {
+    let cluster = mariadb(3).start().await;
+    let schema = "CREATE TABLE history (id INT PRIMARY KEY) WITH SYSTEM VERSIONING;
+        CREATE TABLE t (id INT PRIMARY KEY REFERENCES history (id) ON DELETE CASCADE, v INT AS (id + 1), KEY (v));
+        INSERT history VALUES (1), (2); INSERT t (id) VALUES (1), (2);
+        CREATE TABLE parent (id INT PRIMARY KEY); CREATE TABLE log (id INT PRIMARY KEY);
+        CREATE TABLE child (id INT PRIMARY KEY, p INT UNIQUE REFERENCES parent (id) ON DELETE SET NULL);
+        CREATE TABLE u (id INT PRIMARY KEY, p INT REFERENCES child (p) ON UPDATE CASCADE, v INT AS (p + 1), KEY (v));
+        INSERT parent VALUES (1), (2); INSERT child VALUES (1, 1), (2, 2); INSERT u (id, p) VALUES (1, 1), (2, 2);
+        CREATE TRIGGER g AFTER INSERT ON log FOR EACH ROW BEGIN
+            DELETE FROM parent WHERE id = 1; UPDATE child SET p = p WHERE id = 0;
+        END";
+    cluster.write(schema).await;
+    for (statement, table) in [("DELETE FROM history WHERE id = 1", "t"), ("INSERT log VALUES (1)", "u")] {
+        cluster.write(statement).await;
+        assert_everywhere(&cluster, &format!("SELECT GROUP_CONCAT(v) FROM {table}"), "3", statement).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
