@@ -1212,6 +1212,7 @@ and for dropping a key. Put right since: both statements are swept.
 
 Twice on a busy machine a sweep of power cuts ended in the harness, at `umount: target is busy`, after the store had been killed and waited for. Who held the file system
 was not traced. A child that another test has just forked holds our descriptors until its `exec`, and the kernel may close a dead server's files late. `Disk::unmount` now tries
-again while it is busy, for as long as any tool may take. The power has been cut by then, so nothing more reaches the image.
+again while it is busy, for as long as any tool may take. Where the power is cut, that has happened by then.
 
-*Check: pending.*
+*Check:* As strict. Only an unmount that would have ended the test in the harness is tried again, no fault, workload or assertion has changed, and a process that keeps the file
+system for 120 s still fails the test. The scenarios that roll a disk back unmount without a power cut, but their unmount always flushed everything, so the wait saves nothing that used to be lost.
