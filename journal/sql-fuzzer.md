@@ -48,6 +48,17 @@ Within an hour, on the commits that followed. The first two are probably the sig
 
 [Known issues](../docs/known-issues.md) has what is left. Until that is fixed, CI runs the fuzzer only on the row store.
 
+## Where it stands
+
+Fresh seeds on MariaDB, with power cuts, on eight machines of eight cores. No run has lasted an hour without a finding.
+
+| commit | seeds | failed | |
+|---|--:|--:|---|
+| 57b1366 | 591 | 44 | |
+| c250bfb | 665 | 104 | About 89 were a needless warning of a new check |
+| f9c69bb | 554 | 6 | One was a committed payment's ID that read `aborted`, from a mend of the same day |
+| 0993e08 | 739 | 3 | [A cascade](server-crashes.md#a-cascade-that-an-applier-has-not-prepared-for) crashed both replicas. The other two are known issues |
+
 ## What I got wrong
 
 - **The third case took 240 seeds and three changes.** I first blamed the odds, and added hot tables and a lock wait of zero for a whole
