@@ -47,3 +47,7 @@ cases in minutes, one of which that mend had made worse: a system-versioned row 
 
 An applier opens no children for an insert, so the primary still begins a new statement where an update or a deletion follows an opening insert. That costs one more set
 of table maps. A primary opens children as a stock server does, so a bare deletion that goes on as an update may still crash it, which costs a failover.
+
+The mend has a flaw of its own, which the next reader reproduced. The server also opens the tables of such a child's triggers, so a trigger that cannot be opened fails a record on the
+replicas alone. We keep the mend, since that takes a trigger that is broken already, and the crash took only valid SQL. It should go if a child's kind is moved from `trg_event_map` to
+`slave_fk_event_map`, which follows foreign keys and no triggers. We have no hook at that point yet.
