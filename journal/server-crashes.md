@@ -45,8 +45,10 @@ cases in minutes, one of which that mend had made worse: a system-versioned row 
 | Set both kinds in the applier's own note of the statement | InnoDB reads that note too, and would take an update of a versioned row for a deletion |
 | **Show an applier each cascading key as cascading in both ways** | An update of a parent opens children that only a deletion would change. That cost has not been measured |
 
-An applier opens no children for an insert, so the primary still begins a new statement where an update or a deletion follows an opening insert. That costs one more set
-of table maps. A primary opens children as a stock server does, so a bare deletion that goes on as an update may still crash it, which costs a failover.
+The first mend stays too, at one more set of table maps for each split. We had narrowed it to statements that open with an insert, for which an applier opens no children, and
+the fuzzer stopped both replicas within minutes (seed 24632). After an opening deletion, InnoDB takes the update of a system-versioned parent for a deletion, and follows
+`ON DELETE`. A test of that fails with the narrow rule, and that is probably what the seed met.
+A primary opens children as a stock server does, so a bare deletion that goes on as an update may still crash it, which costs a failover.
 
 The mend has a flaw of its own, which the next reader reproduced. The server also opens the tables of such a child's triggers, so a trigger that cannot be opened fails a record on the
 replicas alone. We keep the mend, since that takes a trigger that is broken already, and the crash took only valid SQL. It should go if a child's kind is moved from `trg_event_map` to

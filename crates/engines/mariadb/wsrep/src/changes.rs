@@ -55,9 +55,21 @@ pub(crate) enum Change {
     Delete(Opaque),
 }
 
+/// Which rows event the server logs for a change.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Insert,
+    Update,
+    Delete,
+}
+
 impl Change {
-    fn is_insert(self) -> bool {
-        matches!(self, Self::Insert(_))
+    fn kind(self) -> Kind {
+        match self {
+            Self::Insert(_) => Kind::Insert,
+            Self::Update { .. } => Kind::Update,
+            Self::Delete(_) => Kind::Delete,
+        }
     }
 }
 
@@ -68,8 +80,8 @@ struct Transaction {
     tally: Tally,
     /// The checks that were off for the last change.
     skipped_checks: i64,
-    /// Of what an applier will take for the present statement, once that has a row.
-    opens_with_insert: Option<bool>,
+    /// The first change of what an applier will take for the present statement.
+    opening: Option<Kind>,
     last_insert: Option<Insert>,
     /// Whether one of its statements has succeeded, so that the client counts on its locks.
     has_run_statement: bool,
@@ -126,7 +138,7 @@ impl Session {
         TRANSACTION.with_borrow_mut(|it| {
             mark(&mut it.tally, undo, bytes);
             it.number = self.thread.transaction();
-            it.opens_with_insert = None;
+            it.opening = None;
             it.last_insert = None;
         });
     }
@@ -141,7 +153,7 @@ impl Session {
         });
         if let (Some(length), Some(cache)) = (length, Cache::of(&self.thread)) {
             cache.truncate(length);
-            TRANSACTION.with_borrow_mut(|it| it.opens_with_insert = None);
+            TRANSACTION.with_borrow_mut(|it| it.opening = None);
         }
         error
     }
@@ -185,13 +197,15 @@ impl Session {
         if let Some(cache) = Cache::of(&self.thread) {
             cache.end_statement();
         }
-        TRANSACTION.with_borrow_mut(|it| it.opens_with_insert = None);
+        TRANSACTION.with_borrow_mut(|it| it.opening = None);
     }
 
-    /// An applier opens the [`children`](crate::children) of a statement's tables only if its first row is not an insert.
-    /// So a row that may cascade begins a new statement after such a row.
-    fn allow_cascades(&self, change: Change) {
-        if !change.is_insert() && TRANSACTION.with_borrow(|it| it.opens_with_insert == Some(true)) {
+    /// An applier takes a whole statement to be of the kind of its first row. After an insert it has opened no
+    /// [`children`](crate::children), and after a deletion InnoDB takes the update of a system-versioned row for one too.
+    /// So a row that may cascade begins a new statement, unless the present one is of its kind.
+    fn allow_cascades(&self, kind: Kind) {
+        let opening = TRANSACTION.with_borrow(|it| it.opening);
+        if kind != Kind::Insert && opening.is_some_and(|opening| opening != kind) {
             self.split_statement();
         }
     }
@@ -296,7 +310,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
         session.thread.raise(TIMED_OUT, "the server has mixed up two sessions' DEFAULT NEXTVAL(); try again");
         return FAILED;
     }
-    if !change.is_insert() && cascades::has_overtaken(handler, name) {
+    if !matches!(change, Change::Insert(_)) && cascades::has_overtaken(handler, name) {
         let why = "a trigger or a function has cascaded into this table before the statement could change its row; \
                    use an AFTER trigger, or a statement of its own";
         session.thread.raise(TABLE_IN_USE, why);
@@ -318,7 +332,9 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
     {
         return session.take_back(insert);
     }
-    session.allow_cascades(change);
+    // The two halves of a move are logged as one update.
+    let kind = if unlogged.is_some() { Kind::Update } else { change.kind() };
+    session.allow_cascades(kind);
     let watched = || cascades::watching(name, || own(change));
     let error = session.with_logged_checks(|| match change {
         Change::Insert(_) => watched(),
@@ -350,7 +366,7 @@ pub(crate) unsafe fn change_row(handler: Opaque, change: Change, own: impl Fn(Ch
             }
             _ if error == 0 || after > before => {
                 row.note(handler, change, before, after);
-                TRANSACTION.with_borrow_mut(|it| _ = it.opens_with_insert.get_or_insert(change.is_insert()));
+                TRANSACTION.with_borrow_mut(|it| it.opening = it.opening.or(Some(kind)));
             }
             // Half of a move must not stay, since a `DELETE IGNORE` of several tables goes on after any error.
             _ => {

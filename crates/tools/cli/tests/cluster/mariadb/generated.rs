@@ -185,3 +185,21 @@ async fn a_cascade_of_another_kind_than_the_logged_row_reaches_a_virtual_index()
     }
     assert_agreement(&cluster, 0).await;
 }
+
+/// InnoDB tells such an update from a deletion by the kind of the applier's statement.
+#[tokio::test]
+async fn an_update_of_a_versioned_parent_after_a_deletion_is_not_taken_for_one() {
+    let cluster = mariadb(3).start().await;
+    for action in ["RESTRICT", "CASCADE"] {
+        let schema = format!(
+            "DROP TABLE IF EXISTS t, parent, log; CREATE TABLE log (id INT PRIMARY KEY); INSERT log VALUES (1);
+            CREATE TABLE parent (id INT PRIMARY KEY) WITH SYSTEM VERSIONING; INSERT parent VALUES (1);
+            CREATE TABLE t (id INT PRIMARY KEY REFERENCES parent (id) ON UPDATE CASCADE ON DELETE {action}); INSERT t VALUES (1);
+            CREATE TRIGGER g AFTER DELETE ON log FOR EACH ROW UPDATE parent SET id = 7"
+        );
+        cluster.write(&schema).await;
+        cluster.write("DELETE FROM log WHERE id = 1").await;
+        assert_everywhere(&cluster, "SELECT SUM(id) FROM parent JOIN t USING (id)", "7", action).await;
+    }
+    assert_agreement(&cluster, 0).await;
+}
