@@ -59,6 +59,7 @@ Fresh seeds on MariaDB, with power cuts, on eight machines of eight cores. No ru
 | f9c69bb | 554 | 6 | One was a committed payment's ID that read `aborted`, from a mend of the same day |
 | 0993e08 | 739 | 3 | [A cascade](server-crashes.md#a-cascade-that-an-applier-has-not-prepared-for) crashed both replicas. The other two are known issues |
 | 40fc5f1 | 702 | 5 | Two stopped all writes, one of them probably through a bug that c842e93 mends. The other four are known issues |
+| c842e93 | 220 | 2 | Both were schema changes that left other definitions on replicas. One stopped all writes |
 
 ## What I got wrong
 
