@@ -100,10 +100,10 @@ pub fn prove_generated_columns(sql: &mut Sql) -> Result<(), String> {
 
 /// The server has made a handler for a table, and may now prepare the table's expressions. Other sessions will use them.
 pub(crate) fn begin_opening() {
-    // SAFETY: it only reads a thread-local variable.
-    let has_session = !unsafe { (symbols()._current_thd)() }.is_null();
-    if has_session && OPENING.get().is_none() {
-        OPENING.set(Some(defaults::for_preparing(&Thread::current())));
+    if let Some(thread) = Thread::current_if_any()
+        && OPENING.get().is_none()
+    {
+        OPENING.set(Some(defaults::for_preparing(&thread)));
     }
 }
 

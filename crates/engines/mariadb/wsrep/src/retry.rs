@@ -9,7 +9,6 @@ use std::ffi::c_int;
 
 use crate::abi::{Opaque, StorageEngine};
 use crate::snapshot::{engine, innodb};
-use crate::symbols::symbols;
 use crate::{Thread, guarded};
 
 /// The server's `XID`: three numbers and 128 bytes.
@@ -44,10 +43,9 @@ pub(crate) unsafe extern "C" fn store_position(engine: *mut StorageEngine, posit
     if IS_WITHHELD.take() {
         return 0;
     }
-    // SAFETY: the current thread is alive if there is one, the server passes an `XID`, and its arguments are passed on.
+    // SAFETY: the server passes an `XID`, and its arguments are passed on.
     guarded(|| unsafe {
-        let thread = (symbols()._current_thd)();
-        if !thread.is_null() && (symbols().wsrep_thd_is_toi)(thread) != 0 {
+        if Thread::current_if_any().is_some_and(|thread| thread.is_changing_schema()) {
             DEFERRED.set(Some(position.cast::<StoredPosition>().read()));
             return 0;
         }
