@@ -16,7 +16,7 @@ impl Level {
     pub const FIRST: Self = Self(1);
 
     /// The highest level that this build reads.
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self(3);
 }
 
 impl Default for Level {
