@@ -39,6 +39,7 @@ impl Core {
     /// Takes an election as far as it can go now. A sole voter goes through several phases in one call.
     pub(crate) fn poll_election(&mut self, now: Time) {
         if self.candidate().is_some_and(|candidate| candidate.has_timed_out(now)) {
+            self.election_timer.give_up(&self.local, now);
             self.step_down(now, Reason::NewElection);
             self.poll_survey(now);
         }
@@ -71,6 +72,7 @@ impl Core {
             Transition::Adopt { epoch, count } => {
                 assert!(epoch > self.local.promised, "any higher promise ends a candidacy");
                 self.promise(now, epoch);
+                self.election_timer.fetch(&self.local, now, count.best.height());
                 self.if_candidate(|candidate, local| candidate.adopt(local, now, &count));
             }
             Transition::Lead { has_primary, forced } => {

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use synod_types::{Epoch, MemberId, Position, Preference};
+use synod_types::{Epoch, MemberId, Position, Preference, Slot};
 
 use crate::local::Local;
 use crate::state::State;
@@ -19,11 +19,33 @@ pub(crate) struct ElectionTimer {
     failures: u32,
     /// The furthest chosen point that a probe has shown.
     chosen_elsewhere: Position,
+    /// The height of the log that this node last set out to fetch, and until when lacking it counts against it.
+    wanted: ((Epoch, Slot), Time),
 }
 
 impl ElectionTimer {
     pub fn new(not_before: Time) -> Self {
-        Self { highest_seen: Epoch(0), not_before, failures: 0, chosen_elsewhere: Position(0) }
+        let wanted = Default::default();
+        Self { highest_seen: Epoch(0), not_before, failures: 0, chosen_elsewhere: Position(0), wanted }
+    }
+
+    /// Notes that this node begins to fetch a log of that height. That counts against it only until every member
+    /// has had a turn, since the log may be lost with its holder.
+    pub fn fetch(&mut self, local: &Local, now: Time, height: (Epoch, Slot)) {
+        let members = local.log.membership().members().len() as u32;
+        self.wanted = (height, now + local.config.election_timeout(u32::MAX) * members);
+    }
+
+    /// Notes that this node's candidacy has timed out. If that was in a fetch, the others' turns begin only now.
+    pub fn give_up(&mut self, local: &Local, now: Time) {
+        if self.lacks_wanted(local, now) {
+            self.not_before = self.not_before.max(now);
+        }
+    }
+
+    fn lacks_wanted(&self, local: &Local, at: Time) -> bool {
+        let (height, until) = self.wanted;
+        local.log.height() < height && at < until
     }
 
     /// Notes that an election has begun, and waits for it. Returns when it will have timed out.
@@ -35,7 +57,7 @@ impl ElectionTimer {
 
     /// Notes that an election has produced a leader, which ends the backing off.
     pub fn reset(&mut self, not_before: Time) {
-        *self = Self { highest_seen: self.highest_seen, ..Self::new(not_before) };
+        *self = Self { highest_seen: self.highest_seen, wanted: self.wanted, ..Self::new(not_before) };
     }
 
     /// Lets others stand first, because a probe has shown that the local store is far behind.
@@ -61,7 +83,18 @@ impl Core {
         );
         let expires_at = self.local.leader_lease.expires_at(vacant);
         let earliest = if vacant { expires_at + self.local.config.vacancy_delay() } else { expires_at };
-        Some((earliest.max(self.election_timer.not_before) + self.turn(), vacant))
+        let earliest = earliest.max(self.election_timer.not_before);
+        Some((earliest + self.turn() + self.yield_to_holders(earliest), vacant))
+    }
+
+    /// A member whose fetch has failed lets all others go first. A fetch has a deadline, which a large entry may miss
+    /// every time, and whoever holds that entry needs no fetch.
+    fn yield_to_holders(&self, at: Time) -> Duration {
+        if !self.election_timer.lacks_wanted(&self.local, at) {
+            return Duration::ZERO;
+        }
+        let Local { config, log, .. } = &self.local;
+        config.stagger() * log.membership().members().len() as u32 + config.election_timeout(0)
     }
 
     /// How long this node lets others go first. The successor does not wait. The healthy members follow, by the

@@ -84,7 +84,7 @@ impl Leader {
     /// since on such a network a stall can be many times as long as the next one.
     pub(super) fn is_blocked(&self, local: &Local, now: Time) -> bool {
         let delay = Delay { symptom: Symptom::Network, length: local.config.liveness_timeout() };
-        self.stall(local, now) >= delay.length
+        self.stall(local, now) >= delay.length * self.forbearance(local).pow(2)
             && self.is_true_of_a_majority(local, now, |peer| peer.would_do_better(delay, now, &local.config))
     }
 

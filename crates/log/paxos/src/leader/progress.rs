@@ -12,10 +12,6 @@ use synod_types::{Headroom, MemberId, NodeId, Position, Slot, Symptom, Witness};
 use crate::health::DelayMeter;
 use crate::{Ack, Config, Delay, PeerStatus, StoreProgress, Time, Vitals};
 
-/// For how many lease periods a link counts as congested after entries have arrived late on it, or have
-/// stopped arriving.
-const CONGESTED_PERIODS: u32 = 4;
-
 /// For how many lease periods a follower still counts as sick after it last looked it, or last answered. On a link
 /// that loses packets, TCP backs off for a second or two now and then.
 const SICK_FOR_PERIODS: u32 = 3;
@@ -228,8 +224,9 @@ impl Progress {
         now < self.congested_until
     }
 
-    pub fn record_ack(&mut self, now: Time, ack: &Ack, config: &Config) {
-        self.watch_link(now, ack.matched, config);
+    /// Its link counts as congested for `patience` after entries have arrived late on it, or have stopped arriving.
+    pub fn record_ack(&mut self, now: Time, ack: &Ack, config: &Config, patience: Duration) {
+        self.watch_link(now, ack.matched, config, patience);
         // Answering heartbeats is not enough, for entries travel on another connection. But a slow
         // disk does not count against it: no other leader would find that disk any faster.
         if ack.matched > self.matched || ack.matched >= self.sent {
@@ -253,11 +250,10 @@ impl Progress {
     }
 
     /// Notes what an answer shows of the oldest slice that had not arrived.
-    fn watch_link(&mut self, now: Time, matched: Slot, config: &Config) {
+    fn watch_link(&mut self, now: Time, matched: Slot, config: &Config, patience: Duration) {
         self.heard_at = Some(now);
         let awaited = self.in_flight.iter().find(|(end, ..)| *end > self.matched);
         let Some(&(end, bytes, sent_at)) = awaited else { return };
-        let patience = config.lease * CONGESTED_PERIODS;
         if end > matched {
             let since = sent_at.max(self.reached_at);
             self.stall = now.saturating_sub(since + Config::transfer_time(bytes));

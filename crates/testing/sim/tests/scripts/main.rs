@@ -20,4 +20,5 @@ mod nearby_numbers;
 mod readiness;
 mod reads;
 mod replication;
+mod slow_links;
 mod turns;

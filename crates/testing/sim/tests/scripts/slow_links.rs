@@ -1,0 +1,96 @@
+//! Failovers over links on which a message takes as long as its size demands.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use synod_paxos::{Accept, Envelope, Message, Output, Time};
+use synod_sim::script::{A, Cluster, LEASE, TICK};
+use synod_types::{Entry, MemberId};
+
+/// Each pair of members has a link for bulk data, which keeps its order. Other messages take no time.
+struct Links {
+    megabytes_a_second: usize,
+    busy_until: BTreeMap<(MemberId, MemberId), Time>,
+    on_the_way: Vec<(Time, MemberId, Envelope)>,
+}
+
+impl Links {
+    fn send(&mut self, now: Time, to: MemberId, sent: Envelope) {
+        let bytes = match &sent.message {
+            Message::Accept(Accept { slice, .. }) | Message::Fetched { slice, .. } => {
+                slice.entries.iter().map(Entry::bytes).sum()
+            }
+            Message::Ping { padding, .. } => padding.len(),
+            _ => return self.on_the_way.push((now, to, sent)),
+        };
+        let until = self.busy_until.entry((sent.from.node.member, to)).or_default();
+        *until = now.max(*until) + Duration::from_micros((bytes / self.megabytes_a_second) as u64);
+        self.on_the_way.push((*until, to, sent));
+    }
+
+    /// Lets one tick pass for the members that are `up`.
+    fn tick(&mut self, cluster: &mut Cluster, up: &[MemberId]) {
+        cluster.now += TICK;
+        let now = cluster.now;
+        up.iter().for_each(|&member| cluster.poll(member));
+        loop {
+            for (to, sent) in std::mem::take(&mut cluster.in_flight) {
+                self.send(now, to, sent);
+            }
+            let Some(due) = self.on_the_way.iter().position(|(at, ..)| *at <= now) else { return };
+            let (_, to, sent) = self.on_the_way.remove(due);
+            if up.contains(&to) {
+                cluster.receive(to, [sent]);
+            }
+        }
+    }
+}
+
+/// The primary crashes in a large commit that has reached only the `holders`. Returns how long it takes until
+/// another store has the lease.
+fn failover(size: u8, holders: &[MemberId], megabytes: usize, megabytes_a_second: usize) -> Option<Duration> {
+    let mut cluster = Cluster::led_by_a(size, Cluster::config());
+    let batch = cluster.sequence(A, &vec![0; megabytes * 1_000_000]);
+    cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
+    holders.iter().for_each(|&holder| cluster.deliver(A, holder));
+    cluster.in_flight.clear();
+    cluster.sends_probes = true;
+
+    let (began, up) = (cluster.now, &cluster.members()[1..]);
+    let mut links = Links { megabytes_a_second, busy_until: BTreeMap::new(), on_the_way: Vec::new() };
+    while cluster.now < began + 60 * LEASE {
+        links.tick(&mut cluster, up);
+        let mut outputs = up.iter().flat_map(|&member| std::mem::take(&mut cluster.machine(member).outputs));
+        if outputs.any(|output| matches!(output, Output::Granted { .. })) {
+            return Some(cluster.now - began);
+        }
+    }
+    None
+}
+
+/// Fails unless somebody leads within `limit`, with three members and with five, whichever of them hold the entry.
+fn assert_every_failover_ends(megabytes: usize, megabytes_a_second: usize, limit: Duration) {
+    for size in [3, 5] {
+        for set in 0..1 << (size - 1) {
+            let holds = |number: &u8| set >> (number - 2) & 1 == 1;
+            let holders: Vec<_> = (2..=size).filter(holds).map(MemberId::new).collect();
+            let took = failover(size, &holders, megabytes, megabytes_a_second);
+            assert!(took.is_some_and(|took| took < limit), "{holders:?} of {size} hold the entry: {took:?}");
+        }
+    }
+}
+
+#[test]
+fn a_failover_ends_in_time_though_the_last_entry_takes_longer_to_fetch_than_a_lease_period() {
+    for (megabytes, megabytes_a_second) in [(140, 120), (40, 20), (140, 40)] {
+        assert_every_failover_ends(megabytes, megabytes_a_second, 10 * LEASE);
+    }
+}
+
+/// One crossing takes 7 s here, and 5 s.
+#[test]
+fn a_failover_ends_though_the_last_entry_outlasts_the_patience_of_the_first_leaders() {
+    for (megabytes, megabytes_a_second) in [(140, 20), (20, 4)] {
+        assert_every_failover_ends(megabytes, megabytes_a_second, 20 * LEASE);
+    }
+}
