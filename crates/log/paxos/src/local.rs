@@ -29,6 +29,9 @@ pub(crate) struct Local {
     pub log: Log,
     pub disk: Disk,
     pub saved: Saved,
+    /// The write with which this node, as the sole voter, last gave a second vote. No entry leaves until it is
+    /// synced. Otherwise this node could lose that record and go on alone, while the learner's log showed two voters.
+    pub second_vote: WriteId,
     pub leader_lease: LeaderLease,
     pub witnesses: Witnesses,
     pub store: LocalStore,
@@ -82,6 +85,11 @@ impl Local {
         for to in recipients {
             self.send_with_witnesses(to, message.clone());
         }
+    }
+
+    /// See [`Self::second_vote`].
+    pub fn may_send_entries(&self) -> bool {
+        self.disk.has_synced(self.second_vote)
     }
 
     pub fn emit(&mut self, event: Event) {

@@ -89,6 +89,7 @@ impl Core {
                 log,
                 disk: Disk::new(reached, now),
                 saved: Saved::default(),
+                second_vote: WriteId::default(),
                 leader_lease: LeaderLease::none(now),
                 witnesses: Witnesses(durable.witnesses),
                 store: LocalStore::default(),

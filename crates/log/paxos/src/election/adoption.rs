@@ -44,7 +44,7 @@ impl Adoption {
 impl Core {
     pub(crate) fn handle_fetch(&mut self, from: Witness, epoch: Epoch, hint: MatchHint) {
         // After a higher promise this may no longer be the log that was described.
-        if self.local.promised <= epoch {
+        if self.local.promised <= epoch && self.local.may_send_entries() {
             let slice = self.local.log.slice(self.local.log.common(hint), self.local.config.in_flight_bytes);
             self.local.send(from.node.member, Message::Fetched { epoch, nonce: from.nonce, slice });
         }

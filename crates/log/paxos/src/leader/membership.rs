@@ -232,7 +232,11 @@ impl Leader {
         assert!(only_in(current, &next) + only_in(&next, current) <= 1, "a change moves at most one vote");
         assert!(!local.log.is_changing_membership(), "a change waits for the one before it");
         assert_eq!(local.log.base().epoch(), local.promised, "a change waits for the epoch record");
+        let is_second_vote = current.voters().count() == 1 && next.voters().count() == 2;
         self.propose_membership(local, now, next);
+        if is_second_vote {
+            local.second_vote = local.disk.last_write();
+        }
     }
 
     pub(super) fn propose_membership(&mut self, local: &mut Local, now: Time, membership: Membership) {

@@ -1,8 +1,8 @@
 //! Members that come back with an empty or an old disk.
 
-use synod_paxos::{Change, Core, Envelope, Message, Output, Role};
+use synod_paxos::{Change, Core, Envelope, MatchHint, Message, Output, Role};
 use synod_sim::script::{A, B, C, Cluster, D, E, LEASE};
-use synod_types::{Recovered, Write};
+use synod_types::{MemberId, Recovered, Write};
 
 /// The former disk still has its vote, and may turn up again without the entry.
 #[test]
@@ -329,4 +329,55 @@ fn a_late_answer_of_a_former_disk_does_not_take_the_vote_from_the_new_one() {
     cluster.receive(A, late);
     cluster.settle(&[A, C]);
     assert_eq!(cluster.core(A).status(cluster.now).membership, before);
+}
+
+/// If the learner got its vote first, the sole voter could crash without that record and go on alone. After a
+/// rollback, its survey would then take the learner's log, with its two voters, for the last word.
+#[test]
+fn a_sole_voter_shows_nobody_a_second_vote_before_it_has_saved_that() {
+    for is_fetched in [false, true] {
+        let mut cluster = Cluster::led_by_a(1, Cluster::config());
+        cluster.start_empty(B);
+        cluster.step(A, |core, now| core.change_membership(now, Change::Add(B, Default::default()))).unwrap();
+        cluster.run_for(LEASE, &[A, B]);
+        let snapshot = Recovered { verified: false, ..cluster.machine(A).disk.clone() };
+
+        cluster.stall_disk(A, true);
+        cluster.fill(B);
+        cluster.run_for(LEASE / 5, &[A, B]);
+        assert_eq!(cluster.core(A).status(cluster.now).membership.voters().count(), 2);
+        if is_fetched {
+            let mut fetch = ack_of(&mut cluster, B);
+            let (end, last_epoch) = (cluster.core(B).base().slot, cluster.core(B).base().epoch());
+            let hint = MatchHint { agreed: end, end, last_epoch };
+            fetch.message = Message::Fetch { epoch: last_epoch, hint };
+            cluster.receive(A, [fetch]);
+            let has_entries = |sent: &Envelope| matches!(&sent.message, Message::Fetched { slice, .. } if !slice.entries.is_empty());
+            assert!(!cluster.intercept(A, B).iter().any(has_entries));
+        }
+        cluster.restart(A);
+        cluster.in_flight.clear();
+
+        // A is still the sole voter, and commits while B is cut off. Then its disk goes back.
+        cluster.step(A, Core::campaign);
+        assert_eq!(cluster.append(A), cluster.committed());
+        cluster.in_flight.clear();
+        cluster.has_liar = true;
+        cluster.start_on(A, snapshot);
+        cluster.sends_probes = true;
+        cluster.run_for(5 * LEASE, &[A, B]);
+        assert_eq!(
+            cluster.role(A),
+            Role::Surveying,
+            "it goes on without the payment, and nobody has vouched"
+        );
+    }
+}
+
+/// The answer of `follower` to the next heartbeat of A.
+fn ack_of(cluster: &mut Cluster, follower: MemberId) -> Envelope {
+    cluster.now += LEASE / 10;
+    cluster.poll(A);
+    cluster.deliver(A, follower);
+    cluster.intercept(follower, A).pop().expect("a heartbeat is answered")
 }
