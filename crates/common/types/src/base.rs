@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::{Entry, Epoch, MemberId, Membership, Position, Record, Slot, Tip};
 
 /// One row of the epoch table.
@@ -15,6 +16,9 @@ pub struct EpochStart {
     pub after: Position,
     /// Its primary, unless it is vacant.
     pub primary: Option<MemberId>,
+    /// The nonce of its epoch record.
+    #[serde(default, with = "Added::<271, 3>")]
+    pub nonce: u64,
 }
 
 /// What the epoch table says of the end of one epoch.
@@ -67,7 +71,7 @@ impl Base {
         let epoch = tip.id.epoch;
         assert!(epoch.can_be_inherited() && tip.position > Position(0), "{tip:?} is not inherited");
         let opened = Self::FOUNDING_SLOT.next();
-        let start = EpochStart { epoch, slot: opened, after: Position(0), primary: None };
+        let start = EpochStart { epoch, slot: opened, after: Position(0), primary: None, nonce: 0 };
         Self { slot: opened.next(), tip, membership, epochs: vec![start] }
     }
 
@@ -76,12 +80,13 @@ impl Base {
         assert_eq!(entry.slot, self.slot.next(), "a base advances one slot at a time");
         self.slot = entry.slot;
         match &entry.record {
-            &Record::Epoch { primary, .. } => {
+            &Record::Epoch { primary, nonce, .. } => {
                 self.epochs.push(EpochStart {
                     epoch: entry.epoch,
                     slot: entry.slot,
                     after: entry.position,
                     primary,
+                    nonce,
                 });
             }
             Record::Membership(membership) => self.membership = membership.clone(),
@@ -180,7 +185,8 @@ mod tests {
         let mut base = Base::founding(Membership::default());
         for epoch in epochs.into_iter().map(Epoch) {
             let mut batch = BatchBuilder::new(epoch, base.tip);
-            let opening = (base.tip.position, Record::Epoch { previous: base.epoch(), primary: None });
+            let opening =
+                (base.tip.position, Record::Epoch { previous: base.epoch(), primary: None, nonce: 0 });
             let payment = (batch.push(1, b"").position, Record::Batch(batch.take().unwrap()));
             for (position, record) in [opening, payment] {
                 base.advance(&Entry { slot: base.slot.next(), epoch, position, record });

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::planted::{self, Bug};
-use crate::{Batch, Epoch, MemberId, Membership, Position, Slot, Tip};
+use crate::{Batch, Epoch, Level, MemberId, Membership, Position, Slot, Tip};
 
 /// The content of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,11 +16,20 @@ pub enum Record {
         previous: Epoch,
         /// The member whose store holds the lease. Without one the epoch is *vacant*.
         primary: Option<MemberId>,
+        /// The nonce of the leader's process, or 0 below [`Record::NONCE_LEVEL`]. An epoch is opened twice only
+        /// after more disks have gone back than are allowed for, and this tells the two apart.
+        #[serde(default, with = "Added::<270, 3>")]
+        nonce: u64,
     },
     /// A new membership. A node acts on it from the moment that it is in that node's log, chosen or not.
     Membership(Membership),
     /// Transactions.
     Batch(Batch),
+}
+
+impl Record {
+    /// The format level from which an epoch record has a nonce.
+    pub const NONCE_LEVEL: Level = Level(3);
 }
 
 /// A record, with its place in the log. If two logs have an entry with the same slot and epoch, those entries
@@ -77,8 +87,8 @@ mod tests {
         let entry =
             |epoch, record| Entry { slot: Slot(3), epoch: Epoch(epoch), position: Position(0), record };
         let follows = |entry: Entry| entry.follows(Slot(2), Epoch(21), Tip::default());
-        assert!(follows(entry(41, Record::Epoch { previous: Epoch(21), primary: None })));
-        assert!(!follows(entry(41, Record::Epoch { previous: Epoch(33), primary: None })));
+        assert!(follows(entry(41, Record::Epoch { previous: Epoch(21), primary: None, nonce: 0 })));
+        assert!(!follows(entry(41, Record::Epoch { previous: Epoch(33), primary: None, nonce: 0 })));
         assert!(!follows(entry(41, Record::Membership(Membership::default()))));
     }
 }

@@ -13,6 +13,7 @@ fn base(primary: Option<MemberId>) -> Base {
         slot: Slot(slot),
         after: Position(after),
         primary,
+        nonce: 0,
     };
     let tip = Tip { position: Position(5), ..Tip::default() };
     let epochs = vec![start(11, 2, 0, Some(A)), start(21, 8, 5, primary)];
@@ -36,7 +37,7 @@ fn a_position_belongs_to_the_epoch_that_it_closes_and_not_to_the_next() {
 
 #[test]
 fn an_epoch_is_opened_only_once_in_a_log() {
-    let record = Record::Epoch { previous: Epoch(21), primary: None };
+    let record = Record::Epoch { previous: Epoch(21), primary: None, nonce: 0 };
     let again = Entry { slot: Slot(3), epoch: Epoch(21), position: Position(0), record };
     assert!(!again.follows(Slot(2), Epoch(21), Tip::default()));
 }

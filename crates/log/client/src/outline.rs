@@ -63,6 +63,7 @@ mod tests {
             slot: Slot(0),
             after: Position(after),
             primary: None,
+            nonce: 0,
         };
         let epochs = [(11, 1), (22, 3), (33, 3), (41, 6)].map(start).into();
         let outline = Outline { head: Position(5), trimmed: Position(0), epochs };

@@ -5,7 +5,7 @@
 //! leaves from [`Core::poll_follower`] after they are synced.
 
 use synod_types::planted::{self, Bug};
-use synod_types::{Base, Entry, Epoch, Mark, MemberId, Slot, Write};
+use synod_types::{Base, Entry, Epoch, Mark, MemberId, Record, Slot, Write};
 
 use crate::health::{Reach, Rehearsal};
 use crate::log::Log;
@@ -162,6 +162,9 @@ impl Core {
     /// forgotten more than they may can break that. This looks for such a slot, as far as both logs are in memory.
     fn first_difference(&self, slice: &LogSlice) -> Option<Slot> {
         let log = &self.local.log;
+        if let Some(slot) = self.opened_twice(slice) {
+            return Some(slot);
+        }
         if log.epoch_at(slice.after) == Some(slice.after_epoch)
             && let (Some(own), Some(theirs)) = (log.tip_at_slot(slice.after), slice.checksum)
             && own.checksum != theirs
@@ -181,6 +184,24 @@ impl Core {
             log.entry(entry.slot).is_some_and(|own| own.epoch == entry.epoch && own != *entry)
         };
         slice.entries.iter().find(differs).map(|entry| entry.slot)
+    }
+
+    /// The slot in which this log opens an epoch that the slice's log has opened with another nonce. That shows
+    /// without any entry of the epoch, so also if those are trimmed.
+    fn opened_twice(&self, slice: &LogSlice) -> Option<Slot> {
+        let rows = slice.base.iter().flat_map(|base| &base.epochs).map(|start| (start.epoch, start.nonce));
+        let records = slice.entries.iter().filter_map(|entry| match entry.record {
+            Record::Epoch { nonce, .. } => Some((entry.epoch, nonce)),
+            _ => None,
+        });
+        let openings = rows.chain([(slice.after_epoch, slice.opened_with)]).chain(records);
+        openings.filter(|&(_, nonce)| nonce != 0).find_map(|(epoch, nonce)| {
+            self.local
+                .log
+                .opening_of(epoch)
+                .filter(|&(_, own)| own != 0 && own != nonce)
+                .map(|(slot, _)| slot)
+        })
     }
 
     /// Cuts the log back to the slot before `entry`, but only if `entry` can then be taken. What is cut

@@ -113,6 +113,17 @@ impl Log {
         self.entries.get(self.index_after(slot.previous())).map(|entry| entry.epoch)
     }
 
+    /// The slot and the nonce of the record that opened `epoch`, if this log has it and has not forgotten it.
+    pub fn opening_of(&self, epoch: Epoch) -> Option<(Slot, u64)> {
+        if let Ok(row) = self.base.epochs.binary_search_by_key(&epoch, |start| start.epoch) {
+            return Some((self.base.epochs[row].slot, self.base.epochs[row].nonce));
+        }
+        self.unchosen().find_map(|entry| match entry.record {
+            Record::Epoch { nonce, .. } if entry.epoch == epoch => Some((entry.slot, nonce)),
+            _ => None,
+        })
+    }
+
     /// Where the chain stood at `position`, if that is still in memory.
     pub fn tip_at(&self, position: Position) -> Option<Tip> {
         if position == self.tip.position {
@@ -197,7 +208,9 @@ impl Log {
         assert!(after <= self.end(), "a slice starts within the log");
         let Some(after_epoch) = self.epoch_at(after) else { return self.base_slice() };
         let checksum = self.tip_at_slot(after).map(|tip| tip.checksum);
-        LogSlice { base: None, checksum, after, after_epoch, entries: Vec::new(), forks: self.forks.clone() }
+        let opened_with = self.opening_of(after_epoch).map_or(0, |(_, nonce)| nonce);
+        let forks = self.forks.clone();
+        LogSlice { base: None, checksum, opened_with, after, after_epoch, entries: Vec::new(), forks }
     }
 
     fn base_slice(&self) -> LogSlice {
@@ -206,6 +219,11 @@ impl Log {
 
     /// Whether `entry` would continue this log, once any unchosen entries in its way were cut.
     pub fn could_take(&self, entry: &Entry) -> bool {
+        // Its leader had chosen the level, so that lies before the record in every log.
+        let has_nonce = matches!(entry.record, Record::Epoch { nonce: 1.., .. });
+        if has_nonce && self.membership().level() < Record::NONCE_LEVEL {
+            return false;
+        }
         let after = entry.slot.previous();
         if after >= self.end() {
             return self.is_continued_by(entry);
@@ -293,7 +311,7 @@ mod tests {
         let mut log = Log::new(Base::founding(Membership::default()));
         let (chosen, cut) = (Epoch(5_000_001), Epoch(9_000_001));
         for epoch in [chosen, cut] {
-            let record = Record::Epoch { previous: log.last_epoch(), primary: None };
+            let record = Record::Epoch { previous: log.last_epoch(), primary: None, nonce: 0 };
             log.push(Entry { slot: log.end().next(), epoch, position: Position(0), record });
         }
         log.choose_next();

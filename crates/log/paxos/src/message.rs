@@ -129,6 +129,10 @@ pub struct LogSlice {
     /// leader leaves it out once the follower has matched, since each later batch names the tip that it follows.
     #[serde(default, with = "Added::<41>")]
     pub checksum: Option<Checksum>,
+    /// The nonce with which `after_epoch` was opened, or 0. It serves where the checksum has left memory, and is
+    /// left out with it.
+    #[serde(default, with = "Added::<272>")]
+    pub opened_with: u64,
 }
 
 /// Where a forced recovery went on from.

@@ -67,7 +67,7 @@ impl Oracle {
             oracle.ids.insert(rows.push(number, b"inherited").id);
         }
         let Some(rows) = rows.take() else { return oracle };
-        let opening = (Position(0), Record::Epoch { previous: Epoch(0), primary: None });
+        let opening = (Position(0), Record::Epoch { previous: Epoch(0), primary: None, nonce: 0 });
         for (position, record) in [opening, (Position(transactions), Record::Batch(rows))] {
             let entry = Entry { slot: oracle.base.slot.next(), epoch, position, record };
             oracle.base.advance(&entry);

@@ -224,6 +224,7 @@ mod tests {
             slot: Slot(0),
             after: Position(after),
             primary: None,
+            nonce: 0,
         };
         Outline { head: Position(head), trimmed: Position(0), epochs: epochs.iter().map(start).collect() }
     }

@@ -48,7 +48,8 @@ impl Log {
     pub fn then(mut self, epoch: Epoch, count: u64) -> Self {
         let mut end = self.base_at(u64::MAX);
         let mut batch = BatchBuilder::new(epoch, end.tip);
-        let mut records = vec![(end.tip.position, Record::Epoch { previous: end.epoch(), primary: None })];
+        let mut records =
+            vec![(end.tip.position, Record::Epoch { previous: end.epoch(), primary: None, nonce: 0 })];
         for _ in 0..count {
             let position = batch.push(batch.tip().position.next().0, &[0; 1000]).position;
             records.push((position, Record::Batch(batch.take().unwrap())));

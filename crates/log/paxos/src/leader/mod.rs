@@ -90,9 +90,11 @@ impl Core {
         self.election_timer.reset(now);
         self.local.retained.allow(Retention::default(), after);
         leader.track_members(&self.local, now);
+        let level = self.local.log.base().membership.level();
         self.local.propose(Record::Epoch {
             previous: self.local.log.last_epoch(),
             primary: has_primary.then_some(self.local.member()),
+            nonce: if level >= Record::NONCE_LEVEL { self.local.me.nonce } else { 0 },
         });
         if let Some(membership) = forced {
             leader.propose_membership(&mut self.local, now, membership);

@@ -35,7 +35,7 @@ pub fn epoch_record(end: &Base, epoch: Epoch) -> Entry {
         slot: end.slot.next(),
         epoch,
         position: end.tip.position,
-        record: Record::Epoch { previous: end.epoch(), primary: None },
+        record: Record::Epoch { previous: end.epoch(), primary: None, nonce: 0 },
     }
 }
 

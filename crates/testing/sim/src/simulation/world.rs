@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use synod_paxos::{Core, Envelope, Event, Message, Output, WriteId};
 use synod_storage::Storage;
-use synod_types::{Base, Batch, Epoch, MemberId, Membership, Position};
+use synod_types::{Base, Batch, Epoch, Level, MemberId, Membership, Position};
 
 use super::archiver::with_archive;
 use super::host::Call;
@@ -138,6 +138,7 @@ impl World {
         let mut random = SmallRng::seed_from_u64(plan.seed);
         let founders =
             Membership::founding((1..=plan.founders).map(|n| (MemberId::new(n), Default::default())));
+        let founders = founders.raised_to(Level::NEWEST);
         let founders = with_archive(&founders, plan.archive_every.map(|_| Position(0)));
         let numbers = 1..=plan.founders + plan.spares;
         let mut machines: Vec<_> =

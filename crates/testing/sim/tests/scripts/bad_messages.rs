@@ -89,7 +89,7 @@ fn open_epoch(slice: &mut LogSlice, epoch: Epoch, position: Position) {
         slot: end.next(),
         epoch,
         position,
-        record: Record::Epoch { previous, primary: None },
+        record: Record::Epoch { previous, primary: None, nonce: 0 },
     });
 }
 

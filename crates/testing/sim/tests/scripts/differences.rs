@@ -1,8 +1,8 @@
 //! Logs that hold different entries in one slot of one epoch, which takes more lost disks than are promised.
 
-use synod_paxos::{Halt, Output};
+use synod_paxos::{Change, Core, Halt, Output};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
-use synod_types::MemberId;
+use synod_types::{Level, MemberId};
 
 /// A and B have chosen one payment in the slot where C has accepted another, of the same epoch.
 fn forked() -> Cluster {
@@ -61,6 +61,54 @@ fn a_follower_stops_before_it_skips_past_the_other_entry() {
     cluster.in_flight.clear();
     cluster.elect(B, &[A, B]);
     cluster.run_for(3 * LEASE, &[A, B]);
+    cluster.run_for(LEASE / 2, &[A, B, C]);
+    assert_halts_and_chooses_nothing(&mut cluster, C);
+}
+
+/// A opens the same epoch twice, as it may after a majority of the disks has gone back. C has chosen `first`
+/// payments in the first of them, and has restarted, so that none is in its memory. A and B have chosen `second` others.
+fn opened_twice(first: usize, second: usize) -> Cluster {
+    let mut cluster = Cluster::led_by_a(3, Cluster::config());
+    cluster.step(A, |core, now| core.change_membership(now, Change::Raise(Level::NEWEST))).unwrap();
+    cluster.run_for(3 * LEASE, &[A, B, C]);
+    cluster.has_liar = true;
+    let snapshots = [A, B].map(|member| (member, cluster.machine(member).disk.clone()));
+    for (payments, payload, up) in [(first, b"one", &[A, B, C][..]), (second, b"two", &[A, B])] {
+        snapshots.iter().for_each(|(member, disk)| cluster.start_on(*member, disk.clone()));
+        cluster.step(A, Core::campaign);
+        cluster.settle(&[A, B]);
+        for _ in 0..payments {
+            let batch = cluster.sequence(A, payload);
+            cluster.step(A, |core, now| core.append(now, batch)).expect("the append is taken");
+        }
+        cluster.run_for(3 * LEASE, up);
+        assert_eq!(cluster.core(A).promised(), cluster.core(C).promised());
+    }
+    // Its witnesses would expose the two disks, but only until those have booted again and got further.
+    cluster.machine(C).disk.durable.witnesses.clear();
+    cluster.restart(C);
+    cluster
+}
+
+/// The entries that follow its own may be trimmed, so that no checksum would ever be compared.
+#[test]
+fn a_follower_stops_before_it_skips_ahead_in_an_epoch_that_was_opened_twice() {
+    for has_ended in [false, true] {
+        let mut cluster = opened_twice(1, 3);
+        if has_ended {
+            cluster.elect(B, &[A, B]);
+            cluster.run_for(3 * LEASE, &[A, B]);
+        }
+        cluster.run_for(LEASE / 2, &[A, B, C]);
+        assert_halts_and_chooses_nothing(&mut cluster, C);
+        assert!(!cluster.machine(C).outputs.iter().any(|output| matches!(output, Output::Skipped { .. })));
+    }
+}
+
+/// It would acknowledge the leader's next entries, since it has others in their slots.
+#[test]
+fn a_follower_that_is_further_in_an_epoch_that_was_opened_twice_stops() {
+    let mut cluster = opened_twice(3, 1);
     cluster.run_for(LEASE / 2, &[A, B, C]);
     assert_halts_and_chooses_nothing(&mut cluster, C);
 }

@@ -1,0 +1,14 @@
+# A member whose log differed was rebuilt in silence
+
+After two disks of three had gone back and been vouched for, the third member had the only copy of a payment. The other two opened the same
+epoch again, and trimmed what followed its log. Logs are matched by slot and epoch, and their checksums met only where a hole could be
+filled. So the third member skipped ahead, its store was rebuilt, it kept nothing, and status said healthy.
+
+An epoch record now carries the nonce of its leader's process, and so does its row of the epoch table. A member stops, and keeps its files, if a
+peer has opened one of its epochs with another nonce. That needs no entry of the epoch. It also ends a sibling: a follower that was further
+in such an epoch acknowledged the leader's entries, though it had others in their slots.
+
+The tests are the two `differences::*_opened_twice*`, among the simulator's scripts. Its seeds now found their clusters at the newest format level, as real ones are.
+
+**Cost.** It takes format level 3, so epochs that were opened before `synod finish-upgrade` are not told apart. Nor are those that the table has forgotten, after
+1,024 elections. A full table grows by about 16 KiB.
