@@ -14,7 +14,7 @@ use crate::Value;
 use crate::error::Result;
 use crate::limits::work;
 use crate::syntax::ast::{Comparison, Listed};
-use crate::value::Number;
+use crate::value::{EXACT_DOUBLES, Number};
 
 /// The most spans in one plan. `IN` lists on several columns multiply, so beyond this the later columns are
 /// left to the filter.
@@ -22,9 +22,6 @@ const MAX_SPANS: usize = 100_000;
 
 /// A string this short may be copied without being metered.
 const SHORT_BYTES: usize = 256;
-
-/// Below this, a double that equals an integer equals no other.
-const EXACT_DOUBLES: f64 = (1u64 << 53) as f64;
 
 #[derive(Debug)]
 pub enum KeySpan {

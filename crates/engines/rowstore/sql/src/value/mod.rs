@@ -13,7 +13,7 @@ pub(crate) use arithmetic::{calculate, whole};
 pub(crate) use cast::cast;
 pub(crate) use decimal::DIVISION_DIGITS;
 pub use decimal::Decimal;
-pub(crate) use number::{Number, Strictness};
+pub(crate) use number::{EXACT_DOUBLES, Number, Strictness};
 
 use crate::error::{Error, Result, quote};
 
@@ -117,7 +117,10 @@ impl Value<'_> {
             (Self::Int(left), Value::Int(right)) => Some(left.cmp(right)),
             (Self::Bytes(left), Value::Bytes(right)) => Some(left.cmp(right)),
             (Self::Null, _) | (_, Value::Null) => None,
-            _ => Number::of(self, strictness)?.zip(Number::of(other, strictness)?).map(|(a, b)| a.compare(b)),
+            _ => {
+                let numbers = Number::of(self, strictness)?.zip(Number::of(other, strictness)?);
+                numbers.map(|(left, right)| left.compare(right)).transpose()?
+            }
         })
     }
 }

@@ -5,6 +5,9 @@ use std::cmp::Ordering;
 use super::{Decimal, Value};
 use crate::error::{Error, Result, quote};
 
+/// Below this, a double that equals an integer equals no other.
+pub const EXACT_DOUBLES: f64 = (1u64 << 53) as f64;
+
 /// What happens when a value is doubtful: a string that is not quite a number, a division by zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strictness {
@@ -80,13 +83,20 @@ impl Number {
         }
     }
 
-    pub fn compare(self, other: Self) -> Ordering {
-        match (self, other) {
-            (Self::Double(_), _) | (_, Self::Double(_)) => {
-                self.to_double().partial_cmp(&other.to_double()).expect("no value is NaN")
-            }
-            _ => self.to_decimal().cmp(&other.to_decimal()),
+    /// Fails if a double equals an exact number only for want of digits, since it then equals that number's
+    /// neighbours too. Which of them MariaDB finds depends on its plan.
+    pub fn compare(self, other: Self) -> Result<Ordering> {
+        let ((Self::Double(double), rest) | (rest, Self::Double(double))) = (self, other) else {
+            return Ok(self.to_decimal().cmp(&other.to_decimal()));
+        };
+        let order = self.to_double().partial_cmp(&other.to_double()).expect("no value is NaN");
+        let is_exact = || double.abs() < EXACT_DOUBLES && Decimal::from_double(double) == rest.to_decimal();
+        if order.is_eq() && !matches!(rest, Self::Double(_)) && !is_exact() {
+            return Err(Error::unsupported(
+                "a double that stands for several exact numbers; send it as an integer or a decimal",
+            ));
         }
+        Ok(order)
     }
 }
 

@@ -1,5 +1,7 @@
 //! SQL that is wrong, outside the subset or sent to a replica gets its error and changes nothing.
 
+use synod_mysql_protocol::Value;
+
 use super::ask;
 use crate::support::*;
 
@@ -119,6 +121,41 @@ async fn bad_and_unsupported_sql_gets_its_error_and_reaches_no_log() {
     let rows = session.query("SELECT * FROM t").await.unwrap();
     assert_eq!(rows.text(), [["1", "10", "a"]]);
     assert_eq!(rows.position, position);
+}
+
+#[tokio::test]
+async fn a_double_that_stands_for_several_keys_changes_none_of_them() {
+    let cluster = Cluster::of(1).start().await;
+    let mut session = cluster.connect_primary().await;
+    for (kind, keys, double) in [
+        ("BIGINT", ["1152921504606846975", "1152921504606846976", "1152921504606847000"], 2_f64.powi(60)),
+        ("BIGINT", ["-9007199254740993", "-9007199254740992", "0"], -(2_f64.powi(53))),
+        ("DECIMAL(30, 20)", ["0.1", "0.10000000000000000001", "0.2"], 0.1),
+    ] {
+        let rows = keys.map(|key| format!("({key}, 0)")).join(", ");
+        let fill = format!("CREATE TABLE t (id {kind} PRIMARY KEY, v INT); INSERT INTO t VALUES {rows}");
+        session.query(fill).await.unwrap();
+        for condition in ["id = ?", "? <=> id", "id IN (5, ?)", "id BETWEEN ? AND ?", "NOT id <> ?"] {
+            for sql in ["DELETE FROM t", "UPDATE t SET v = 1"].map(|verb| format!("{verb} WHERE {condition}"))
+            {
+                assert_eq!(
+                    ask(&mut session, &sql.replace('?', &format!("{double:e}"))).await,
+                    "error 1235",
+                    "{sql}"
+                );
+                let values = vec![Value::Double(double); sql.matches('?').count()];
+                let statement = session.prepare(&sql).await.unwrap();
+                assert_eq!(
+                    session.execute(statement, &values).await.unwrap_err().code(),
+                    Some(1235),
+                    "{sql}"
+                );
+            }
+        }
+        session.query("INSERT INTO t VALUES (7, 0); DELETE FROM t WHERE id = 7e0").await.unwrap();
+        assert_eq!(ask(&mut session, "SELECT COUNT(*), SUM(v) FROM t").await, "3 0");
+        session.query("DROP TABLE t").await.unwrap();
+    }
 }
 
 #[tokio::test]
