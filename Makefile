@@ -11,7 +11,7 @@ SYNOD := target/release/synod
 
 .PHONY: help
 help:
-	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 10
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 12
 
 .PHONY: build
 build: ## Build target/release/synod, and the library that MariaDB loads
@@ -104,6 +104,11 @@ faults: build ## Check every promise on real processes under faults (SEEDS=1-4 E
 	@scripts/packages faults $(filter mariadb,$(ENGINE))
 	cargo build --release --package synod-faults
 	target/release/synod-faults soak --engine $(ENGINE) --seeds $(SEEDS) --episodes $(EPISODES) --jobs $(JOBS) $(FAULTS)
+
+.PHONY: known-bugs
+known-bugs: build ## Show that each of the README's known bugs is still there (BUGS=name for fewer; needs root)
+	@scripts/packages test plugins faults
+	tests/known-bugs/run $(SYNOD) $(BUGS)
 
 SQL_SEEDS ?= 1-6
 

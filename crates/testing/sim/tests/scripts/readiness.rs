@@ -1,6 +1,6 @@
 //! Who is ready to take over, and for whom the primary slows down.
 
-use synod_paxos::{Change, Config, StoreReport};
+use synod_paxos::{Change, Config, Output, StoreReport};
 use synod_sim::script::{A, B, C, Cluster, LEASE};
 use synod_types::{MemberId, Pace, Position, Preference};
 
@@ -83,4 +83,31 @@ fn bar(cluster: &mut Cluster, member: MemberId) {
     let bar = Change::Prefer(member, Preference::Barred);
     cluster.step(A, |core, now| core.change_membership(now, bar)).unwrap();
     cluster.settle(&[A, B, C]);
+}
+
+/// B is cut off for a minute, and its store has applied none of that. C's store is little more than a second behind.
+/// A crashes just after the partition has healed. A store keeps its lease for as long as it advances, so writes then
+/// wait until B's has applied the whole minute.
+///
+/// This is a known bug: a follower dates its backlog from when it learns of it.
+#[test]
+#[should_panic = "its leader measured"]
+fn a_member_that_is_a_minute_behind_is_not_granted_the_lease() {
+    let mut cluster = Cluster::led_by_a(3, Config::new(LEASE));
+    for _ in 0..600 {
+        let applied = Position(cluster.append(A).0.saturating_sub(11));
+        cluster.run_for(LEASE / 10, &[A, C]);
+        cluster.machine(C).store = Some(StoreReport { stands: true, applied, ..StoreReport::default() });
+    }
+    cluster.run_for(LEASE / 5, &[A, B, C]);
+    let (by_leader, own) =
+        (cluster.core(A).readiness(cluster.now)[1], cluster.core(B).readiness(cluster.now)[0]);
+
+    cluster.sends_probes = true;
+    for member in [B, C] {
+        cluster.step(member, |core, now| core.handle_peer_down(now, A));
+    }
+    cluster.run_for(LEASE / 2, &[B, C]);
+    let is_granted = cluster.machine(B).outputs.iter().any(|output| matches!(output, Output::Granted { .. }));
+    assert!(!is_granted, "its leader measured {by_leader:?}, and it measured {own:?}");
 }
