@@ -2,7 +2,7 @@
 //!
 //! No parsed result shows these faults, since they lie in how the server words a statement for its replicas.
 
-use synod_mariadb_server::tokens;
+use synod_mariadb_server::{are_comments_run_everywhere, tokens};
 use wsrep::{Subject, Thread};
 
 use crate::expressions::{UNITS, are_repeatable, is_listed};
@@ -58,8 +58,14 @@ fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
     // In these character sets, a character's second byte can look like a backslash or a backquote.
     let has_false_marks = is_listed("big5 cp932 gbk sjis", character_set.as_bytes())
         && text.windows(2).any(|pair| !pair[0].is_ascii() && b"\\`".contains(&pair[1]));
-    if text.windows(6).any(|window| window == b"!99997") {
-        Some("only the primary would run a comment of version 99997")
+    // The server takes DEL after two dashes for a blank, as it does some other bytes in some character sets.
+    let may_be_blank = |token: &[u8]| {
+        token == b"\x7f" || !(token.is_ascii() || b"'\"`".contains(&token[0]) || thread.speaks_utf8())
+    };
+    if !are_comments_run_everywhere(text) {
+        Some("a replica might skip a comment of this version; take its text out of the comment")
+    } else if tokens(text).any(may_be_blank) {
+        Some("a character outside quotes may count as a blank; quote the name, or first SET NAMES utf8mb4")
     } else if tokens(text).any(runs_past_its_end) {
         Some("this sql_mode changes the meaning of a backslash before a quote; use the default one")
     } else if has_false_marks {

@@ -48,4 +48,4 @@ pub use programs::Programs;
 pub use replay::Feed;
 pub use schema_files::{Changes, REHEARSAL, SchemaFiles, meaning};
 pub use stamp::Stamp;
-pub use tokens::tokens;
+pub use tokens::{are_comments_run_everywhere, tokens};

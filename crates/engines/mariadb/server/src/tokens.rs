@@ -26,7 +26,7 @@ fn filler_length(text: &[u8]) -> usize {
     };
     match text {
         [b'/', b'*', b'!', rest @ ..] | [b'/', b'*', b'M', b'!', rest @ ..] => {
-            text.len() - rest.len() + rest.iter().take_while(|byte| byte.is_ascii_digit()).count()
+            text.len() - rest.len() + version(rest).len()
         }
         [b'/', b'*', ..] => through(b"*/", 2),
         [b'*', b'/', next, ..] if *next != b'*' => 2,
@@ -34,6 +34,30 @@ fn filler_length(text: &[u8]) -> usize {
         [..=b' ', ..] => 1,
         _ => 0,
     }
+}
+
+/// The version with which the inside of an executable comment starts. It has five or six digits, and any others are SQL.
+fn version(inside: &[u8]) -> &[u8] {
+    let digits = inside.iter().take(6).take_while(|byte| byte.is_ascii_digit()).count();
+    &inside[..if digits < 5 { 0 } else { digits }]
+}
+
+/// Whether every session of every release of MariaDB 10.11 runs each executable comment in `text`. Quotes hide none, so
+/// that this does not rest on where they end.
+///
+/// The server blanks the `!` of a comment that it has skipped. So this is false of a statement that it has parsed only if
+/// it has run something that another server might skip.
+pub fn are_comments_run_everywhere(text: &[u8]) -> bool {
+    (0..text.len()).all(|at| {
+        let (inside, first_unknown) = match &text[at..] {
+            // The server skips the later versions of MySQL, but for 99997, which it runs unless it is an applier.
+            [b'/', b'*', b'!', inside @ ..] => (inside, 50_700),
+            [b'/', b'*', b'M', b'!', inside @ ..] => (inside, 99_997),
+            _ => return true,
+        };
+        let version = version(inside).iter().fold(0, |sum, digit| 10 * sum + u32::from(digit - b'0'));
+        version < first_unknown || (100_000..=101_100).contains(&version)
+    })
 }
 
 /// The length of the quoted text with which `text` starts.

@@ -15,6 +15,7 @@ mod ids;
 mod outcomes;
 mod power_cuts;
 mod private_state;
+mod rights;
 mod schema;
 mod sequences;
 mod sessions;

@@ -1,0 +1,75 @@
+//! Replicas run a schema change with every privilege. So only what the primary has checked may get there.
+
+use synod_config::{Access, User};
+use synod_mysql_protocol::client::{Connection, Options};
+
+use super::schema::assert_no_rows_were_replaced;
+use super::{as_owner, ask, mariadb};
+use crate::support::{Cluster, DATABASE};
+
+const HARMLESS: &str = "CREATE DATABASE IF NOT EXISTS synod";
+
+/// Two members, whose one applier takes every record, with a user named `reader`.
+async fn start() -> Cluster {
+    let cluster = mariadb(2).set("store.threads=1").create();
+    for member in cluster.members() {
+        let reader = User { access: Access::ReadOnly, ..User::new("reader", "secret") };
+        cluster.edit(member, |config| config.users.push(reader));
+    }
+    cluster.folder.processes().into_iter().for_each(|process| cluster.spawn(process));
+    cluster.write(&format!("CREATE DATABASE IF NOT EXISTS {DATABASE}")).await;
+    cluster.write("CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY, v INT)").await;
+    cluster.wait_until_settled().await;
+    cluster
+}
+
+fn login(cluster: &Cluster, user: &str) -> Options {
+    Options { user: user.into(), password: "secret".into(), ..cluster.router_options() }
+}
+
+/// Sends `request` in a new session. It must end in `error`, and log nothing.
+async fn assert_refused(cluster: &Cluster, options: &Options, request: &str, error: u16) {
+    let position = async || ask(&mut cluster.connect_primary().await, "SELECT synod_position()").await;
+    let before = position().await;
+    let answer = Connection::open(options).await.unwrap().query(request).await;
+    assert_eq!(answer.as_ref().err().and_then(|it| it.code()), Some(error), "{request}: {answer:?}");
+    assert_eq!(position().await, before, "{request} is in the log");
+}
+
+async fn assert_members_agree(cluster: &Cluster) {
+    cluster.write("INSERT IGNORE INTO t (id) VALUES (1)").await;
+    cluster.wait_until_settled().await;
+    assert_no_rows_were_replaced(cluster, &cluster.members()).await;
+    cluster.synod("verify").await.ok();
+}
+
+#[tokio::test]
+async fn no_comment_hides_a_statement_from_the_primary() {
+    let cluster = start().await;
+    let grant = "GRANT ALL ON *.* TO synod WITH GRANT OPTION";
+    for request in [
+        &format!("SET STATEMENT long_query_time = /*!099997e0 FOR {HARMLESS} # */ 99 FOR {grant} /*\n */"),
+        &format!("/*!99997 {HARMLESS} */"),
+        "CREATE TABLE w (id INT KEY, v INT DEFAULT /*!099997 */)",
+        // A replica of an earlier release of 10.11 would skip this.
+        "CREATE TABLE w (id INT KEY /*!101101 , v INT */)",
+        "CREATE TABLE w (id INT KEY /*M!101101 , v INT */)",
+    ] {
+        assert_refused(&cluster, &cluster.router_options(), request, 1235).await;
+    }
+    // The server blanks the mark of a comment that it skips, and of one within that.
+    for request in [
+        "/*M!999999\\- enable the sandbox mode */ CREATE DATABASE /*!32312 IF NOT EXISTS*/ `d`
+         /*!40100 DEFAULT CHARACTER SET utf8mb4 */ /*!80016 DEFAULT ENCRYPTION='N' */",
+        "CREATE TABLE a (id INT KEY, b TEXT /*M!100301 COMPRESSED*/, c INT /*!80023 INVISIBLE */)",
+        "/*!50001 CREATE ALGORITHM=UNDEFINED */ /*!50013 SQL SECURITY DEFINER */
+         /*!50001 VIEW v AS SELECT 1 AS one */ /*!80000 unknown */",
+        "/*!50003 CREATE*/ /*!50003 TRIGGER g BEFORE INSERT ON a FOR EACH ROW SET NEW.c = 1 */",
+        "CREATE PROCEDURE p() CREATE TABLE b (id INT KEY /*!80023 INVISIBLE */); CALL p()",
+        "PREPARE s FROM 'CREATE TABLE c (id INT KEY /*!80023 INVISIBLE */)'; EXECUTE s",
+        &format!("/*!80000 /* */ {grant} # */\n {HARMLESS}"),
+    ] {
+        cluster.write(request).await;
+    }
+    assert_members_agree(&cluster).await;
+}
