@@ -9,6 +9,7 @@
 //! plugins/       links to the server's own plugins, and to Synod's library
 //! synod-options.cnf   the operator's options as they were at the start, for backups
 //! mariadb.sock   where the system user who runs the store logs in, with all privileges
+//! files/         the only folder in which SQL may read and write files
 //! tmp/           the server's temporary files
 //! ```
 

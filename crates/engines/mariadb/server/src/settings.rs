@@ -192,6 +192,8 @@ pub(crate) fn option_file(config: &Config, dir: &Path, owner: &str) -> String {
     set("key_buffer_size", &(1 << 20));
     set("aria_pagecache_buffer_size", &(store.memory / 8).clamp(8 << 20, 128 << 20));
     set("log_warnings", &1);
+    // An account with the `FILE` privilege could otherwise read this member's key, and those of other clusters.
+    set("secure_file_priv", &path(&dir.join("files")));
     if let Some(file) = &config.mariadb.options_file {
         text += &format!("!include {}\n", file.display());
     }

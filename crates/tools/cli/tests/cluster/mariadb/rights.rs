@@ -73,3 +73,14 @@ async fn no_comment_hides_a_statement_from_the_primary() {
     }
     assert_members_agree(&cluster).await;
 }
+
+#[tokio::test]
+async fn no_account_reaches_a_members_files() {
+    let cluster = mariadb(1).start().await;
+    let key = cluster.config(1).tls.unwrap().key;
+    let read =
+        format!("CREATE TEMPORARY TABLE k (line TEXT); LOAD DATA INFILE '{}' INTO TABLE k", key.display());
+    as_owner(&cluster, 1, &read).await.fails(1, "secure-file-priv");
+    let write = format!("SELECT 1 INTO OUTFILE '{}'", key.with_file_name("planted").display());
+    as_owner(&cluster, 1, &write).await.fails(1, "secure-file-priv");
+}

@@ -180,7 +180,7 @@ async fn a_change_of_a_row_that_fails_leaves_nothing_behind_even_if_the_statemen
 async fn every_way_to_change_rows_is_accounted_for() {
     let cluster = mariadb(3).start().await;
     let mut session = cluster.connect_primary().await;
-    let file = cluster.folder.path().join("rows.txt");
+    let file = cluster.config(cluster.primary().await).store.dir.join("files/rows.txt");
     std::fs::write(&file, "20\t20\tx\n1\t21\ty\n").unwrap();
     let programs = "CREATE TABLE other (id INT PRIMARY KEY, n INT); INSERT other VALUES (1, 1), (2, 2);
         CREATE TABLE gone (id SERIAL PRIMARY KEY, k INT);
