@@ -4,7 +4,7 @@
 //! any other variable must have its global value, unless it is known to be harmless or the text itself sets it.
 
 use synod_mariadb_server::tokens;
-use wsrep::{Dialect, Thread};
+use wsrep::{Dialect, Subject, Thread};
 
 use crate::expressions::is_listed;
 use crate::failure::Failure;
@@ -31,28 +31,41 @@ const HARMLESS: &str = "analyze_ aria_ big_tables binlog_annotate_row_events bin
     sql_safe_updates sql_select_limit sql_slave_skip_counter sql_warnings tcp_nodelay thread_pool_priority tmp_ \
     transaction_ tx_ use_stat_tables wait_timeout wsrep_causal_reads wsrep_dirty_reads wsrep_sync_wait";
 
+/// What `SET STATEMENT` may set. The primary parses the statement before these hold, and a replica afterwards. Each acts only
+/// later than that, and does the same in an applier as in a session.
+const SETTABLE: &str = "alter_algorithm check_constraint_checks column_compression_threshold \
+    column_compression_zlib_level column_compression_zlib_strategy column_compression_zlib_wrap default_regex_flags \
+    default_week_format div_precision_increment foreign_key_checks innodb_compression_default \
+    innodb_default_encryption_key_id innodb_ft_enable_stopword innodb_strict_mode lock_wait_timeout max_sort_length \
+    max_statement_time old_alter_table sql_if_exists sql_notes system_versioning_alter_history unique_checks";
+
+/// The words that it may give them. Any other could be a variable of a stored program.
+const WORDS: &str = "copy default error false inplace instant keep nocopy off on true";
+
 /// The fewest seconds for which a statement's text may have it wait for a lock. A replica frees any well within that.
 const SHORTEST_WAIT: u64 = 60;
 
-/// Checks the schema change that the thread is about to log.
-pub fn check(thread: &Thread) -> Result<(), Failure> {
+/// Checks the schema change that the thread is about to log as `events`.
+pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
     if thread.subject().is_none() {
         return Err(Failure::unrepeatable("Synod does not know this kind of statement"));
     }
     let text = thread.with_query(<[u8]>::to_vec);
-    let all = Vec::from_iter(tokens(&text));
+    split_settings(&Vec::from_iter(tokens(&text)))?;
+    // The server words some statements anew, and leaves their settings out.
+    let (_, logged) = synod_mariadb_record::statements(events).pop().unwrap_or_default();
+    let all = Vec::from_iter(tokens(&logged));
     let (settings, _) = split_settings(&all)?;
     let sets = |name: &str| settings.iter().any(|[it, _]| it.eq_ignore_ascii_case(name.as_bytes()));
     // `old_alter_table` is another name for `alter_algorithm`.
     for name in thread.overridden_variables().into_iter().filter(|name| name != "old_alter_table") {
         if !is_among(LOGGED, &name) && !is_among(HARMLESS, &name) && !sets(&name) {
-            let why = format!("replicas lack this session's {name}; use SET STATEMENT {name} = ... FOR");
-            return Err(Failure::unrepeatable(&why));
+            let advice = match is_among(SETTABLE, &name) && thread.subject() == Some(Subject::Tables) {
+                true => format!("use SET STATEMENT {name} = ... FOR"),
+                false => format!("first SET {name} = DEFAULT"),
+            };
+            return Err(Failure::unrepeatable(&format!("replicas lack this session's {name}; {advice}")));
         }
-    }
-    // The server parses a statement before it applies the statement's own settings, and logs the settings.
-    if sets("sql_mode") {
-        return Err(Failure::unrepeatable("replicas would parse it otherwise; SET sql_mode in the session"));
     }
     if was_read_otherwise(thread) {
         return Err(Failure::unrepeatable(
@@ -87,14 +100,20 @@ fn is_among(list: &str, name: &str) -> bool {
 /// A variable's name and its value.
 pub type Setting<'a> = [&'a [u8]; 2];
 
-/// Splits a statement's tokens into what its `SET STATEMENT` sets, and the rest. Each setting must be a constant.
+/// Splits a statement's tokens into what its `SET STATEMENT` sets, and the rest. Each must be allowed, and constant.
 pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>, &'a [&'a [u8]]), Failure> {
     let mut settings = Vec::new();
     let mut is_in_list = false;
     loop {
         match rest {
+            [name, ..] if is_in_list && !is_listed(SETTABLE, name) => {
+                let name = name.escape_ascii();
+                let why =
+                    format!("SET STATEMENT may not set {name} for a schema change; set it in the session");
+                return Err(Failure::unrepeatable(&why));
+            }
             [name, b"=", value, end, after @ ..]
-                if is_in_list && is_plain(name, value) && is_listed(", for", end) =>
+                if is_in_list && is_constant(value) && is_listed(", for", end) =>
             {
                 settings.push([*name, *value]);
                 is_in_list = *end == b",";
@@ -102,7 +121,7 @@ pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>,
             }
             _ if is_in_list => {
                 return Err(Failure::unrepeatable(
-                    "SET STATEMENT must give each variable one word, number or text",
+                    "SET STATEMENT must give each variable one keyword, whole number or quoted text",
                 ));
             }
             [set, statement, after @ ..] if is_listed("set", set) && is_listed("statement", statement) => {
@@ -114,9 +133,8 @@ pub fn split_settings<'a>(mut rest: &'a [&'a [u8]]) -> Result<(Vec<Setting<'a>>,
     }
 }
 
-fn is_plain(name: &[u8], value: &[u8]) -> bool {
-    let is_constant = value[0].is_ascii_alphanumeric() || value[0] == b'\'';
-    name[0].is_ascii_alphabetic() && is_constant && name.is_ascii() && value.is_ascii()
+fn is_constant(value: &[u8]) -> bool {
+    value.iter().all(u8::is_ascii_digit) || is_listed(WORDS, value) || (value[0] == b'\'' && value.is_ascii())
 }
 
 /// Notices a stored program that changes its own dialect. The server has parsed all of its statements by then, and logs

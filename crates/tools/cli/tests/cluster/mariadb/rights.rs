@@ -75,6 +75,35 @@ async fn no_comment_hides_a_statement_from_the_primary() {
 }
 
 #[tokio::test]
+async fn a_schema_change_sets_only_listed_variables() {
+    let cluster = start().await;
+    for request in [
+        &format!("SET STATEMENT default_master_connection = 'x' FOR {HARMLESS}"),
+        &format!("SET STATEMENT unique_checks = 0 FOR SET STATEMENT default_master_connection = 'x' FOR {HARMLESS}"),
+        &format!("SET --\x7f\n STATEMENT default_master_connection = 'x' FOR {HARMLESS}"),
+        // In latin1 this byte is a blank.
+        &format!(
+            "SET NAMES latin1;
+             EXECUTE IMMEDIATE CONCAT('SET', _latin1 x'a0', \"STATEMENT default_master_connection = 'x' FOR {HARMLESS}\")"
+        ),
+        "SET STATEMENT max_session_mem_used = 1000000000 FOR DROP DATABASE IF EXISTS other",
+        "SET STATEMENT timestamp = 0 FOR ALTER TABLE t ADD made DATETIME(6) DEFAULT NOW(6)",
+        "SET STATEMENT explicit_defaults_for_timestamp = 0 FOR ALTER TABLE t ADD paid TIMESTAMP NOT NULL",
+        "SET old_mode = ''; SET STATEMENT old_mode = '' FOR ALTER TABLE t ADD name TEXT CHARSET utf8",
+        "SET STATEMENT sql_quote_show_create = 0 FOR CREATE VIEW v AS SELECT id FROM t",
+        // The server logs a view without its settings.
+        "SET STATEMENT div_precision_increment = 9 FOR CREATE VIEW v AS SELECT id / 3 FROM t",
+        "BEGIN NOT ATOMIC DECLARE n INT DEFAULT 0; SET STATEMENT unique_checks = n FOR ALTER TABLE t FORCE; END",
+    ] {
+        assert_refused(&cluster, &cluster.router_options(), request, 1235).await;
+    }
+    let settings =
+        "alter_algorithm = COPY, foreign_key_checks = OFF, innodb_strict_mode = 0, lock_wait_timeout = 600";
+    cluster.write(&format!("SET STATEMENT {settings} FOR ALTER TABLE t ADD w INT")).await;
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
 async fn no_account_reaches_a_members_files() {
     let cluster = mariadb(1).start().await;
     let key = cluster.config(1).tls.unwrap().key;
