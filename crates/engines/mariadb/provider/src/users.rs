@@ -12,15 +12,19 @@ pub fn check(member: &Member, thread: &Thread) -> Result<(), Failure> {
     let Some(user) = member.config.users.iter().find(|user| thread.is_remote() && user.name == name) else {
         return Ok(());
     };
-    // The server has one privilege for seeing these and for changing them, and a reader of the binlog must see them.
-    if user.access == Access::ReadOnly && thread.is_changing_trigger_or_event() {
-        return Err(Failure::new(failure::DENIED, "a read-only user cannot change triggers or events"));
-    }
     // Only `SET PASSWORD` and `SET DEFAULT ROLE` are logged. Any user may run those for its own account, which the
     // replicas that follow the binlog lack, and so any user could stop them.
     if thread.is_setting() {
         let why = "a configured user cannot change its own account; change its [[users]] entry instead";
         return Err(Failure::new(failure::NOT_SUPPORTED, why));
+    }
+    // The server checks some rights only after it has logged a statement. And it has one privilege for seeing triggers or
+    // events and for changing them, which a reader of the binlog needs.
+    if user.access == Access::ReadOnly {
+        return Err(Failure::new(
+            failure::DENIED,
+            "a read-only user cannot change the schema or any account",
+        ));
     }
     Ok(())
 }

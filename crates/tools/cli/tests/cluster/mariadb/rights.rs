@@ -104,6 +104,42 @@ async fn a_schema_change_sets_only_listed_variables() {
 }
 
 #[tokio::test]
+async fn nothing_of_a_read_only_user_is_logged() {
+    let cluster = start().await;
+    as_owner(&cluster, cluster.primary().await, "CREATE ROLE clerk").await.ok();
+    for request in [
+        "GRANT clerk TO reader",
+        "REVOKE clerk FROM reader",
+        "GRANT PROXY ON reader TO reader",
+        "SET STATEMENT lock_wait_timeout = 600 FOR GRANT nothing TO reader",
+        "EXECUTE IMMEDIATE 'GRANT clerk TO reader'",
+    ] {
+        assert_refused(&cluster, &login(&cluster, "reader"), request, 1142).await;
+    }
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
+async fn an_account_statement_means_the_same_whoever_sends_it() {
+    let cluster = start().await;
+    let accounts = "CREATE USER dba IDENTIFIED BY 'secret'; GRANT CREATE USER ON *.* TO dba;
+        GRANT ALL ON synod.* TO dba WITH GRANT OPTION; CREATE ROLE clerk, proxy; GRANT clerk TO dba WITH ADMIN OPTION";
+    as_owner(&cluster, cluster.primary().await, accounts).await.ok();
+    assert_refused(&cluster, &cluster.router_options(), "GRANT PROXY ON synod TO synod", 1235).await;
+    for request in [
+        "GRANT PROXY ON dba TO reader",
+        "REVOKE /*! PROXY */ ON dba FROM reader",
+        "GRANT PROXY --\x7f\n ON dba TO reader",
+    ] {
+        assert_refused(&cluster, &login(&cluster, "dba"), request, 1235).await;
+    }
+    as_owner(&cluster, cluster.primary().await, "GRANT proxy TO reader; GRANT INSERT ON synod.t TO reader")
+        .await
+        .ok();
+    assert_members_agree(&cluster).await;
+}
+
+#[tokio::test]
 async fn no_account_reaches_a_members_files() {
     let cluster = mariadb(1).start().await;
     let key = cluster.config(1).tls.unwrap().key;
