@@ -24,6 +24,7 @@ mod snapshots;
 mod software;
 mod sums;
 mod traps;
+mod views;
 mod write_sets;
 
 use synod_mysql_protocol::client::Connection;

@@ -1,0 +1,64 @@
+//! Keeps users' stored programs from running in the threads that have every privilege: appliers, and our own sessions.
+//!
+//! The server calls a `DETERMINISTIC` function as it makes or opens a view, to learn a column's type. A view's file holds no
+//! types, so nothing needs the answer. There a function gives NULL at once, which is no error, and the view is still made.
+//!
+//! A program runs only through the virtual `execute` of its instructions, and all of those lead here.
+
+use std::ffi::c_int;
+use std::mem::transmute;
+use std::sync::OnceLock;
+
+use crate::abi::Opaque;
+use crate::snapshot::{HEADER, place_in, words_of};
+use crate::{Thread, fields, guarded};
+
+/// The server's classes of instruction, each without its `sp_instr_`.
+const CLASSES: &str = "agg_cfetch cclose cfetch copen cpop cpush cursor_copy_struct error freturn hpop hpush_jump hreturn \
+    jump jump_if_not preturn set set_case_expr set_row_field set_row_field_by_name set_trigger_field stmt";
+
+type Execute = unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int;
+
+/// Each class's own `execute`, by the address at which its objects' first word points.
+static OWN: OnceLock<Vec<(usize, usize)>> = OnceLock::new();
+
+/// # Safety
+/// No thread may be running a stored program yet.
+pub(crate) unsafe fn install() -> Result<(), String> {
+    let place = place_in(words_of("_ZTV13sp_instr_stmt")?, "_ZN13sp_instr_stmt7executeEP3THDPj")?;
+    let table_of = |name: &str| words_of(&format!("_ZTV{}sp_instr_{name}", "sp_instr_".len() + name.len()));
+    let tables = CLASSES.split_whitespace().map(table_of).collect::<Result<Vec<_>, _>>()?;
+    let own = tables.iter().map(|table| (table[HEADER..].as_ptr().addr(), table[place]));
+    OWN.set(own.collect()).map_err(|_| "it is loaded already")?;
+    for table in tables {
+        // SAFETY: the word is within the table, in a page of constants, and is given a function of the same type.
+        unsafe {
+            let size = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+            let word = table.as_ptr().add(place).cast_mut();
+            let page = word.map_addr(|it| it & !(size - 1)).cast();
+            if libc::mprotect(page, size, libc::PROT_READ | libc::PROT_WRITE) != 0 {
+                return Err("its method tables cannot be changed".into());
+            }
+            word.write_volatile(execute as Execute as usize);
+            libc::mprotect(page, size, libc::PROT_READ);
+        }
+    }
+    Ok(())
+}
+
+fn may_run_programs(thread: &Thread) -> bool {
+    // The search for fields runs a block of its own, and opens nothing of a user's.
+    if thread.connection() == 0 { fields::is_searching() } else { !thread.is_applier() }
+}
+
+unsafe extern "C" fn execute(instruction: Opaque, thread: Opaque, next: Opaque) -> c_int {
+    // SAFETY: the server passes the current thread, and an instruction of one of the listed classes.
+    let own = guarded(|| unsafe {
+        let class = instruction.cast::<usize>().read();
+        let found = OWN.get().and_then(|all| all.iter().find(|(table, _)| *table == class));
+        let own = transmute::<usize, Execute>(found.expect("only the listed classes lead here").1);
+        may_run_programs(&Thread::new(thread)).then_some(own)
+    });
+    // SAFETY: it is the method that the server meant to call.
+    own.map_or(-1, |own| unsafe { own(instruction, thread, next) })
+}

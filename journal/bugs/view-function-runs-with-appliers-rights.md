@@ -1,0 +1,14 @@
+# `CREATE VIEW` ran a user's function with every privilege on the replicas
+
+The server calls a `DETERMINISTIC` function to learn the type of a column such as `LEFT(name, width())`. With `SQL SECURITY INVOKER`, its invoker on a replica
+was the applier. The primary refused the view only if the function ran a statement there, so one that acted only `IF @@read_only` read password hashes.
+One that failed there stopped all writes.
+
+Now no stored program runs in an applier, or in a session of Synod's own. `wsrep/src/programs.rs` stands before every instruction, and the function gives NULL
+without an error. A view's file holds no types, so the view is the same. The primary's session still calls the function, with its user's rights.
+
+Tests: `mariadb::views::a_replica_makes_a_view_without_running_its_functions` and `the_comparison_runs_no_function_of_a_view`.
+
+Cost: one more hook, which rewrites a word in 21 of the server's method tables. Each instruction of a stored program passes through it, which was not measured. No SQL is refused.
+
+A prototype raised an error instead. That refused harmless views, and logs that have one could not have been replayed. No existing hook sees a function's `IF` or `RETURN`.
