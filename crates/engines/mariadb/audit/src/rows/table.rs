@@ -19,6 +19,10 @@ const MAX_LARGE_ROWS: usize = 256;
 /// The rows in the first statement of a sum. Later ones take as many as should fill it, going by the rows so far.
 const FIRST_ROWS: usize = 64;
 
+/// The most columns of a key by which the server may seek. It crashes if it plans a range over 32 parts of an index, and a
+/// secondary index can have each column twice: a prefix of it, and all of it as a part of the primary key.
+const MAX_SOUGHT_COLUMNS: usize = 15;
+
 /// How much of each value is shown to the operator.
 const SHOWN_CHARACTERS: usize = 100;
 
@@ -258,13 +262,15 @@ impl Table {
     fn condition(&self, side: Side, key: &[u8]) -> Option<String> {
         let key = codec::decode::<Row>(key).ok().filter(|key| key.len() == self.key.len())?;
         let at_the_key = if side == Side::UpTo { "TRUE" } else { "FALSE" };
-        self.key.iter().zip(key).try_rfold(
+        self.key.iter().zip(key).enumerate().try_rfold(
             at_the_key.into(),
-            |later_parts, ((column, is_descending), value)| {
+            |later_parts, (part, ((column, is_descending), value))| {
                 let (name, value) = (column.indexed(&quote(&column.name)), column.literal(&value?)?);
                 let is_above = (side == Side::After) != *is_descending;
                 let beyond = column.beyond(&value, is_above)?;
-                Some(format!("({beyond} OR {name} = {value} AND {later_parts})"))
+                let condition = format!("({beyond} OR {name} = {value} AND {later_parts})");
+                // The optimizer does not look into an `IF`.
+                Some(if part == MAX_SOUGHT_COLUMNS { format!("IF({condition}, 1, 0)") } else { condition })
             },
         )
     }

@@ -129,3 +129,29 @@ async fn a_table_that_a_schema_change_has_rewritten_is_compared_at_once() {
     cluster.wait_for_output(store(member), "this member is outvoted: in synod.t, row id = 1").await;
     assert_eq!(passes().await, 1.0);
 }
+
+/// The server crashes if it plans a range over 32 parts of an index. InnoDB ends each index with the primary key.
+#[tokio::test]
+async fn a_key_of_the_most_parts_is_compared() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    let list =
+        |count: usize, suffix: &str| Vec::from_iter((0..count).map(|n| format!("c{n}{suffix}"))).join(", ");
+    let (number, text) = (" INT DEFAULT 0", " VARCHAR(3) DEFAULT ''");
+    for (name, count, kind, more) in [
+        ("wide", 32, number, ")".into()),
+        ("versioned", 31, number, ") WITH SYSTEM VERSIONING".into()),
+        ("doubled", 16, text, format!(", KEY ({}))", list(16, "(2)"))),
+    ] {
+        let (columns, key, last) = (list(count, kind), list(count, ""), count - 1);
+        cluster.write(&format!("CREATE TABLE {name} ({columns}, n INT, PRIMARY KEY ({key}){more}")).await;
+        cluster
+            .write(&format!("INSERT INTO {name} (c0, c{last}) SELECT seq % 2, seq FROM seq_1_to_200"))
+            .await;
+    }
+    let said = cluster.synod("verify").await.ok();
+    assert!(said.contains("the same 600 rows"), "{said}");
+    let replica = cluster.others(cluster.primary().await)[0];
+    behind_the_logs_back(&cluster, replica, "UPDATE wide SET n = 1 WHERE c31 = 151").await;
+    let said = cluster.synod("verify").await.fails(1, "the stores differ").stdout;
+    assert!(said.contains("c30 = 0, c31 = 151\n"), "{said}");
+}

@@ -1,0 +1,12 @@
+# A wide key crashed every member
+
+A table whose primary key had 32 columns crashed all members at once, and again after each start. The comparison's condition names every column of the key, and
+the server's range optimizer crashes on a range over 32 parts of an index.
+
+Now the optimizer sees only the first 15 columns, and the rest of the condition is inside an `IF`. The limit is 15 since a secondary index can have each column twice.
+The same rows are selected, so members of two builds still agree. No table is refused.
+
+Test: `mariadb::sums::a_key_of_the_most_parts_is_compared`.
+
+Cost: rows that agree in the first 15 columns of their key are scanned, and not sought. That was not measured. A client that writes such a condition itself still
+crashes the one server that it asks.
