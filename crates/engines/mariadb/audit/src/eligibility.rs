@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use crate::session::{CASCADES, NOT_THE_SERVERS, Session, quote, texts};
+use crate::session::{CASCADES, Session, is_users_table, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
 const TABLE_PROBLEMS: [(&str, &str); 7] = [
@@ -108,8 +108,8 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
 /// The users' tables that `source` names, sorted. Names that differ only in case are different tables, which
 /// SQL's `DISTINCT` would merge.
 fn tables(sql: &mut dyn Session, source: &str) -> io::Result<Vec<[String; 2]>> {
-    let mut tables =
-        texts(sql, &format!("SELECT table_schema, table_name {source} AND table_schema {NOT_THE_SERVERS}"))?;
+    let is_users_table = is_users_table(sql)?;
+    let mut tables = texts(sql, &format!("SELECT table_schema, table_name {source} AND {is_users_table}"))?;
     tables.sort();
     tables.dedup();
     Ok(tables)

@@ -60,3 +60,14 @@ pub(crate) fn is_table(database: &str, table: &str) -> String {
     let [database, table] = [database, table].map(|name| literal("utf8mb3", name.as_bytes()));
     format!("table_schema = {database} AND table_name = {table}")
 }
+
+/// A condition that picks the users' tables, and no view. `information_schema.columns` opens each view that a condition on
+/// names does not rule out, and so runs its functions with this session's privileges.
+pub(crate) fn is_users_table(sql: &mut dyn Session) -> io::Result<String> {
+    let name = "CONCAT(HEX(table_schema), '.', HEX(table_name))";
+    let theirs = format!("table_schema {NOT_THE_SERVERS}");
+    let views =
+        format!("SELECT {name} FROM information_schema.tables WHERE {theirs} AND table_type = 'VIEW'");
+    let views: String = texts(sql, &views)?.iter().map(|[view]| format!(", '{view}'")).collect();
+    Ok(format!("{theirs} AND {name} NOT IN (''{views})"))
+}

@@ -113,7 +113,7 @@ impl<E: Engine> Comparer<E> {
                 Some((member, connection, theirs))
             }));
         }
-        let mut participants = Participants::new(JOIN_WITHIN);
+        let mut participants = Participants::new(JOIN_WITHIN, membership.level());
         for (member, connection, theirs) in calls.join_all().await.into_iter().flatten().flatten() {
             self.state.comparison.merge(theirs);
             participants.add(member, connection);

@@ -15,7 +15,7 @@ use std::fmt;
 use std::time::Duration;
 
 use synod_net::Credentials;
-use synod_types::{MemberId, Position};
+use synod_types::{Level, MemberId, Position};
 
 pub(crate) use self::participants::{Participants, call};
 pub(crate) use self::serve::{Request, serve};
@@ -85,12 +85,13 @@ pub async fn verify(
     stores: &[(MemberId, String)],
 ) -> Result<Comparison, VerifyError> {
     assert!(!stores.is_empty(), "a cluster has at least one store");
-    let mut participants = Participants::new(PATIENCE);
+    let mut participants = Participants::new(PATIENCE, Level::NEWEST);
     for (member, address) in stores {
         let unreachable = |error| VerifyError { member: *member, why: format!("{address}: {error}") };
         let status = tokio::time::timeout(PATIENCE, admin::status(credentials, address, *member)).await;
         let status = status.unwrap_or(Err(synod_net::Error::TimedOut)).map_err(unreachable)?;
         participants.has_older_build |= status.comparison.is_none();
+        participants.level = participants.level.min(status.build.level);
         let connection = call(credentials, *member, address).await.map_err(unreachable)?;
         participants.add(*member, connection);
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use synod_net::{Connection, Credentials, dial};
-use synod_types::{MemberId, Position};
+use synod_types::{Level, MemberId, Position};
 
 use super::VerifyError;
 use super::serve::{Request, SnapshotState};
@@ -25,6 +25,8 @@ pub(crate) struct Participants {
     hindmost: Option<MemberId>,
     /// One of them knows only the slower digest, so all must use that.
     pub has_older_build: bool,
+    /// A level that all of them read.
+    pub level: Level,
 }
 
 pub(crate) async fn call(
@@ -36,8 +38,8 @@ pub(crate) async fn call(
 }
 
 impl Participants {
-    pub fn new(patience: Duration) -> Self {
-        Self { stores: BTreeMap::new(), patience, margin: 0, hindmost: None, has_older_build: false }
+    pub fn new(patience: Duration, level: Level) -> Self {
+        Self { stores: BTreeMap::new(), patience, margin: 0, hindmost: None, has_older_build: false, level }
     }
 
     pub fn add(&mut self, member: MemberId, connection: Connection) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use synod_types::Level;
 use synod_types::codec::Added;
 
 /// See [`Snapshot::definitions`]. Each table is named by its database and its name.
@@ -50,6 +51,15 @@ pub struct RowRange {
     pub after: Option<Vec<u8>>,
     /// The most rows that the range holds.
     pub rows: usize,
+    /// Whether definitions in the [catalog](TableList::catalog) are taken as they are stored, and not as the engine would
+    /// word them now. Whoever asks decides it, so that all stores answer alike.
+    #[serde(default, with = "Added::<230, 3>")]
+    pub is_as_stored: bool,
+}
+
+impl RowRange {
+    /// The level from which stores know [`is_as_stored`](Self::is_as_stored).
+    pub const AS_STORED: Level = Level(3);
 }
 
 /// The hash of a [`RowRange`].

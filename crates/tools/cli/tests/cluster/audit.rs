@@ -34,7 +34,7 @@ pub const KEYS: [(&str, &str); 16] = [
     ("UUID", "'00000000-0000-1000-8000-00000000000f', 'ffffffff-0000-1000-8000-000000000000', UUID()"),
 ];
 
-fn snapshot(server: &OrdinaryServer) -> Rows {
+pub fn snapshot(server: &OrdinaryServer) -> Rows {
     let (mut client, (deliver, delivered)) = (Client::open(&server.options()).unwrap(), mpsc::channel());
     prepare_session(&mut client).unwrap();
     begin_snapshot(&mut client).unwrap();
@@ -42,9 +42,13 @@ fn snapshot(server: &OrdinaryServer) -> Rows {
     delivered.recv().unwrap()
 }
 
+pub fn first_rows(table: &(String, String), rows: usize) -> RowRange {
+    RowRange { table: table.clone(), after: None, rows, is_as_stored: true }
+}
+
 /// Goes through a table one row at a time, and returns each row's name and hash.
 fn walk(rows: &Rows, table: &(String, String)) -> Vec<(String, u64)> {
-    let (mut range, mut seen) = (RowRange { table: table.clone(), after: None, rows: 1 }, Vec::new());
+    let (mut range, mut seen) = (first_rows(table, 1), Vec::new());
     while let Some(sample) = rows.first_row(&range).unwrap() {
         let digest = rows.digest(&range).unwrap();
         assert!(digest.last == Some(sample.key) && seen.len() < 100, "{table:?} never ends: {seen:?}");
@@ -84,10 +88,10 @@ async fn a_comparison_meets_each_row_once_whatever_the_type_of_its_key() {
             };
             assert_eq!((seen.len(), distinct), (wanted, wanted), "{table:?}: {seen:?}");
         }
-        let versioned = RowRange { table: ("the keys".into(), "versioned".into()), after: None, rows: 100 };
+        let versioned = first_rows(&("the keys".into(), "versioned".into()), 100);
         assert_eq!(snapshot(&server).digest(&versioned).unwrap().rows, 6, "earlier builds read no past rows");
         let injected = synod_types::codec::encode(&[Some(&b"0 OR SLEEP(9)"[..]), Some(b"1")][..]);
-        assert!(rows.digest(&RowRange { table: tables[2].clone(), after: Some(injected), rows: 1 }).is_err());
+        assert!(rows.digest(&RowRange { after: Some(injected), ..first_rows(&tables[2], 1) }).is_err());
     };
     spawn_blocking(check).await.unwrap();
 }

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use synod_runtime::{RangeDigest, RowRange, Sample};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::session::{NOT_THE_SERVERS, Session, quote, text, texts};
+use crate::session::{NOT_THE_SERVERS, QueryError, Session, quote, text, texts};
 
 /// For each kind of entry: what it is called, an expression for its name, and the rest of the query.
 const SOURCES: [(&str, &str, &str); 14] = [
@@ -72,9 +72,20 @@ const SOURCES: [(&str, &str, &str); 14] = [
     ("server", "server_name", "host, port, db, username, LEFT(SHA2(password, 256), 8) FROM mysql.servers"),
 ];
 
-/// Errors that say that a table's rows or a view's tables are missing, or that a view calls a function which writes. They
-/// are shown as its definition.
-const UNUSABLE: [u32; 4] = [1146, 1356, 1792, 1932];
+/// The server takes these columns from a view's file. For `SHOW CREATE`, it opens the view. That fails for many reasons once
+/// its tables have changed, and evaluates parts of it.
+const VIEWS: (&str, &str, &str) = (
+    "the definition of",
+    "CONCAT(table_schema, '.', table_name)",
+    "view_definition, algorithm, check_option, definer, security_type
+     FROM information_schema.views WHERE table_schema {theirs}",
+);
+
+/// Errors that say that a table's rows are missing. They are shown as its definition.
+const UNUSABLE: [u32; 2] = [1146, 1932];
+
+/// Errors that say nothing of a definition: the session or the server has run out of something, or was stopped.
+const PASSING: [u32; 12] = [0, 5, 23, 1037, 1041, 1047, 1053, 1205, 1213, 1317, 1927, 1969];
 
 /// The names of what each start of a member makes from its own configuration and build: the configured users, the account
 /// of whoever runs the server, the grants to those, and Synod's functions. A name that ends in a space is a prefix.
@@ -89,30 +100,28 @@ pub(super) struct Catalog {
 }
 
 impl Catalog {
-    /// `tables` has the database, the name and the type of every table and view.
-    pub fn read(sql: &mut dyn Session, tables: &[[String; 3]]) -> io::Result<Self> {
+    /// `tables` has the database, the name and the type of every table and view. Views are opened unless `is_as_stored`,
+    /// since stores of earlier builds know no other way.
+    pub fn read(sql: &mut dyn Session, tables: &[[String; 3]], is_as_stored: bool) -> io::Result<Self> {
         let mut entries = BTreeMap::new();
-        for (kind, name, rest) in SOURCES {
+        for (kind, name, rest) in SOURCES.into_iter().chain(is_as_stored.then_some(VIEWS)) {
             for row in sql.query(&format!("SELECT {name}, {}", rest.replace("{theirs}", NOT_THE_SERVERS)))? {
                 let values: Vec<_> = row.iter().map(|value| text(value.as_deref())).collect();
                 entries.insert(format!("{kind} {}", values[0]).into(), values[1..].join(" | "));
             }
         }
-        for [database, name, _] in tables {
-            let show = format!("SHOW CREATE TABLE {}.{}", quote(database), quote(name));
-            let definition = match texts(sql, &show) {
-                Ok(shown) => shown.iter().map(|[_, definition]| without_counter(definition)).collect(),
-                Err(error) if is_unusable(&error) => error.to_string(),
-                Err(error) => return Err(error),
+        for [database, name, kind] in tables.iter().filter(|[.., kind]| kind != "VIEW" || !is_as_stored) {
+            let is_lasting =
+                |code: &u32| if kind == "VIEW" { !PASSING.contains(code) } else { UNUSABLE.contains(code) };
+            let definition = match definition(sql, database, name) {
+                Ok(definition) => definition,
+                Err(error) if is_lasting(&error.code) => error.message,
+                Err(error) => return Err(error.into()),
             };
-            entries.insert(name_of_definition(database, name), definition);
+            entries.insert(format!("the definition of {database}.{name}").into(), definition);
         }
         let local = texts(sql, LOCAL)?.into_iter().map(|[name]| name).collect();
         Ok(Self { entries, local })
-    }
-
-    pub fn hash_of_definition(&self, (database, name): &(String, String)) -> u64 {
-        self.entries.get(&name_of_definition(database, name)).map_or(0, |text| xxh3_64(text.as_bytes()))
     }
 
     pub fn digest(&self, range: &RowRange) -> RangeDigest {
@@ -141,13 +150,22 @@ impl Catalog {
     }
 }
 
-fn name_of_definition(database: &str, name: &str) -> Vec<u8> {
-    format!("the definition of {database}.{name}").into()
+/// This needs nothing else of the catalog, and does not fail for a table that cannot be opened. So whatever cannot be read,
+/// the other tables are still compared.
+pub(super) fn hash_of_definition(
+    sql: &mut dyn Session,
+    (database, name): &(String, String),
+) -> io::Result<u64> {
+    match definition(sql, database, name) {
+        Ok(definition) => Ok(xxh3_64(definition.as_bytes())),
+        Err(error) if PASSING.contains(&error.code) => Err(error.into()),
+        Err(error) => Ok(xxh3_64(error.message.as_bytes())),
+    }
 }
 
-fn is_unusable(error: &io::Error) -> bool {
-    let error = error.get_ref().and_then(|error| error.downcast_ref::<crate::QueryError>());
-    error.is_some_and(|error| UNUSABLE.contains(&error.code))
+fn definition(sql: &mut dyn Session, database: &str, name: &str) -> Result<String, QueryError> {
+    let shown = sql.query(&format!("SHOW CREATE TABLE {}.{}", quote(database), quote(name)))?;
+    Ok(shown.iter().map(|row| without_counter(&text(row[1].as_deref()))).collect())
 }
 
 /// Removes the next `AUTO_INCREMENT` value, which a rolled back insert advances on the primary alone.

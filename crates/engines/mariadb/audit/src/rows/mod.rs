@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use synod_runtime::{Definitions, RangeDigest, RowRange, Sample, Snapshot, TableList};
 
-use self::catalog::Catalog;
+use self::catalog::{Catalog, hash_of_definition};
 pub use self::sum::RowSum;
 use self::table::{Scope, Table};
 use crate::session::{NOT_THE_SERVERS, QueryError, Row, Session, texts};
@@ -112,10 +112,11 @@ impl Reader<'_> {
         Ok(tables)
     }
 
-    fn catalog(&mut self) -> io::Result<&Catalog> {
+    /// The first question fixes how it is read.
+    fn catalog(&mut self, is_as_stored: bool) -> io::Result<&Catalog> {
         if self.catalog.is_none() {
             let listing = self.listing()?;
-            self.catalog = Some(Catalog::read(&mut self.sql, &listing)?);
+            self.catalog = Some(Catalog::read(&mut self.sql, &listing, is_as_stored)?);
         }
         Ok(self.catalog.as_ref().expect("it has just been read"))
     }
@@ -151,7 +152,7 @@ impl Rows {
         let range = range.clone();
         self.ask(move |reader| {
             if range.table == TableList::catalog() {
-                return Ok(of_catalog(reader.catalog()?, &range));
+                return Ok(of_catalog(reader.catalog(range.is_as_stored)?, &range));
             }
             let (table, sql) = reader.table(&range.table, scope)?;
             if table.exists() { of_table(table, sql, &range) } else { Ok(T::default()) }
@@ -166,9 +167,13 @@ impl Snapshot for Rows {
 
     fn definitions(&self) -> io::Result<Definitions> {
         self.ask(|reader| {
-            let tables = reader.tables_with_rows()?;
-            let catalog = reader.catalog()?;
-            Ok(tables.iter().map(|table| (table.clone(), catalog.hash_of_definition(table))).collect())
+            let mut definitions = Definitions::new();
+            for table in reader.tables_with_rows()? {
+                let is_catalog = table == TableList::catalog();
+                let hash = if is_catalog { 0 } else { hash_of_definition(&mut reader.sql, &table)? };
+                definitions.insert(table, hash);
+            }
+            Ok(definitions)
         })
     }
 

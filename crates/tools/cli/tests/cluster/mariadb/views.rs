@@ -1,8 +1,13 @@
 //! The server runs a `DETERMINISTIC` function when it opens a view, to learn a column's type. Synod's own threads have every
 //! privilege, so none may get there.
 
+use synod_mariadb_audit::{Client, tables_with_exact_keys};
+use synod_runtime::{RowRange, Snapshot, TableList};
+use tokio::task::spawn_blocking;
+
 use super::schema::assert_no_rows_were_replaced;
-use super::{ask, mariadb};
+use super::{ask, behind_the_logs_back, mariadb};
+use crate::audit::{first_rows, snapshot};
 use crate::support::*;
 
 /// A function that leaves a trace if it runs with every privilege, and `condition` holds.
@@ -59,4 +64,69 @@ async fn the_comparison_runs_no_function_of_a_view() {
     cluster.write(&format!("{}; {VIEW}; {}", spy("FALSE"), spy("TRUE"))).await;
     cluster.synod("verify").await.ok();
     assert_no_trace(&cluster).await;
+}
+
+/// Nothing keeps a function from running in a server that is not Synod's, so this shows that no view is opened.
+#[tokio::test]
+async fn looking_a_server_over_opens_no_view() {
+    let server = OrdinaryServer::start("CREATE DATABASE d; CREATE TABLE d.t (id INT PRIMARY KEY)").await;
+    let mut session = server.connect().await;
+    session.query(format!("USE d; {}; {VIEW}; {}", spy("FALSE"), spy("TRUE"))).await.unwrap();
+    synod(&format!("check --server {} --user root", server.options().address)).await.ok();
+    assert_eq!(ask(&mut session, TRACE).await, "[]");
+    let look = move || {
+        let (rows, catalog) = (snapshot(&server), first_rows(&TableList::catalog(), 1000));
+        assert_eq!(rows.definitions().unwrap().len(), 2);
+        rows.sum(&catalog).unwrap();
+        assert_eq!(tables_with_exact_keys(&mut Client::open(&server.options()).unwrap()).unwrap().len(), 1);
+        server
+    };
+    let server = spawn_blocking(look).await.unwrap();
+    assert_eq!(ask(&mut session, TRACE).await, "[]");
+
+    // Beside a store of an earlier build views are opened as that does, and one that is broken still stops nothing.
+    let broken =
+        "CREATE VIEW hinted AS SELECT * FROM t FORCE INDEX (PRIMARY); ALTER TABLE t DROP PRIMARY KEY";
+    session.query(broken).await.unwrap();
+    let look = move || {
+        let shown = |name: &str| {
+            let after = Some(format!("the definition of d.{name}").into());
+            let range = RowRange { after, is_as_stored: false, ..first_rows(&TableList::catalog(), 1) };
+            snapshot(&server).first_row(&range).unwrap().unwrap().row
+        };
+        assert!(shown("h").contains("doesn't exist"), "{}", shown("h"));
+        assert!(shown("s").starts_with("CREATE ALGORITHM=UNDEFINED"), "{}", shown("s"));
+    };
+    spawn_blocking(look).await.unwrap();
+}
+
+#[tokio::test]
+async fn views_that_cannot_be_opened_are_compared_like_any_other() {
+    let cluster = mariadb(2).not_comparing().start().await;
+    cluster
+        .write(
+            "CREATE TABLE t (id INT PRIMARY KEY, a CHAR(1) COLLATE utf8mb4_bin, b CHAR(1) COLLATE utf8mb4_bin, KEY k (a));
+             CREATE TABLE past (id INT PRIMARY KEY) WITH SYSTEM VERSIONING;
+             CREATE TABLE parts (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2;
+             CREATE VIEW by_index AS SELECT * FROM t FORCE INDEX (k); CREATE VIEW mixed AS SELECT a = b FROM t;
+             CREATE VIEW history AS SELECT * FROM past FOR SYSTEM_TIME ALL;
+             CREATE VIEW part AS SELECT * FROM parts PARTITION (p1);
+             CREATE VIEW inside AS SELECT 1 AS one; CREATE VIEW outside AS SELECT * FROM inside;
+             DROP VIEW inside; RENAME TABLE outside TO inside;
+             ALTER TABLE t DROP KEY k, MODIFY a CHAR(1) COLLATE utf8mb4_czech_ci, MODIFY b CHAR(1) COLLATE utf8mb4_danish_ci;
+             ALTER TABLE past DROP SYSTEM VERSIONING; ALTER TABLE parts COALESCE PARTITION 1; CREATE VIEW sound AS SELECT 1 AS a",
+        )
+        .await;
+    cluster.synod("verify").await.ok();
+    let replica = cluster.others(cluster.primary().await)[0];
+    let create =
+        |options: &str, rest| format!("CREATE OR REPLACE {options} VIEW sound AS SELECT {rest} AS a");
+    let definer = "DEFINER = synod@'%'";
+    for (options, rest) in [(definer, 2), ("", 1), (&format!("{definer} SQL SECURITY INVOKER"), 1)] {
+        behind_the_logs_back(&cluster, replica, &create(options, rest)).await;
+        let said = cluster.synod("verify").await.fails(1, "the stores differ").stdout;
+        assert!(said.contains("first in the definition of synod.sound"), "{said}");
+    }
+    behind_the_logs_back(&cluster, replica, &create(definer, 1)).await;
+    cluster.synod("verify").await.ok();
 }
