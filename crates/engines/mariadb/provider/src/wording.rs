@@ -23,8 +23,6 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         why
     } else if logged.contains(&&b"?"[..]) {
         "replicas would not get the parameters; put their values in the statement"
-    } else if thread.subject() == Some(Subject::Accounts) && has(&logged, "proxy on") {
-        "replicas may not grant or revoke PROXY; grant a role instead"
     } else if is_view && logged.first() == Some(&&b"alter"[..]) {
         "replicas would not keep the view's options; use CREATE OR REPLACE VIEW"
     } else if is_view && has(&typed, "view if not exists") && !has(&logged, "view if not exists") {

@@ -123,16 +123,34 @@ async fn nothing_of_a_read_only_user_is_logged() {
 async fn an_account_statement_means_the_same_whoever_sends_it() {
     let cluster = start().await;
     let accounts = "CREATE USER dba IDENTIFIED BY 'secret'; GRANT CREATE USER ON *.* TO dba;
-        GRANT ALL ON synod.* TO dba WITH GRANT OPTION; CREATE ROLE clerk, proxy; GRANT clerk TO dba WITH ADMIN OPTION";
+        GRANT ALL ON synod.* TO dba WITH GRANT OPTION; CREATE ROLE clerk, proxy; GRANT clerk TO dba WITH ADMIN OPTION;
+        CREATE ROLE `o'clerk` WITH ADMIN dba";
     as_owner(&cluster, cluster.primary().await, accounts).await.ok();
     assert_refused(&cluster, &cluster.router_options(), "GRANT PROXY ON synod TO synod", 1235).await;
     for request in [
         "GRANT PROXY ON dba TO reader",
         "REVOKE /*! PROXY */ ON dba FROM reader",
         "GRANT PROXY --\x7f\n ON dba TO reader",
+        "ALTER USER CURRENT_USER IDENTIFIED BY 'other'",
+        "ALTER USER IF EXISTS x@grant, x@on, current_user() ACCOUNT LOCK",
+        "RENAME USER CURRENT_USER TO other",
+        "DROP USER CURRENT_USER",
+        "SET PASSWORD = PASSWORD('secret'), default_master_connection = 'x'",
+        "SET foreign_key_checks = 0, PASSWORD = PASSWORD('secret')",
+        "SET DEFAULT ROLE `o'clerk`",
+        "GRANT clerk TO CURRENT_USER",
+        "REVOKE clerk FROM CURRENT_USER",
+        "REVOKE ALL PRIVILEGES, GRANT OPTION FROM CURRENT_USER",
+        "SET ROLE clerk; GRANT SELECT ON t TO CURRENT_ROLE",
+        "SET ROLE clerk; CREATE ROLE junior WITH ADMIN CURRENT_ROLE",
     ] {
         assert_refused(&cluster, &login(&cluster, "dba"), request, 1235).await;
     }
+    let alike = "GRANT SELECT, INSERT ON t TO CURRENT_USER; REVOKE INSERT ON t FROM CURRENT_USER;
+        CREATE ROLE junior WITH ADMIN CURRENT_USER; SET ROLE clerk; SET DEFAULT ROLE CURRENT_ROLE FOR CURRENT_USER;
+        SET DEFAULT ROLE NONE;
+        REVOKE ALL ON synod.* FROM CURRENT_USER; SET PASSWORD FOR CURRENT_USER = PASSWORD('other')";
+    Connection::open(&login(&cluster, "dba")).await.unwrap().query(alike).await.unwrap();
     as_owner(&cluster, cluster.primary().await, "GRANT proxy TO reader; GRANT INSERT ON synod.t TO reader")
         .await
         .ok();
