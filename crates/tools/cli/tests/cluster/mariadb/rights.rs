@@ -167,3 +167,21 @@ async fn no_account_reaches_a_members_files() {
     let write = format!("SELECT 1 INTO OUTFILE '{}'", key.with_file_name("planted").display());
     as_owner(&cluster, 1, &write).await.fails(1, "secure-file-priv");
 }
+
+#[tokio::test]
+async fn the_maker_of_a_routine_has_the_same_rights_on_every_member() {
+    let cluster = start().await;
+    let primary = cluster.primary().await;
+    let account = "CREATE USER app IDENTIFIED BY 'secret'; GRANT CREATE ROUTINE ON synod.* TO app";
+    as_owner(&cluster, primary, account).await.ok();
+    let routines =
+        "CREATE PROCEDURE p() DO 1; CREATE FUNCTION f() RETURNS INT RETURN 1; SET sql_mode = ORACLE;
+        CREATE PACKAGE k AS PROCEDURE q; END; CREATE PACKAGE BODY k AS PROCEDURE q AS BEGIN NULL; END; END";
+    Connection::open(&login(&cluster, "app")).await.unwrap().query(routines).await.unwrap();
+    assert_members_agree(&cluster).await;
+
+    // A grant still goes with its routine, so that it is not one on the next of that name.
+    as_owner(&cluster, primary, "GRANT EXECUTE ON PROCEDURE p TO app; DROP PROCEDURE p").await.ok();
+    assert_eq!(as_owner(&cluster, primary, "SELECT COUNT(*) FROM mysql.procs_priv").await.ok(), "0\n");
+    assert_members_agree(&cluster).await;
+}
