@@ -37,6 +37,9 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
         "replicas would work out the partitions' INTERVAL anew; give it as a constant"
     } else if thread.is_altering_table() && thread.has_temporary_tables() && has(&logged, "convert table") {
         "the server crashes if that table is a temporary one; drop this session's temporary tables first"
+    } else if thread.subject() == Some(Subject::StoredProgram) && has_gained_escapes(thread, &typed, &logged)
+    {
+        "replicas would misread a backslash or a line break in its COMMENT or RETURNS; use the default sql_mode"
     } else {
         return Ok(());
     };
@@ -73,6 +76,13 @@ fn ambiguity(thread: &Thread, text: &[u8]) -> Option<&'static str> {
     } else {
         None
     }
+}
+
+/// The server words a routine's head anew for the log, and escapes its texts even in a mode that has no escapes.
+fn has_gained_escapes(thread: &Thread, typed: &[&[u8]], logged: &[&[u8]]) -> bool {
+    let has_backslash = |token: &&&[u8]| token[0] == b'\'' && token.contains(&b'\\');
+    thread.dialect()[0].contains("NO_BACKSLASH_ESCAPES")
+        && !typed.iter().filter(has_backslash).eq(logged.iter().filter(has_backslash))
 }
 
 /// The server evaluates the expression as it parses it, and keeps only the value.

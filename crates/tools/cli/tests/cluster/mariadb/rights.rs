@@ -185,3 +185,20 @@ async fn the_maker_of_a_routine_has_the_same_rights_on_every_member() {
     assert_eq!(as_owner(&cluster, primary, "SELECT COUNT(*) FROM mysql.procs_priv").await.ok(), "0\n");
     assert_members_agree(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_routine_is_refused_if_the_server_would_log_other_text_for_it() {
+    let cluster = start().await;
+    let plainly = |statement: &str| format!("SET sql_mode = NO_BACKSLASH_ESCAPES; CREATE {statement}");
+    for statement in [
+        r"PROCEDURE p() COMMENT 'C:\data' DO 1",
+        "PROCEDURE p() COMMENT 'two\nlines' DO 1",
+        r"FUNCTION f() RETURNS ENUM ('a\b') RETURN 1",
+        r"PROCEDURE p() COMMENT 'a\b' DO 'a\\b'",
+    ] {
+        assert_refused(&cluster, &cluster.router_options(), &plainly(statement), 1235).await;
+    }
+    cluster.write(&plainly(r"PROCEDURE p() COMMENT 'it''s' SELECT 'C:\data'")).await;
+    cluster.write(r"CREATE PROCEDURE q() COMMENT 'C:\\data\n' DO 1").await;
+    assert_members_agree(&cluster).await;
+}
