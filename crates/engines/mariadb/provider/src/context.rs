@@ -77,6 +77,11 @@ pub fn check(thread: &Thread, events: &[u8]) -> Result<(), Failure> {
             "the limit would hold on replicas too; SET max_statement_time in the session",
         ));
     }
+    if thread.seconds() == 0 {
+        return Err(Failure::unrepeatable(
+            "a replica takes a time of 0 seconds for its own clock; SET timestamp to 1 or more",
+        ));
+    }
     // `NOWAIT` and `WAIT` set this variable too. The server ignores it here from now on, and a replica would not.
     if thread.lock_wait_seconds() < SHORTEST_WAIT && says_how_long_to_wait(&text) {
         return Err(Failure::unrepeatable(

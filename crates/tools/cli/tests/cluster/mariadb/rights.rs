@@ -202,3 +202,17 @@ async fn a_routine_is_refused_if_the_server_would_log_other_text_for_it() {
     cluster.write(r"CREATE PROCEDURE q() COMMENT 'C:\\data\n' DO 1").await;
     assert_members_agree(&cluster).await;
 }
+
+#[tokio::test]
+async fn no_replica_dates_a_schema_change_by_its_own_clock() {
+    let cluster = start().await;
+    cluster.write("INSERT INTO t VALUES (1, 1)").await;
+    let add = |name: &str| format!("ALTER TABLE t ADD {name} DATETIME(6) DEFAULT NOW(6)");
+    for time in ["0.5", "0.000001", "0.999999"] {
+        let request = format!("SET timestamp = {time}; {}", add("a"));
+        assert_refused(&cluster, &cluster.router_options(), &request, 1235).await;
+    }
+    cluster.write(&format!("SET timestamp = 1; {}; SET timestamp = 0; {}", add("a"), add("b"))).await;
+    cluster.write(&format!("PREPARE s FROM '{}'; SET STATEMENT timestamp = 0 FOR EXECUTE s", add("c"))).await;
+    assert_members_agree(&cluster).await;
+}
