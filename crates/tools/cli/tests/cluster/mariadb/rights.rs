@@ -5,7 +5,7 @@ use synod_mysql_protocol::client::{Connection, Options};
 
 use super::schema::assert_no_rows_were_replaced;
 use super::{as_owner, ask, mariadb};
-use crate::support::{Cluster, DATABASE};
+use crate::support::{Cluster, DATABASE, store, wait_until};
 
 const HARMLESS: &str = "CREATE DATABASE IF NOT EXISTS synod";
 
@@ -215,4 +215,25 @@ async fn no_replica_dates_a_schema_change_by_its_own_clock() {
     cluster.write(&format!("SET timestamp = 1; {}; SET timestamp = 0; {}", add("a"), add("b"))).await;
     cluster.write(&format!("PREPARE s FROM '{}'; SET STATEMENT timestamp = 0 FOR EXECUTE s", add("c"))).await;
     assert_members_agree(&cluster).await;
+}
+
+/// This is among the known issues: only `sql_mode` and the client's character set are held against those at `PREPARE`.
+#[tokio::test]
+#[should_panic(expected = "the replica has parsed it otherwise")]
+async fn a_change_that_was_prepared_under_another_collation_is_the_same_everywhere_or_refused() {
+    let cluster = start().await;
+    let replica = cluster.others(cluster.primary().await)[0];
+    let request = "PREPARE s FROM 'ALTER TABLE t ADD w VARCHAR(11) AS (CAST(v AS CHAR))';
+        SET collation_connection = latin1_bin; EXECUTE s";
+    let then_write = format!("{request}; INSERT INTO t (id) VALUES (1)");
+    if cluster.connect_primary().await.query(then_write).await.is_err_and(|it| it.code() == Some(1235)) {
+        return;
+    }
+    let has_stopped = || cluster.output(store(replica)).contains("the schema change at position");
+    let has_gone_on = async || {
+        let Ok(mut session) = Connection::open(&cluster.options(replica)).await else { return false };
+        session.query("SELECT id FROM t").await.is_ok_and(|reply| !reply.rows.is_empty())
+    };
+    wait_until("the replica to stop or to go on", async || has_stopped() || has_gone_on().await).await;
+    assert!(!has_stopped(), "the replica has parsed it otherwise");
 }
