@@ -2,6 +2,7 @@
 
 use std::{fmt, io};
 
+use crate::is_reserved_database;
 use crate::session::{CASCADES, Session, is_users_table, quote, texts};
 
 /// Each query gives the database and the name of the tables that have one problem.
@@ -51,7 +52,7 @@ pub struct Eligibility {
 /// One thing that cannot be replicated.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Finding {
-    /// `database.table`, or the name of a setting.
+    /// `database.table`, or the name of a database or of a setting.
     pub subject: String,
     /// Why not, and what to do.
     pub problem: String,
@@ -95,6 +96,9 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
                 "each member would keep another history of it; version it without cascades",
             );
         }
+    }
+    for [database] in texts(sql, "SHOW DATABASES")?.into_iter().filter(|[name]| is_reserved_database(name)) {
+        note(database, "a file of the server's or of a backup's has that name; move its tables, and drop it");
     }
     for (setting, wanted) in FIXED_SETTINGS {
         if texts(sql, &format!("SELECT @@{setting}"))? != [[wanted]] {

@@ -144,14 +144,9 @@ pub trait Provider: Sized + Send + Sync + 'static {
     /// a schema change. The server holds locks of the victim's, so this must not block.
     fn may_abort(&self, transaction: u64) -> bool;
 
-    /// Returns once this server may run the statement in `events`, with nothing beside it. `table` is the first that the
-    /// server names for it, with its database.
-    fn begin_schema_change(
-        &self,
-        thread: &Thread,
-        events: &[u8],
-        table: Option<[&[u8]; 2]>,
-    ) -> Result<Gtid, Refusal>;
+    /// Returns once this server may run the statement in `events`, with nothing beside it. `names` are those of the
+    /// first database and table that the server gives for it, as far as it has any.
+    fn begin_schema_change(&self, thread: &Thread, events: &[u8], names: &[&[u8]]) -> Result<Gtid, Refusal>;
 
     /// That statement is over, and the server has stored its position.
     fn end_schema_change(&self, thread: &Thread);

@@ -7,6 +7,7 @@ mod commands;
 mod commits;
 mod copies;
 mod crashes;
+mod database_names;
 mod definitions;
 mod fulltext;
 mod generated;
