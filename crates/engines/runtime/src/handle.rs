@@ -114,6 +114,19 @@ impl<E: Engine> Runtime<E> {
         }
     }
 
+    /// How far another member's rows must be for the log to go on from them, in case this member loses its own. Gives `None` if
+    /// there is no other member, or if the log alone can make the rows again. Without an answer within `wait`, no rows will do.
+    pub async fn oldest_useful_copy(&self, founded_at: Option<Position>, wait: Duration) -> Option<Position> {
+        let status = match &self.log {
+            Log::Node(client) => timeout(wait, client.status()).await.ok().and_then(Result::ok),
+            #[cfg(feature = "solo")]
+            Log::Solo(_) => return None,
+        };
+        let Some(status) = status else { return Some(Position(u64::MAX)) };
+        let oldest = status.history.trimmed.max(founded_at.unwrap_or_default());
+        (status.view.membership.members().len() > 1 && oldest > Position(0)).then_some(oldest)
+    }
+
     /// Lets a session in.
     pub fn admit(&self) -> Result<Admission<E>, Recovering> {
         self.state.admission().ok_or(Recovering)

@@ -5,8 +5,8 @@
 //!   A migration is not: it ends, and any member works off a few hundred changes.
 //! - A crash can split some statements, which costs that member its rows. The primary runs one while the replicas run
 //!   the one before, so a power cut could cost every copy. So such a statement waits until a replica is past the last.
-//! - So does an `ALTER TABLE` where there are foreign keys, since a crash at its end can cost the rows too. But a session
-//!   with table locks cannot wait for long, and a dump alters each table under those, so it is let through.
+//!   If no replica is running, it is refused.
+//! - The same goes for an `ALTER TABLE` where there are foreign keys, since a crash at its end can cost the rows too.
 
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use synod_types::Position;
 use wsrep::Thread;
 
 use crate::failure::{self, Failure};
-use crate::member::Member;
+use crate::member::{Member, WAIT};
 use crate::park::{PATIENCE, block_on_unless};
 use crate::session;
 
@@ -67,7 +67,8 @@ impl Spacing {
     ) -> Result<Option<MutexGuard<'_, Pace>>, Failure> {
         // The replica that it would wait for may need a checkpoint, which waits for the session's locks.
         let holds_locks = session::with(thread, |local| local.session.holds_locks());
-        if holds_locks && is_atomic() {
+        let is_safe = || is_atomic() && !alters_beside_foreign_keys();
+        if holds_locks && is_safe() {
             return Ok(None);
         }
         let began = Instant::now();
@@ -87,19 +88,28 @@ impl Spacing {
             }
         };
         let (runtime, wait) = (member.runtime().expect("it is the primary").clone(), member.config.lease);
+        let founded_at = member.config.founded_at;
         loop {
             let runtime = runtime.clone();
-            let asking = member.tasks.spawn(async move { runtime.peer_stores(wait).await });
-            let mut stores = block_on_unless(asking, give_up)?.expect("asking does not panic");
+            let asking = member.tasks.spawn(async move {
+                tokio::join!(runtime.peer_stores(wait), runtime.oldest_useful_copy(founded_at, wait))
+            });
+            let (mut stores, oldest) = block_on_unless(asking, give_up)?.expect("asking does not panic");
+            let last = member.schema.last_at_risk();
+            let is_last_copy = oldest.is_some_and(|oldest| furthest(&stores) < Some(oldest.max(last)));
             // Waiting does not help a store whose disk is full.
             stores.retain(|store| !store.report.is_full);
             let is_early = pace.is_too_fast(Instant::now(), &stores, member.schema.last_begun());
-            let last =
-                if holds_locks { member.schema.last_non_atomic() } else { member.schema.last_at_risk() };
-            let is_safe = || is_atomic() && (holds_locks || !alters_beside_foreign_keys());
-            if !is_early && (!are_all_before(&stores, last) || is_safe()) {
+            let are_behind = are_all_before(&stores, last);
+            let is_risky = (are_behind || is_last_copy) && !is_safe();
+            if !is_early && !is_risky {
                 pace.pass(Instant::now());
                 return Ok(Some(pace));
+            }
+            let may_catch_up = are_behind && furthest(&stores) >= oldest;
+            if is_risky && !may_catch_up && began.elapsed() > WAIT {
+                let why = "a crash in this statement could cost the last copy of the rows; try again once a replica runs";
+                return Err(Failure::new(failure::TIMED_OUT, why));
             }
             give_up().map_or(Ok(()), Err)?;
             std::thread::sleep(POLL);
@@ -115,8 +125,12 @@ fn lags(store: &PeerStore, change: Position) -> bool {
 
 /// Whether there are running stores with rows, and none has finished the schema change at `change`.
 fn are_all_before(stores: &[PeerStore], change: Position) -> bool {
-    let copies = stores.iter().filter(|it| it.is_live && !it.is_rebuilding());
-    copies.map(|it| it.report.applied).max().is_some_and(|applied| applied < change)
+    furthest(stores).is_some_and(|applied| applied < change)
+}
+
+/// How far the furthest running store with rows has got.
+fn furthest(stores: &[PeerStore]) -> Option<Position> {
+    stores.iter().filter(|it| it.is_live && !it.is_rebuilding()).map(|it| it.report.applied).max()
 }
 
 #[cfg(test)]

@@ -69,6 +69,15 @@ impl Footprint {
         ALTERATIONS.iter().any(|it| start.starts_with(it.as_bytes()))
     }
 
+    /// Whether an `ALTER TABLE` is only the `DISABLE KEYS` or `ENABLE KEYS` that dumps send, and that InnoDB ignores.
+    pub fn only_toggles_keys(alteration: &[u8]) -> bool {
+        let text = alteration.to_ascii_lowercase();
+        // These marks are a part of the table's name, or end the statement or a comment around it.
+        let is_word = |token: &&[u8]| !b"`.*/;".contains(&token[0]);
+        let words = Vec::from_iter(tokens(&text).skip(3).filter(is_word));
+        start_of(&text).starts_with(b"alter table ") && matches!(words[..], [b"disable" | b"enable", b"keys"])
+    }
+
     /// If an `ALTER TABLE` may, a crash near its end costs the rows, as it does in a statement without a footprint.
     pub fn may_change_foreign_keys(&self) -> bool {
         self.words.contains("alter") && FOREIGN_KEY_WORDS.iter().any(|word| self.words.contains(*word))
@@ -187,6 +196,19 @@ mod tests {
         assert!(!before.has_changed(dir.path()).unwrap());
         [("A", "second"), ("b", "first")].into_iter().for_each(|(it, text)| define(it, text));
         assert!(before.has_changed(dir.path()).unwrap());
+    }
+
+    #[test]
+    fn only_what_a_dump_sends_passes_for_a_toggle_of_keys() {
+        for (statement, is_toggle) in [
+            ("/*!40000 ALTER TABLE `t` DISABLE KEYS */", true),
+            ("alter table bank.t enable keys", true),
+            ("ALTER TABLE t FORCE, DISABLE KEYS", false),
+            ("ALTER TABLE t DISABLE KEYS, ALGORITHM = COPY", false),
+            ("ALTER TABLE t FORCE /*!999999 DISABLE KEYS */", false),
+        ] {
+            assert_eq!(Footprint::only_toggles_keys(statement.as_bytes()), is_toggle, "{statement}");
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod fulltext;
 mod generated;
 mod hostile;
 mod ids;
+mod last_copy;
 mod outcomes;
 mod power_cuts;
 mod private_state;
