@@ -7,7 +7,7 @@
 //! incoming/     a checkpoint being fetched
 //! outgoing/N/   a checkpoint being sent to member N; `outgoing/backup-P/` has the one for a backup to place P
 //! repairs       how often this process has found damage, and rebuilt
-//! retired/      rows that were replaced; removed once there are good ones again
+//! retired/      rows that were replaced; removed once there are good ones again. `spare/` is taken back if no peer has any
 //! divergence    where the rows last diverged, until there are good ones again
 //! comparison    how far the comparison with the other members has got, and what it has found
 //! diverged-T/   rows that the log or a majority contradicts; kept for the operator
@@ -30,6 +30,7 @@ use crate::Error;
 const VERSION: u32 = 2;
 const ENGINE: &str = "engine";
 const DIVERGED: &str = "diverged-";
+const SPARE: &str = "retired/spare";
 const VERDICT: &str = "outvoted";
 
 /// Where a member's rows lie. Those that a cluster is founded with are put there before its first start.
@@ -178,6 +179,17 @@ impl Folder {
     /// Moves the rows out of the way. They are not removed yet, in case no peer has any.
     pub fn retire_engine(&self) -> io::Result<()> {
         self.retire(&self.engine()).map(drop)
+    }
+
+    /// Retires rows that are in doubt, but that the engine could judge for itself. They come back if no peer has any.
+    pub fn retire_as_spare(&self) -> io::Result<()> {
+        let spare = self.path.join(SPARE);
+        self.retire(&spare)?;
+        rename(&self.retire(&self.engine())?, &spare)
+    }
+
+    pub(crate) fn spare(&self) -> Option<PathBuf> {
+        Some(self.path.join(SPARE)).filter(|spare| spare.exists())
     }
 
     /// Moves the rows out of the way for good: they may hold commits that exist nowhere else.

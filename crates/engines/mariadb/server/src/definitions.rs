@@ -28,7 +28,7 @@ pub(crate) fn has_unfinished_copy(dir: &Path) -> io::Result<bool> {
     Ok(!find(dir, |name| name.starts_with(b"#sql-alter-"))?.is_empty())
 }
 
-fn find(dir: &Path, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn find(dir: &Path, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for database in fs::read_dir(dir)? {
         let database = database?.path();

@@ -115,6 +115,13 @@ fn start_of(statement: &[u8]) -> Vec<u8> {
     tokens(statement).take(3).flat_map(|it| [it, b" "].concat().to_ascii_lowercase()).collect()
 }
 
+/// Whether `statement` changes tables and nothing else, be it atomic or not.
+pub(crate) fn is_about_tables(statement: &[u8]) -> bool {
+    let (start, others) =
+        (start_of(statement), ["alter ignore table ", "alter online table ", "drop tables ", "optimize "]);
+    ALTERATIONS.iter().chain(&OTHER_ATOMIC).chain(&others).any(|it| start.starts_with(it.as_bytes()))
+}
+
 fn is_of_atomic_kind(statement: &[u8]) -> bool {
     let start = start_of(statement);
     let is_listed = ALTERATIONS.iter().chain(&OTHER_ATOMIC).any(|it| start.starts_with(it.as_bytes()));
@@ -150,7 +157,7 @@ fn named(dir: &Path, words: &BTreeSet<String>) -> io::Result<Vec<PathBuf>> {
     Ok(definitions::all(dir)?.into_iter().filter(is_named).collect())
 }
 
-fn sum(dir: &Path, tables: &[PathBuf]) -> io::Result<u64> {
+pub(crate) fn sum(dir: &Path, tables: &[PathBuf]) -> io::Result<u64> {
     let mut sum = Xxh3::new();
     for path in tables {
         let bytes = match fs::read(path) {

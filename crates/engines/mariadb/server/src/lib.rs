@@ -17,6 +17,7 @@
 
 mod adopt;
 mod backup;
+mod before;
 mod definitions;
 mod error;
 mod footprint;
@@ -36,6 +37,7 @@ mod users;
 
 pub use adopt::Adopted;
 pub use backup::checkpoint;
+pub use before::Before;
 pub use definitions::find_damaged_definition;
 pub use error::Error;
 pub use footprint::{Footprint, SUM_FOREIGN_KEYS};

@@ -275,6 +275,12 @@ impl<E: Engine> Supervisor<E> {
         let Some(checkpoint) =
             self.interruptible(recipient.fetch(donors)).await?.map_err(Interruption::Fatal)?
         else {
+            let engine = self.state.engine();
+            if let Some(spare) = self.files.folder().spare().filter(|_| engine.position() == Position(0)) {
+                carryover.forget_engine();
+                let engine = self.files.take_back(engine, spare).await.map_err(Interruption::Fatal)?;
+                self.state.replace_engine(engine);
+            }
             return self.interruptible(sleep(REBUILD_RETRY_AFTER)).await;
         };
         // A dispute may have begun during the transfer, or this store's own may have ended in its favour.

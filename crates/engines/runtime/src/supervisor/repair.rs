@@ -103,6 +103,19 @@ impl EngineFiles {
         .await
     }
 
+    /// Opens the `spare` rows in the place of `empty`.
+    pub async fn take_back<E: Engine>(&self, empty: E, spare: PathBuf) -> Result<E, Error> {
+        let this = self.clone();
+        blocking(move || {
+            tracing::warn!("no peer has rows to send, so those that were set aside are taken back");
+            let _ = empty.close();
+            this.folder.remove_engine()?;
+            this.folder.install(&spare)?;
+            this.open_now()
+        })
+        .await
+    }
+
     /// Deletes retired rows and unfinished transfers in the background. Call it only once the current rows
     /// are known to be good.
     pub fn remove_retired(&self) {

@@ -1,7 +1,10 @@
 //! Crashes inside schema changes never cost the last copy of the rows. The log is trimmed, so it cannot make them again.
 
+use synod_cluster::{Knob, Process, Shim};
+
 use super::copies::outgrow_the_log;
-use super::{error_of, mariadb};
+use super::schema::DISGUISE;
+use super::{ask, error_of, mariadb};
 use crate::support::{Cluster, run, store, wait_until};
 
 const TABLES: &str =
@@ -39,4 +42,158 @@ async fn a_change_that_a_crash_could_split_is_refused_unless_another_copy_is_saf
     session.query(format!("ALTER TABLE other RENAME TO another; LOCK TABLES p WRITE; {dump}")).await.unwrap();
     assert_eq!(error_of(&mut session, copy).await, Some(1205));
     cluster.members().into_iter().for_each(|member| cluster.kill(store(member)));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Blow {
+    /// The others are killed as soon as the primary has died.
+    AtOnce,
+    /// Each dies at the same step of the change, if it gets there.
+    InTurn,
+}
+
+struct Scene {
+    cluster: Cluster,
+    shim: Shim,
+}
+
+impl Scene {
+    async fn start(members: u8, tables: &str) -> Self {
+        let cluster = mariadb(members).trimming().create();
+        let shim = Shim::install(&cluster.folder.path().join("shim"), 0, None).unwrap();
+        let scene = Self { cluster, shim };
+        let is_store = |process: &_| scene.cluster.members().into_iter().any(|it| store(it) == *process);
+        let others = scene.cluster.folder.processes().into_iter().filter(|it| !is_store(it));
+        others.for_each(|process| scene.cluster.spawn(process));
+        scene.start_stores();
+        scene.cluster.write("CREATE DATABASE IF NOT EXISTS synod").await;
+        scene.cluster.write(&format!("CREATE TABLE paid (id INT PRIMARY KEY); {tables}")).await;
+        outgrow_the_log(&scene.cluster).await;
+        scene
+    }
+
+    fn start_stores(&self) {
+        for member in self.cluster.members() {
+            let preload = |command: &mut _| self.shim.preload(Process::Store(member), command).unwrap();
+            self.cluster.spawn_with(store(member), preload);
+        }
+    }
+
+    /// Kills the stores one sync later each time in `change`, which is given a number by which it must raise what `count` selects.
+    /// `stride` syncs lie between two kills, or one if `SYNOD_TEST_EVERY_SYNC` is set.
+    async fn sweep(&self, blow: Blow, stride: usize, change: impl Fn(u32) -> String, count: &str) {
+        let (cluster, mut made) = (&self.cluster, 0);
+        let stride = if std::env::var_os("SYNOD_TEST_EVERY_SYNC").is_some() { 1 } else { stride };
+        for (round, syncs) in (1..).zip((1..).step_by(stride)) {
+            eprintln!("{blow:?}: killing the stores after {syncs} syncs");
+            cluster.write(&format!("REPLACE paid VALUES ({round})")).await;
+            let (is_acknowledged, has_died) = self.kill_during(blow, syncs, &change(made)).await;
+            self.start_stores();
+            cluster.wait_until_settled().await;
+            let before = made;
+            made = cluster.write(count).await.text()[0][0].parse().unwrap();
+            assert!(made == before + 1 || (made == before && !is_acknowledged), "{before}, and then {made}");
+            cluster.wait_until_settled().await;
+            for member in cluster.members() {
+                let mut session = cluster.connect(member).await;
+                assert_eq!(ask(&mut session, "SELECT COUNT(*) FROM paid").await, round.to_string());
+                assert_eq!(ask(&mut session, count).await, made.to_string());
+            }
+            if !has_died {
+                break;
+            }
+        }
+        if cluster.members().len() > 1 {
+            cluster.synod("verify").await.ok();
+        }
+    }
+
+    /// Says whether `change` was acknowledged, and whether a store died before it was over.
+    async fn kill_during(&self, blow: Blow, syncs: i32, change: &str) -> (bool, bool) {
+        let (cluster, members) = (&self.cluster, self.cluster.members());
+        let primary = cluster.wait_until_settled().await.primary.unwrap().get();
+        let mut session = cluster.connect(primary).await;
+        let arm = |member, syncs| self.shim.set(Process::Store(member), Knob::OperationsLeft, syncs).unwrap();
+        members.iter().filter(|it| blow == Blow::InTurn || **it == primary).for_each(|it| arm(*it, syncs));
+        let is_acknowledged = session.query(change).await.is_ok();
+        let is_dead = |member: &u8| cluster.pid(store(*member)).is_none();
+        wait_until("each store to die or to finish", async || {
+            let log = cluster.status().await.members;
+            let head = log.iter().filter_map(|it| it.chosen).max();
+            blow == Blow::AtOnce || members.iter().zip(&log).all(|(id, it)| is_dead(id) || it.applied >= head)
+        })
+        .await;
+        let has_died = !is_acknowledged || members.iter().any(is_dead);
+        members.iter().for_each(|member| cluster.kill(store(*member)));
+        members.iter().for_each(|member| arm(*member, 0));
+        (is_acknowledged, has_died)
+    }
+
+    fn has_taken_rows_back(&self) -> bool {
+        self.cluster.members().into_iter().any(|it| self.cluster.output(store(it)).contains("are taken back"))
+    }
+}
+
+const RENAMED: &str =
+    "SELECT SUBSTR(table_name, 2) FROM information_schema.tables WHERE table_name RLIKE '^n[0-9]'";
+
+fn rename(made: u32) -> String {
+    format!("{DISGUISE} RENAME TABLE n{made} TO n{}", made + 1)
+}
+
+#[tokio::test]
+async fn a_sole_member_takes_its_rows_back_whenever_it_is_killed_in_a_change() {
+    let scene = Scene::start(1, "CREATE TABLE n0 (id INT PRIMARY KEY)").await;
+    scene.sweep(Blow::AtOnce, 4, rename, RENAMED).await;
+    assert!(scene.has_taken_rows_back());
+}
+
+#[tokio::test]
+async fn stores_that_are_killed_in_turn_in_a_change_come_back_unaided() {
+    Scene::start(2, "CREATE TABLE n0 (id INT PRIMARY KEY)")
+        .await
+        .sweep(Blow::InTurn, 6, rename, RENAMED)
+        .await;
+}
+
+/// The replica is at work on the first copy when the primary would begin the second.
+#[tokio::test]
+async fn stores_that_are_killed_at_once_in_a_migration_come_back_unaided() {
+    let change = |made| {
+        format!("ALTER TABLE p FORCE, ALGORITHM = COPY; ALTER TABLE t ADD v{made} INT, ALGORITHM = COPY")
+    };
+    let columns = "SELECT COUNT(*) - 1 FROM information_schema.columns WHERE table_schema = 'synod' AND table_name = 't'";
+    Scene::start(2, TABLES).await.sweep(Blow::AtOnce, 15, change, columns).await;
+}
+
+/// A statement about partitions has no footprint. A named pipe holds the first one up before it has done anything.
+#[tokio::test]
+async fn rows_are_taken_back_only_if_they_hold_no_part_of_the_change() {
+    let cluster = mariadb(1).trimming().start().await;
+    let parts = "CREATE TABLE parts (id INT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2";
+    cluster.write(&format!("{parts}; CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a")).await;
+    cluster.write("INSERT parts VALUES (1), (2)").await;
+    outgrow_the_log(&cluster).await;
+    let folder = cluster.data(store(1)).join("engine/synod");
+    let crash_in = async |statement: &str, table: &str, sign: &dyn Fn() -> bool| {
+        let pipe = folder.join(format!("{table}.TRG"));
+        let mut session = cluster.connect(1).await;
+        session.query(format!("SELECT * FROM {table}")).await.unwrap();
+        run("mkfifo", &[pipe.to_str().unwrap()]).await.ok();
+        session.send(statement);
+        session.flush().await.unwrap();
+        wait_until("the change to get there", async || sign()).await;
+        cluster.kill(store(1));
+        std::fs::remove_file(pipe).unwrap();
+        cluster.restart(store(1)).await;
+    };
+    let marker = || std::fs::read_to_string(folder.with_file_name("synod-schema-change")).unwrap();
+    crash_in("RENAME TABLE parts TO pieces", "parts", &|| marker().starts_with("started")).await;
+    cluster.wait_until_settled().await;
+    let name = cluster.write("SHOW TABLES LIKE 'p%'").await.text().concat().concat();
+    assert_eq!(cluster.write(&format!("SELECT SUM(id) FROM {name}")).await.text(), [["3"]]);
+
+    crash_in("DROP TABLE a, b", "b", &|| !folder.join("a.frm").exists()).await;
+    let said = |words| cluster.output(store(1)).matches(words).count();
+    assert_eq!((said("in the middle of a schema change"), said("are tried again")), (2, 1));
 }
