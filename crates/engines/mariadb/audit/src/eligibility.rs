@@ -87,6 +87,16 @@ pub fn check_tables(sql: &mut dyn Session) -> io::Result<Eligibility> {
     for (source, problem) in TABLE_PROBLEMS {
         tables(sql, source)?.iter().for_each(|table| note(table.join("."), problem));
     }
+    for table in tables(sql, "FROM information_schema.tables WHERE create_options LIKE '%partitioned%'")? {
+        let [database, name] = table.each_ref().map(|name| quote(name));
+        let definition = texts(sql, &format!("SHOW CREATE TABLE {database}.{name}"))?;
+        if definition.iter().any(|[_, text]| text.contains(" DATA DIRECTORY = '/")) {
+            note(
+                table.join("."),
+                "a partition lies outside the data directory; copy it into a table without DATA DIRECTORY",
+            );
+        }
+    }
     let versioned = tables(sql, "FROM information_schema.tables WHERE table_type = 'SYSTEM VERSIONED'")?;
     let keys = "SELECT constraint_schema AS table_schema, table_name FROM information_schema.referential_constraints";
     for table in tables(sql, &format!("FROM ({keys} WHERE {CASCADES}) AS cascading WHERE TRUE"))? {

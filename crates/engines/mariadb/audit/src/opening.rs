@@ -5,8 +5,9 @@ use std::io;
 
 use crate::session::{NOT_THE_SERVERS, Session, quote, texts};
 
-/// The errors that a statement gets for a table whose files are damaged, missing or discarded.
-pub const UNREADABLE: [u32; 11] = [29, 1017, 1030, 1033, 1034, 1696, 1712, 1812, 1814, 1877, 1932];
+/// The errors that a statement gets for a table whose files are damaged, missing or discarded, or compressed by a plugin
+/// that is not loaded.
+pub const UNREADABLE: [u32; 12] = [29, 1017, 1030, 1033, 1034, 1696, 1712, 1812, 1814, 1877, 1932, 4185];
 
 /// This many are enough for an operator to go on.
 const MOST_NAMED: usize = 16;

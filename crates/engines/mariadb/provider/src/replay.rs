@@ -7,8 +7,7 @@
 use std::collections::BTreeSet;
 use std::error::Error;
 
-use synod_mariadb_audit::find_unreadable_table;
-use synod_mariadb_audit::tables_of_independent_rows;
+use synod_mariadb_audit::{find_unreadable_table, tables_of_independent_rows, try_adopted_tables};
 use synod_mariadb_record::{Draft, NetChanges, Record};
 use synod_mariadb_server::Feed;
 use synod_types::{Batch, Position};
@@ -51,6 +50,13 @@ struct Replay {
 
 impl Replay {
     fn run(mut self, mut feed: Feed) -> Result<()> {
+        if feed.is_for_adoption() {
+            let trying = audit::in_session(self.member, "synod-trial", try_adopted_tables)?;
+            let problems = trying.join().expect("a panic ends the process")?;
+            if !problems.is_empty() {
+                return Err(problems.join("; ").into());
+            }
+        }
         read_all_pages(self.member)?;
         let (member, mut tip) = (self.member, self.member.order.tip());
         let (mut window, mut bytes) = (Vec::new(), 0);

@@ -26,6 +26,8 @@ use crate::{Error, Launcher};
 
 /// Set in the environment of a server that is to replay.
 const VARIABLE: &str = "SYNOD_STORE_REPLAY";
+/// Its value if the rows are being adopted.
+const ADOPTION: &str = "adoption";
 
 /// More appliers than this only wait for each other's turns to commit.
 const MAX_APPLIERS: usize = 16;
@@ -44,6 +46,11 @@ impl Feed {
     pub fn of_this_server() -> io::Result<Option<Self>> {
         let input = std::env::var_os(VARIABLE).map(|_| io::stdin().as_fd().try_clone_to_owned());
         Ok(input.transpose()?.map(|input| Self { socket: input.into(), received: Vec::new() }))
+    }
+
+    /// Whether this server's rows are being adopted, so that no member has ever read them.
+    pub fn is_for_adoption(&self) -> bool {
+        std::env::var_os(VARIABLE).is_some_and(|it| it == ADOPTION)
     }
 
     /// Sends one message.
@@ -80,12 +87,26 @@ impl Launcher<'_> {
         voids: &BTreeSet<Position>,
         batches: impl Iterator<Item = Batch>,
     ) -> Result<Tip, Error> {
+        self.replay_for("restore", voids, batches)
+    }
+
+    /// Starts a member's server on the rows in the store's folder, has it read all of them, and returns their tip.
+    pub(crate) fn try_adopted_rows(&self) -> Result<Tip, Error> {
+        self.replay_for(ADOPTION, &BTreeSet::new(), std::iter::empty())
+    }
+
+    fn replay_for(
+        &self,
+        purpose: &str,
+        voids: &BTreeSet<Position>,
+        batches: impl Iterator<Item = Batch>,
+    ) -> Result<Tip, Error> {
         let appliers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_APPLIERS);
         let mut command = self.prepare_existing()?;
         command.args(["--skip-networking", &format!("--wsrep-slave-threads={appliers}")]);
         // A restore that is cut short starts again from the backup, so nothing has to survive a crash.
         command.args(["--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0"]);
-        command.env(VARIABLE, "1");
+        command.env(VARIABLE, purpose);
 
         let log = self.config.store.dir.join("replay.out");
         let (ours, theirs) = UnixStream::pair().map_err(at(&log))?;

@@ -1,5 +1,6 @@
 //! Clusters of real MariaDB servers.
 
+mod adoption;
 mod answers;
 mod before_images;
 mod binlog;

@@ -1,0 +1,61 @@
+//! Adoption refuses what would go wrong on every member alike.
+
+use std::path::Path;
+
+use crate::support::*;
+
+/// Lays out one member in the folder `cluster`.
+async fn adopt(home: &Home, backup: &Path, options: &str) -> Run {
+    let (dir, port) = (home.path().join("cluster"), home.port());
+    let login = format!("--user {USER} --password {PASSWORD} --set store.memory=32MiB {options}");
+    let (dir, backup) = (dir.display(), backup.display());
+    synod(&format!(
+        "up --dir {dir} --port {port} --members 1 {login} --engine mariadb --adopt {backup} --no-start"
+    ))
+    .await
+}
+
+#[tokio::test]
+async fn a_damaged_page_is_not_adopted() {
+    let script = "CREATE DATABASE d; USE d; CREATE TABLE history (id INT PRIMARY KEY, memo TEXT);
+        INSERT history SELECT seq, REPEAT('x', 500) FROM seq_1_to_2000; SET GLOBAL innodb_log_checkpoint_now = 1";
+    let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
+    let backup = server.back_up("backup").await;
+    let mut pages = std::fs::read(backup.join("d/history.ibd")).unwrap();
+    pages[20 * 16384 + 5000] ^= 1;
+    std::fs::write(backup.join("d/history.ibd"), pages).unwrap();
+    adopt(&home, &backup, "").await.fails(1, "page 20 of ./d/history.ibd has a wrong checksum");
+}
+
+#[tokio::test]
+async fn a_prepared_transaction_and_a_partition_that_lies_elsewhere_are_not_adopted() {
+    let script = "CREATE DATABASE d; CREATE TABLE d.t (id INT PRIMARY KEY)";
+    let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
+    let mut session = server.connect().await;
+    session.query("XA START 'pay'; INSERT d.t VALUES (1); XA END 'pay'; XA PREPARE 'pay'").await.unwrap();
+    adopt(&home, &server.back_up("prepared").await, "").await.fails(1, "XA transaction 'pay' is prepared");
+
+    let far = format!("PARTITION a VALUES LESS THAN (9) DATA DIRECTORY = '{}'", home.path().display());
+    session
+        .query(format!(
+            "XA COMMIT 'pay'; CREATE TABLE d.u (id INT PRIMARY KEY) PARTITION BY RANGE (id) ({far})"
+        ))
+        .await
+        .unwrap();
+    let check = synod(&format!("check --server {} --user root", server.options().address)).await;
+    assert!(check.fails(1, "cannot be adopted").stdout.starts_with("d.u: a partition lies outside"));
+    adopt(&home, &server.back_up("far").await, "").await.fails(1, "d/u#P#a: it lies outside");
+}
+
+#[tokio::test]
+async fn tables_are_tried_under_the_members_own_settings() {
+    let script = "CREATE DATABASE d; USE d; SET time_zone = '+05:00';
+        CREATE TABLE days (id INT PRIMARY KEY, paid TIMESTAMP NULL, day DATE AS (DATE(paid)), KEY (day));
+        INSERT days (id, paid) VALUES (1, '2026-01-02 01:00:00')";
+    let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
+    let backup = server.back_up("backup").await;
+    adopt(&home, &backup, "").await.fails(1, "d.days: members would compute its virtual columns otherwise");
+    let options = home.path().join("my.cnf");
+    std::fs::write(&options, "[mariadbd]\ndefault_time_zone = '+05:00'\n").unwrap();
+    adopt(&home, &backup, &format!("--set mariadb.options_file={}", options.display())).await.ok();
+}
