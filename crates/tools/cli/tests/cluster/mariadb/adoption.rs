@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use super::{as_owner, ask, behind_the_logs_back, error_of, mariadb};
 use crate::support::*;
 
 /// Lays out one member in the folder `cluster`.
@@ -58,4 +59,26 @@ async fn tables_are_tried_under_the_members_own_settings() {
     let options = home.path().join("my.cnf");
     std::fs::write(&options, "[mariadbd]\ndefault_time_zone = '+05:00'\n").unwrap();
     adopt(&home, &backup, &format!("--set mariadb.options_file={}", options.display())).await.ok();
+}
+
+/// An earlier build would have adopted it.
+#[tokio::test]
+async fn a_prepared_transaction_cannot_be_ended_outside_the_log() {
+    let cluster = mariadb(1).start().await;
+    cluster.write("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    cluster.stop(store(1)).await;
+    let prepare = "XA START 'pay';\nINSERT synod.t VALUES (1);\nXA END 'pay';\nXA PREPARE 'pay';";
+    let script = r#"echo "$1" | PATH=$PATH:/usr/sbin mariadbd --defaults-file="$0"/my.cnf --bootstrap --wsrep-on=OFF --wsrep-provider=none"#;
+    run("sh", &["-c", script, cluster.config(1).store.dir.to_str().unwrap(), prepare]).await.ok();
+    cluster.restart(store(1)).await;
+    cluster.wait_until_settled().await;
+    let mut session = cluster.connect(1).await;
+    for statement in ["XA COMMIT 'pay'", "XA ROLLBACK 'pay'", "EXECUTE IMMEDIATE 'XA COMMIT 0x706179'"] {
+        assert_eq!(error_of(&mut session, statement).await, Some(1235), "{statement}");
+    }
+    session.query("INSERT t VALUES (2)").await.unwrap();
+    assert_eq!(ask(&mut session, "SELECT SUM(id) FROM t").await, "2");
+    assert!(as_owner(&cluster, 1, "XA RECOVER").await.ok().contains("pay"));
+    behind_the_logs_back(&cluster, 1, "XA COMMIT 'pay'").await;
+    assert_eq!(ask(&mut session, "SELECT SUM(id) FROM t").await, "3");
 }
