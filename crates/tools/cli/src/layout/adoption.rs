@@ -1,6 +1,7 @@
 //! Founding a cluster with rows: those of an existing MariaDB database, or those that a restore has made.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use synod_config::{Config, EngineKind};
@@ -34,6 +35,8 @@ impl Folder {
             );
         }
         template.founded_at = Some(adopted.position);
+        // The rows may hold another cluster's commits, whose IDs this one must call forgotten, and never aborted.
+        template.founding_epoch = Some(adopted.epoch.restored_at(SystemTime::UNIX_EPOCH.elapsed()?));
         Founding::begin(&dir, template.founding_tip())?;
         Ok(FoundingRows { dir, scratch })
     }

@@ -82,3 +82,24 @@ async fn a_prepared_transaction_cannot_be_ended_outside_the_log() {
     behind_the_logs_back(&cluster, 1, "XA COMMIT 'pay'").await;
     assert_eq!(ask(&mut session, "SELECT SUM(id) FROM t").await, "3");
 }
+
+#[tokio::test]
+async fn a_cluster_that_adopts_anothers_rows_calls_its_ids_forgotten() {
+    let (old, home) = (mariadb(1).start().await, Home::new(1));
+    let mut session = old.connect(1).await;
+    session.query("CREATE TABLE t (id INT PRIMARY KEY)").await.unwrap();
+    let id = ask(&mut session, "SELECT synod_txn_id()").await;
+    session.query("INSERT t VALUES (1)").await.unwrap();
+    let backup = home.path().join("backup");
+    let script = r#"cd "$0"/engine && mariadb-backup --no-defaults --backup --socket=../mariadb.sock --user="$(id -un)" --target-dir="$1""#;
+    run("sh", &["-c", script, old.config(1).store.dir.to_str().unwrap(), backup.to_str().unwrap()])
+        .await
+        .ok();
+    adopt(&home, &backup, "").await.ok();
+
+    let new = Cluster::laid_out_in(home, "cluster");
+    new.folder.processes().into_iter().for_each(|process| new.spawn(process));
+    new.write("REPLACE t VALUES (2)").await;
+    let found = new.write(&format!("SELECT COUNT(*), synod_txn_status('{id}') FROM t")).await;
+    assert_eq!(found.text(), [["2", "forgotten"]]);
+}
