@@ -1216,3 +1216,10 @@ again while it is busy, for as long as any tool may take. Where the power is cut
 
 *Check:* As strict. Only an unmount that would have ended the test in the harness is tried again, no fault, workload or assertion has changed, and a process that keeps the file
 system for 120 s still fails the test. The scenarios that roll a disk back unmount without a power cut, but their unmount always flushed everything, so the wait saves nothing that used to be lost.
+
+### The test of the documented command removes one more file
+
+Its rows now [come back unaided](bugs/crashes-in-turn-set-every-copy-aside.md), so the command would have nothing to do. After the kill it deletes `synod-before-change`,
+which leaves the rows as an earlier build would. The fault and the assertions are the same.
+
+*Check: pending*

@@ -1,0 +1,10 @@
+# Adopted damage ended the cluster
+
+One bad page in a backup went to every member. The cluster took payments until a query met it, and then all members set their rows aside. Adoption had looked only at definitions.
+
+It now starts a member's server on the copy, as a restore does, under the members' own settings. That reads a row of each table and every page, and runs `CHECK TABLE ... EXTENDED` where
+a virtual column is indexed. Any error refuses the backup. So an index that was computed in another time zone is refused too.
+
+The tests are `a_damaged_page_is_not_adopted` and `tables_are_tried_under_the_members_own_settings`, in `mariadb::adoption`.
+
+Adoption takes one more reading of all rows, while the old server's writes are stopped. That was not measured. It needs the library, and any `mariadb.options_file`, on its own machine.

@@ -1,0 +1,16 @@
+# Crashes in turn set every copy aside
+
+The primary died inside a schema change that began with `SET STATEMENT`, and the others while they finished it. No disk was harmed, but each member gave up its rows, whether or
+not a peer had any, and the cluster stayed down.
+
+Before a change of tables that has no footprint, a member now notes a sum of all definitions and one of InnoDB's dictionary, and the footprint of the statement without its `SET STATEMENT`.
+After a crash it still prefers a peer's rows. But if that note can show that its own hold all of the change or none, it keeps them as `retired/spare`, and takes them back when no peer sends any.
+They are then exactly the log's up to some position, so the members need not agree on who does that.
+
+Doing by rule what the documented command does was rejected. It runs the statement again, which swaps two tables back, and it keeps a partitioned table that is half renamed.
+So rows that hold a part of a change still wait for an operator, and so do those that were in a statement about accounts, databases, views, triggers or stored programs.
+
+The tests are in `mariadb::last_copy`: `a_sole_member_takes_its_rows_back_whenever_it_is_killed_in_a_change`, `stores_that_are_killed_in_turn_in_a_change_come_back_unaided` and
+`rows_are_taken_back_only_if_they_hold_no_part_of_the_change`.
+
+It costs a new file, `synod-before-change`, which earlier builds ignore. Each such change reads all definitions and the dictionary, and syncs twice more, while writes wait. That was not measured.
