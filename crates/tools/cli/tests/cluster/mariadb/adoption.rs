@@ -103,3 +103,18 @@ async fn a_cluster_that_adopts_anothers_rows_calls_its_ids_forgotten() {
     let found = new.write(&format!("SELECT COUNT(*), synod_txn_status('{id}') FROM t")).await;
     assert_eq!(found.text(), [["2", "forgotten"]]);
 }
+
+/// The plugin is a package of its own, so the table's file is only marked as compressed with LZ4.
+#[tokio::test]
+async fn a_table_that_needs_a_plugin_is_not_adopted() {
+    let script = "CREATE DATABASE d; CREATE TABLE d.t (id INT PRIMARY KEY) PAGE_COMPRESSED = 1;
+        SET GLOBAL innodb_log_checkpoint_now = 1";
+    let (server, home) = (OrdinaryServer::start(script).await, Home::new(1));
+    let backup = server.back_up("backup").await;
+    let mut pages = std::fs::read(backup.join("d/t.ibd")).unwrap();
+    pages[57] = pages[57] & 0x1f | 2 << 5;
+    let checksum = crc32c::crc32c(&pages[..16380]);
+    pages[16380..16384].copy_from_slice(&checksum.to_be_bytes());
+    std::fs::write(backup.join("d/t.ibd"), pages).unwrap();
+    adopt(&home, &backup, "").await.fails(1, "d.t: a member cannot read it");
+}
