@@ -16,7 +16,7 @@ use crate::compare::Shared;
 use crate::dispute::{Dispute, Mismatch, ProvenanceFile};
 use crate::pressure::Pressure;
 use crate::progress::Meter;
-use crate::{Engine, Error, Holdup, KeptRows};
+use crate::{Engine, Error, Holdup, KeptRows, Lineage};
 
 /// What a store is to its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +202,15 @@ impl<E: Engine> State<E> {
     /// The record that the rows could not apply.
     pub fn mismatch(&self) -> Option<Mismatch> {
         self.provenance.look(|it| it.mismatch.clone())
+    }
+
+    /// Whose faults the rows may have inherited.
+    pub fn lineage(&self) -> Lineage {
+        let mut lineage = self.provenance.lineage();
+        if self.comparison.has_cleared(lineage.id) {
+            lineage.donors.clear();
+        }
+        lineage
     }
 
     /// The first dispute that meets `condition`.

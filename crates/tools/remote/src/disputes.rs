@@ -33,8 +33,8 @@ pub(super) fn advice(dispute: &Dispute) -> String {
             "Those records are being tried again, one at a time.".into()
         }
         Verdict::Open | Verdict::Deadlocked => format!(
-            "No majority says who is wrong, so all rows stay where they are. Start any store that is down, or \
-             decide yourself: `synod dispute show {}` names the ways on.",
+            "No majority says who is wrong, so all rows stay where they are. A recent copy and its donor count as \
+             one. Start any store that is down, or decide yourself: `synod dispute show {}` names the ways on.",
             mismatch.position
         ),
         Verdict::Outvoted => "That is a majority, from which the outvoted rows are being replaced.".into(),

@@ -209,7 +209,7 @@ impl Donor {
         }
         self.transfers.lock().remove(&recipient);
         let (dir, engine) = (self.dir(recipient), state.engine());
-        let provenance = state.provenance.for_copy();
+        let provenance = state.provenance.for_copy(state.lineage());
         let made = blocking(move || make(&dir, &engine, &provenance)).await;
         let manifest = made.map(Arc::new).map_err(|error| format!("it cannot make a checkpoint: {error}"))?;
         tracing::info!("sending {recipient} a checkpoint at position {}", manifest.position);

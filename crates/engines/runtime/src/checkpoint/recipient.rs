@@ -167,7 +167,7 @@ impl<E: Engine> Recipient<'_, E> {
         let scrubbed = self.scrub(&manifest).await;
         connection.sender.post(&Request::Done);
         scrubbed?;
-        Ok(self.state.provenance.mark_as_copy(&self.dir().files(), manifest.position)?)
+        Ok(self.state.provenance.mark_as_copy(&self.dir().files(), manifest.position, donor)?)
     }
 
     /// Waits until the disk can take all that is left to fetch. Half a checkpoint is of no use, and filling

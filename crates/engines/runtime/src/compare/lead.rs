@@ -12,6 +12,7 @@ use super::notes::now;
 use super::pass::Pass;
 use super::{Comparer, Finding, Notes, compare};
 use crate::Engine;
+use crate::lineage::Copies;
 use crate::verify::{Budget, Cursor, Definitions, Outcome, Participants, Request, TableList, VerifyError};
 
 /// How often the primary looks whether there is anything to do, and how soon it tries again after a failure.
@@ -42,6 +43,8 @@ struct Lead<'a, E: Engine> {
     comparer: &'a Comparer<E>,
     notes: Notes,
     side_pass: Pass,
+    /// The copies that have come through a pass, and wait for the tables that were renamed or redefined during it.
+    passed: Copies,
     /// The tables, and the engine's schema version before they were listed.
     definitions: Definitions,
     listed_version: Option<u64>,
@@ -71,6 +74,7 @@ pub(super) async fn run<E: Engine>(comparer: &Comparer<E>) {
         comparer,
         side_pass: notes.pass.clone(),
         notes,
+        passed: Copies::new(),
         definitions: Definitions::new(),
         listed_version: None,
         stepped_version: 0,
@@ -195,6 +199,9 @@ impl<E: Engine> Lead<'_, E> {
             Task::SidePass => {
                 let mut pass = self.side_pass.clone();
                 let walked = self.walk(&mut pass, &mut step).await;
+                if walked.is_err() {
+                    pass.copies.clear();
+                }
                 if walked.is_err() && !pass.next_table(&self.definitions) {
                     pass.finish(now(), self.definitions.len(), self.interval());
                 }
@@ -202,8 +209,22 @@ impl<E: Engine> Lead<'_, E> {
                 walked?;
             }
         }
+        self.clear_copies();
         self.comparer.bytes.add(step.budget.bytes);
         Ok(self.notes.pass.pause(step.budget.elapsed(), step.budget.bytes, self.interval()))
+    }
+
+    /// Gives the copies that have come through a pass a vote of their own, once no table can have slipped past it.
+    fn clear_copies(&mut self) {
+        let is_listed = self.listed_version == Some(self.comparer.state.engine().schema_version());
+        if !self.notes.findings.is_empty() {
+            self.passed.clear();
+        } else if is_listed && self.notes.urgent.is_empty() {
+            for (member, id) in std::mem::take(&mut self.passed) {
+                tracing::info!("a whole pass has cleared the rows that member {member} had copied");
+                self.notes.cleared.insert(member, id);
+            }
+        }
     }
 
     /// Lists the tables, and has those that are new or redefined compared first, after the catalog.
@@ -254,14 +275,25 @@ impl<E: Engine> Lead<'_, E> {
 
     /// Takes `pass` a step further, and returns whether it has ended.
     async fn walk(&mut self, pass: &mut Pass, step: &mut Step<'_>) -> Result<bool, VerifyError> {
+        let present = step.participants.members();
+        let is_whole_cluster = self.comparer.state.view.borrow().as_ref().is_some_and(|view| {
+            let members = view.membership.members();
+            !members.is_empty() && members.iter().all(|member| present.contains(&member.id))
+        });
+        pass.test(step.participants.lineages.testable_copies(is_whole_cluster));
         let mut has_ended = false;
         while !has_ended && !step.budget.is_spent() {
             if self.compare_table(&mut pass.cursor, step).await? {
                 has_ended = !pass.next_table(&self.definitions);
             }
+            // What follows a difference in its table has not been compared.
+            if !self.notes.findings.is_empty() {
+                pass.copies.clear();
+            }
         }
         pass.count(now(), step.budget.bytes);
         if has_ended {
+            self.passed.append(&mut pass.copies);
             pass.finish(now(), self.definitions.len(), self.interval());
         }
         Ok(has_ended)
@@ -283,7 +315,13 @@ impl<E: Engine> Lead<'_, E> {
             Outcome::BudgetSpent => Ok(false),
             Outcome::TableDone => Ok(true),
             Outcome::Differs(found) => {
-                self.note(Finding::new(found, cursor.clone(), step.position, step.voters));
+                self.note(Finding::new(
+                    found,
+                    cursor.clone(),
+                    step.position,
+                    step.voters,
+                    &step.participants.lineages,
+                ));
                 Ok(true)
             }
         }
@@ -311,7 +349,13 @@ impl<E: Engine> Lead<'_, E> {
             cursor.check(&self.definitions);
             let outcome = compare(step.participants, &mut cursor, &mut Budget::for_one_range()).await?;
             if let Outcome::Differs(found) = outcome {
-                self.note(Finding::new(found, cursor, step.position, step.voters));
+                self.note(Finding::new(
+                    found,
+                    cursor,
+                    step.position,
+                    step.voters,
+                    &step.participants.lineages,
+                ));
             } else if self.awaits_a_member(&finding, &step.participants.members()) {
                 self.notes.findings[index] = Finding { is_current: false, ..finding };
             } else {

@@ -9,11 +9,13 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use synod_config::Config;
+use synod_types::codec::Added;
 use synod_types::{MemberId, Position};
 use tokio::sync::watch;
 
 use super::pass::Pass;
 use crate::folder::{self, Folder};
+use crate::lineage::{Copies, Lineages};
 use crate::verify::{Cursor, Found};
 
 /// Each member's version of a row is cut to this length, so that the notes stay small.
@@ -33,6 +35,9 @@ pub(crate) struct Notes {
     pub urgent: VecDeque<Cursor>,
     /// The first difference in each of a few tables.
     pub findings: Vec<Finding>,
+    /// The copies that a whole pass has cleared. If this is lost, they wait for the next.
+    #[serde(default, with = "Added::<253>")]
+    pub cleared: Copies,
 }
 
 /// A difference that the members have found between them.
@@ -63,13 +68,19 @@ pub struct ComparisonStatus {
 }
 
 impl Finding {
-    pub(super) fn new(found: Found, cursor: Cursor, position: Position, voters: &[MemberId]) -> Self {
+    pub(super) fn new(
+        found: Found,
+        cursor: Cursor,
+        position: Position,
+        voters: &[MemberId],
+        lineages: &Lineages,
+    ) -> Self {
         let cut = |text: &str| text.chars().take(SHOWN_CHARACTERS).collect::<String>();
         Self {
             subject: cut(&found.difference.subject),
             position,
             versions: found.difference.versions.iter().map(|(member, row)| (*member, cut(row))).collect(),
-            outvoted: outvoted(&found.groups, voters),
+            outvoted: outvoted(&found.groups, voters, lineages),
             is_current: true,
             cursor,
         }
@@ -87,10 +98,11 @@ impl fmt::Display for Finding {
     }
 }
 
-/// The members outside the group that has a majority of all the voters, those that are absent included.
-fn outvoted(groups: &[Vec<MemberId>], voters: &[MemberId]) -> Vec<MemberId> {
+/// The members outside the group that has a majority of all the voters, those that are absent included. Members
+/// of one origin count once.
+fn outvoted(groups: &[Vec<MemberId>], voters: &[MemberId], lineages: &Lineages) -> Vec<MemberId> {
     let is_majority = |group: &Vec<MemberId>| {
-        2 * group.iter().filter(|member| voters.contains(member)).count() > voters.len()
+        2 * lineages.witnesses(group.iter().copied().filter(|member| voters.contains(member))) > voters.len()
     };
     if !groups.iter().any(is_majority) {
         return Vec::new();
@@ -149,6 +161,11 @@ impl Shared {
         ComparisonStatus { revision: notes.revision, passes: notes.passes, findings: notes.findings.clone() }
     }
 
+    /// Whether a pass has cleared this store's rows, which have the lineage `id`.
+    pub fn has_cleared(&self, id: u64) -> bool {
+        self.me.get().is_some_and(|me| self.notes.borrow().cleared.get(me) == Some(&id))
+    }
+
     /// How long ago the last pass ended, or else the first began.
     pub fn age(&self) -> Duration {
         self.notes.borrow().compared_at.map_or(Duration::ZERO, |at| now().saturating_sub(at))
@@ -193,7 +210,8 @@ mod tests {
         let ids = |ids: &[u8]| Vec::from_iter(ids.iter().map(|&id| MemberId::new(id)));
         let check = |groups: &[&[u8]], voters: &[u8], expected: &[u8]| {
             let groups = Vec::from_iter(groups.iter().map(|group| ids(group)));
-            assert_eq!(outvoted(&groups, &ids(voters)), ids(expected), "{groups:?}");
+            let originals = Lineages::of(&[&[][..]; 5]);
+            assert_eq!(outvoted(&groups, &ids(voters), &originals), ids(expected), "{groups:?}");
         };
         check(&[&[1, 3], &[2]], &[1, 2, 3], &[2]);
         check(&[&[1], &[2, 3, 4], &[5]], &[1, 2, 3, 4, 5], &[1, 5]);

@@ -7,8 +7,10 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use synod_types::codec::Added;
 
-use crate::verify::{Cursor, Definitions};
+use crate::lineage::Copies;
+use crate::verify::{Cursor, Definitions, TableList};
 
 /// At this rate a pass over 2 TB takes 17 hours. One that would not end within its interval goes faster.
 const BYTES_PER_SECOND: f64 = 32e6;
@@ -35,6 +37,9 @@ pub(crate) struct Pass {
     last_bytes: u64,
     /// When the rest before it began, and how long that is.
     rest: (Duration, Duration),
+    /// The copies in which it has found all rows so far to be as another member has them.
+    #[serde(default, with = "Added::<254>")]
+    pub copies: Copies,
 }
 
 impl Pass {
@@ -42,6 +47,15 @@ impl Pass {
     pub fn is_due(&self, now: Duration, interval: Duration) -> bool {
         let (since, length) = self.rest;
         now < since || now - since >= length.min(interval)
+    }
+
+    /// Call it before each step, with the copies that the step puts to the test. One that misses a step drops out.
+    pub fn test(&mut self, copies: Copies) {
+        if self.cursor.table == TableList::catalog() && self.cursor.after.is_none() {
+            self.copies = copies;
+        } else {
+            self.copies.retain(|member, id| copies.get(member) == Some(id));
+        }
     }
 
     /// Moves to the start of the next table, and returns whether there is one.
@@ -109,6 +123,19 @@ mod tests {
     fn a_small_database_is_compared_often_and_at_little_cost() {
         assert_eq!(play(&mut Pass::default(), 1_000_000).1.as_secs(), 30);
         assert_eq!(play(&mut Pass::default(), 100_000_000).1.as_secs(), 525);
+    }
+
+    #[test]
+    fn a_pass_speaks_only_for_copies_that_were_in_each_of_its_steps() {
+        let copies = |all: &[(u8, u64)]| {
+            Copies::from_iter(all.iter().map(|&(it, id)| (synod_types::MemberId::new(it), id)))
+        };
+        let mut pass = Pass::default();
+        pass.test(copies(&[(1, 10), (2, 20), (3, 30)]));
+        pass.cursor = Cursor::at_start_of(("d".into(), "t".into()));
+        pass.test(copies(&[(1, 10), (2, 21), (4, 40)]));
+        pass.test(copies(&[(1, 10), (2, 21), (3, 30), (4, 40)]));
+        assert_eq!(pass.copies, copies(&[(1, 10)]));
     }
 
     #[test]

@@ -61,7 +61,7 @@ impl<E: Engine> Comparer<E> {
         let mut cursor = charge.cursor;
         let outcome = compare(&mut participants, &mut cursor, &mut Budget::for_one_range()).await.ok()?;
         let Outcome::Differs(found) = outcome else { return None };
-        let finding = Finding::new(found, cursor, position, &self.voters());
+        let finding = Finding::new(found, cursor, position, &self.voters(), &participants.lineages);
         let folder = self.folder.clone();
         *self.state.kept.lock() = blocking(move || folder.kept_rows()).await.ok()?;
         let stands = finding.outvoted.contains(&self.config.member) && !self.is_repeated(&finding);

@@ -17,7 +17,7 @@ use super::{Dispute, Mismatch, Verdict};
 use crate::admin::StoreStatus;
 use crate::port::protocol::Call;
 use crate::state::State;
-use crate::{Engine, Role};
+use crate::{Engine, Lineage, Role};
 
 const ROUNDS_PER_PERIOD: u32 = 5;
 
@@ -66,7 +66,7 @@ impl<E: Engine> Watcher<'_, E> {
         while let Some(answer) = asking.join_next().await {
             let (id, status) = answer.expect("asking does not panic");
             let account = match status {
-                Some(it) => account(it.role, it.applied, it.copied_through, it.mismatch),
+                Some(it) => account(it.role, it.applied, it.copied_through, it.lineage, it.mismatch),
                 None => self.account_of_silent(id),
             };
             self.accounts.insert(id, account);
@@ -90,7 +90,8 @@ impl<E: Engine> Watcher<'_, E> {
             self.accounts.retain(|&id, _| view.membership.get(id).is_some());
         }
         let copied_through = state.provenance.look(|it| it.copied_through);
-        let own = account(state.role(), state.engine().position(), copied_through, state.mismatch());
+        let lineage = Some(state.lineage());
+        let own = account(state.role(), state.engine().position(), copied_through, lineage, state.mismatch());
         self.accounts.insert(self.config.member, own);
         let disputes = count::disputes(&self.accounts, &self.membership);
         state.disputes.send_if_modified(|known| {
@@ -114,7 +115,15 @@ impl Dispute {
 }
 
 /// A recovering store's rows may yet turn out to be given up, or to hold a void record. One that has stopped had checked.
-fn account(role: Role, applied: Position, copied_through: Position, mismatch: Option<Mismatch>) -> Account {
+fn account(
+    role: Role,
+    applied: Position,
+    copied_through: Position,
+    lineage: Option<Lineage>,
+    mismatch: Option<Mismatch>,
+) -> Account {
+    // A store of an earlier build says only whether its rows are a copy.
+    let lineage = lineage.or((copied_through > Position(0)).then(Lineage::unknown)).unwrap_or_default();
     let is_checked = role != Role::Recovering || mismatch.is_some();
-    Account { applied: if is_checked { applied } else { Position(0) }, copied_through, mismatch }
+    Account { applied: if is_checked { applied } else { Position(0) }, copied_through, lineage, mismatch }
 }

@@ -10,7 +10,7 @@ use synod_types::codec::Added;
 use synod_types::{Build, DiskSpace, MemberId, Position, Tip};
 
 use super::protocol::Call;
-use crate::{ComparisonStatus, Dispute, Holdup, KeptRows, Mismatch, Progress, Role, Throttling};
+use crate::{ComparisonStatus, Dispute, Holdup, KeptRows, Lineage, Mismatch, Progress, Role, Throttling};
 
 /// One store's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,9 @@ pub struct StoreStatus {
     /// The position of the checkpoint that its rows were rebuilt from, or 0.
     #[serde(default, with = "Added::<22>")]
     pub copied_through: Position,
+    /// Which rows it has, and whose copy they are. A store of an earlier build does not say.
+    #[serde(default, with = "Added::<251>")]
+    pub lineage: Option<Lineage>,
     /// The void records that its rows have never applied.
     #[serde(default, with = "Added::<23>")]
     pub skipped: Vec<Position>,

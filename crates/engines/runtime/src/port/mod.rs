@@ -139,6 +139,7 @@ fn status<E: Engine>(state: &State<E>, credentials: &Credentials, commit_time: &
         flushed: engine.flushed(),
         mismatch: state.mismatch(),
         copied_through: state.provenance.look(|it| it.copied_through),
+        lineage: Some(state.lineage()),
         skipped: state.provenance.look(|it| it.skipped.keys().copied().collect()),
         disputes: state.disputes.borrow().clone(),
         holdup: flow.holdup,

@@ -8,7 +8,8 @@ use synod_net::{Connection, Credentials, dial};
 use synod_types::{Level, MemberId, Position};
 
 use super::VerifyError;
-use super::serve::{Request, SnapshotState};
+use super::serve::{Request, SnapshotState, Taking};
+use crate::lineage::Lineages;
 use crate::port::protocol::Call;
 
 /// How long a store may take over one answer.
@@ -27,6 +28,8 @@ pub(crate) struct Participants {
     pub has_older_build: bool,
     /// A level that all of them read.
     pub level: Level,
+    /// Those of the rows in the last snapshots.
+    pub lineages: Lineages,
 }
 
 pub(crate) async fn call(
@@ -39,7 +42,15 @@ pub(crate) async fn call(
 
 impl Participants {
     pub fn new(patience: Duration, level: Level) -> Self {
-        Self { stores: BTreeMap::new(), patience, margin: 0, hindmost: None, has_older_build: false, level }
+        Self {
+            stores: BTreeMap::new(),
+            patience,
+            margin: 0,
+            hindmost: None,
+            has_older_build: false,
+            level,
+            lineages: Lineages::default(),
+        }
     }
 
     pub fn add(&mut self, member: MemberId, connection: Connection) {
@@ -76,15 +87,17 @@ impl Participants {
         let mut foremost_before = Position(0);
         let mut hindmost_moved = Instant::now();
         loop {
-            let answers: Vec<(SnapshotState, Position)> = self.ask(&Request::Take(target)).await?;
-            if answers.iter().all(|(state, _)| *state == SnapshotState::Taken) {
+            let answers: Vec<Taking> = self.ask(&Request::Take(target)).await?;
+            if answers.iter().all(|it| it.snapshot == SnapshotState::Taken) {
+                let answers = self.members().into_iter().zip(answers);
+                self.lineages = Lineages(answers.filter_map(|(id, it)| Some((id, it.lineage?))).collect());
                 return Ok(target);
             }
-            let applied = || answers.iter().map(|(_, applied)| *applied).zip(self.members());
+            let applied = || answers.iter().map(|it| it.applied).zip(self.members());
             let (hindmost, member) = applied().min().expect("not empty");
             let (foremost, _) = applied().max().expect("not empty");
             self.hindmost = Some(member);
-            if answers.iter().any(|(state, _)| *state == SnapshotState::Passed) {
+            if answers.iter().any(|it| it.snapshot == SnapshotState::Passed) {
                 if target == Position(0) {
                     self.margin -= self.margin / 8;
                 } else {

@@ -7,13 +7,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use synod_net::{Connection, Identity, Sender};
 use synod_types::Position;
+use synod_types::codec::Added;
 use tokio::time::timeout;
 
 use super::{RowRange, Snapshot};
 use crate::compare::Notes;
 use crate::error::blocking;
 use crate::state::State;
-use crate::{Engine, Role};
+use crate::{Engine, Lineage, Role};
 
 /// How long a store waits for a position before it says where it is instead.
 const TAKE_WITHIN: Duration = Duration::from_millis(200);
@@ -24,7 +25,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// What the comparing side sends. Each request is answered with a `Result<_, String>`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Asks for a snapshot at that position: [`SnapshotState`], and the position applied.
+    /// Asks for a snapshot at that position: [`Taking`].
     Take(Position),
     /// Asks for the snapshot's [`TableList`](super::TableList).
     TableList,
@@ -40,6 +41,14 @@ pub(crate) enum Request {
     Release,
     /// Offers the caller's notes on the continuous comparison, and asks for the newer of those and the store's.
     Share(Box<Notes>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Taking {
+    pub snapshot: SnapshotState,
+    pub applied: Position,
+    #[serde(default, with = "Added::<252>")]
+    pub lineage: Option<Lineage>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -76,7 +85,8 @@ pub(crate) async fn serve<E: Engine>(
             Request::Take(position) => {
                 let engine = state.engine();
                 let taken = take(&engine, position, &mut wanted).await;
-                reply(&sender, taken.map(|taken| (taken, engine.position()))).await?;
+                let (applied, lineage) = (engine.position(), Some(state.lineage()));
+                reply(&sender, taken.map(|snapshot| Taking { snapshot, applied, lineage })).await?;
             }
             Request::Release => wanted = None,
             Request::Share(notes) => reply(&sender, Ok(state.comparison.merge(*notes))).await?,
