@@ -47,7 +47,7 @@ impl Difference {
     pub(super) fn advice(&self) -> String {
         let names: Vec<_> = self.outvoted.iter().map(|member| format!("member {member}")).collect();
         let outlook = if names.is_empty() {
-            "No majority of the voters agrees, so no rows are moved.".into()
+            "No majority of the voters agrees, so no rows are moved. A recent copy and its donor count as one.".into()
         } else {
             format!("The majority outvotes {}, which keeps its rows and is rebuilt.", names.join(" and "))
         };
@@ -67,8 +67,12 @@ pub(super) fn on_kept_rows(poll: &ClusterPoll) -> Vec<String> {
                 Some(subject) => format!("a majority outvoted in {subject}"),
                 None => "the log contradicted".into(),
             };
+            let again = kept
+                .outvoted_in
+                .as_ref()
+                .map_or("", |_| " If it is outvoted there again, it serves nothing until then.");
             advice.push(format!(
-                "Member {id} keeps rows that {why}, in {}. Remove them once you know what happened. {SEE_RUNBOOK}",
+                "Member {id} keeps rows that {why}, in {}. Remove them once you know what happened.{again} {SEE_RUNBOOK}",
                 kept.folder
             ));
         }

@@ -40,16 +40,9 @@ impl<E: Engine> Comparer<E> {
     }
 
     fn charge(&self, notes: &Notes) -> Option<Finding> {
-        let is_against_me = |finding: &&Finding| {
-            finding.is_current && finding.outvoted.contains(&self.config.member) && !self.is_repeated(finding)
-        };
+        let is_against_me =
+            |finding: &&Finding| finding.is_current && finding.outvoted.contains(&self.config.member);
         notes.findings.iter().find(is_against_me).cloned()
-    }
-
-    /// Whether this store has been rebuilt for the same difference, and still keeps the rows that it had then. Another
-    /// rebuild would mend no more than that one did, and each fills the disk further.
-    fn is_repeated(&self, finding: &Finding) -> bool {
-        self.state.kept.lock().iter().any(|kept| kept.outvoted_in.as_ref() == Some(&finding.subject))
     }
 
     async fn confirm(&self, charge: Finding) -> Option<Finding> {
@@ -62,9 +55,7 @@ impl<E: Engine> Comparer<E> {
         let outcome = compare(&mut participants, &mut cursor, &mut Budget::for_one_range()).await.ok()?;
         let Outcome::Differs(found) = outcome else { return None };
         let finding = Finding::new(found, cursor, position, &self.voters(), &participants.lineages);
-        let folder = self.folder.clone();
-        *self.state.kept.lock() = blocking(move || folder.kept_rows()).await.ok()?;
-        let stands = finding.outvoted.contains(&self.config.member) && !self.is_repeated(&finding);
+        let stands = finding.outvoted.contains(&self.config.member);
         Some(finding).filter(|_| stands && self.state.role() != Role::Recovering)
     }
 

@@ -44,3 +44,4 @@ mod store_disk;
 mod switchover;
 mod trimming;
 mod verify;
+mod witnesses;

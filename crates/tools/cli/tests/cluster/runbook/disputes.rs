@@ -354,7 +354,7 @@ pub async fn assert_balances(cluster: &Cluster, balances: &str) {
 }
 
 /// The folders of rows that a member has set aside.
-fn kept(cluster: &Cluster, member: u8) -> Vec<PathBuf> {
+pub fn kept(cluster: &Cluster, member: u8) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(cluster.data(store(member))).unwrap().map(|entry| entry.unwrap());
     entries
         .filter(|it| it.file_name().to_string_lossy().starts_with("diverged-"))
