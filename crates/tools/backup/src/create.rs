@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{self, Complaints, ORDER_WITHIN, RETRY_AFTER, SILENCE};
 use crate::meter::Meter;
-use crate::pieces::{IN_FLIGHT, Tree};
+use crate::pieces::{IN_FLIGHT, Tree, position_of};
 use crate::{Archive, Backup, Catalog, Error, Place, Result};
 
 /// A backup of 2 TB has 250,000 pieces, and a kill wastes a few of them.
@@ -127,7 +127,9 @@ impl Job<'_> {
         self.advanced = Instant::now();
         // The checkpoint is also gone if another command has finished this backup meanwhile.
         if catalog.whole_backups().all(|it| it.name() != backup.name()) {
-            self.archive.place.delete(self.archive.place.list(&backup.folder()).await?).await?;
+            let mut files = self.archive.place.list(&backup.folder()).await?;
+            files.retain(|file| position_of(file).is_some());
+            self.archive.place.delete(files).await?;
         }
         Ok(None)
     }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use synod_runtime::Manifest;
+use synod_types::Position;
 
 use crate::archive::BACKUPS;
 use crate::{Archive, Backup, Result};
@@ -81,4 +82,14 @@ pub(crate) async fn read_piece(archive: &Archive, (file, range): &(String, Range
         return Err(archive.damaged(file, "it is not of the size that the catalog gives"));
     }
     Ok(bytes)
+}
+
+/// The position of the backup that `file` belongs to. Whatever else somebody keeps in the folder has none: its name must be
+/// just as a backup spells it.
+pub(crate) fn position_of(file: &str) -> Option<Position> {
+    let [_, backup, name] = file.split('/').collect::<Vec<_>>()[..] else { return None };
+    let (position, id) = backup.split_once('-')?;
+    let (position, id) = (position.parse::<u64>().ok()?, u64::from_str_radix(id, 16).ok()?);
+    let name = name.parse::<u64>().map_or("manifest".into(), |piece| format!("{piece:08}"));
+    (file == format!("{BACKUPS}/{position}-{id:016x}/{name}")).then_some(Position(position))
 }

@@ -130,17 +130,22 @@ impl Place {
     }
 
     /// In a folder a file is first written as `NAME#N`, which no listing shows. This removes those that were left
-    /// behind below `folder`. They only take space, so a failure is passed over.
-    pub(crate) fn remove_stale_drafts(&self, folder: &str) {
-        let mut folders = Vec::from_iter(self.folder.as_ref().map(|root| root.join(folder)));
+    /// behind below `folder`, if their NAME `is_ours`. They only take space, so a failure is passed over.
+    pub(crate) fn remove_stale_drafts(&self, folder: &str, is_ours: impl Fn(&str) -> bool) {
+        let Some(root) = &self.folder else { return };
+        let is_draft = |path: PathBuf| {
+            let parts = path.strip_prefix(root).ok().and_then(|file| file.to_str()?.rsplit_once('#'));
+            parts.is_some_and(|(name, number)| {
+                is_ours(name) && !number.is_empty() && number.bytes().all(|it| it.is_ascii_digit())
+            })
+        };
+        let mut folders = vec![root.join(folder)];
         while let Some(folder) = folders.pop() {
             for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
                 let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
                 if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
                     folders.push(entry.path());
-                } else if entry.file_name().as_encoded_bytes().contains(&b'#')
-                    && age() > Some(DRAFT_IS_STALE_AFTER)
-                {
+                } else if is_draft(entry.path()) && age() > Some(DRAFT_IS_STALE_AFTER) {
                     let _ = fs::remove_file(entry.path());
                 }
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use synod_types::{Position, Timestamp};
 
 use crate::archive::{BACKUPS, LOG};
+use crate::pieces::position_of;
 use crate::segment::Segment;
 use crate::{Archive, Backup, Catalog, Error, Inventory, Result};
 
@@ -68,7 +69,8 @@ pub async fn prune<E: Display>(
     let backups = before.backups.iter().filter(|it| !folders.contains(&(it.folder() + "/"))).count();
     let pruned = Pruned { backups, files: files.len() };
     archive.place.delete(files).await?;
-    [BACKUPS, LOG].into_iter().for_each(|folder| archive.place.remove_stale_drafts(folder));
+    archive.place.remove_stale_drafts(BACKUPS, |file| position_of(file).is_some());
+    archive.place.remove_stale_drafts(LOG, |file| Segment::parse(file).is_some());
     Ok(pruned)
 }
 
@@ -99,15 +101,4 @@ fn drop_before(catalog: &mut Catalog, oldest: &Backup) {
     if let Some(first) = catalog.log.first_mut() {
         first.after = first.after.max(oldest.position.min(first.through()));
     }
-}
-
-/// The position of the backup that `file` belongs to. Whatever else somebody keeps in the folder has none.
-fn position_of(file: &str) -> Option<Position> {
-    let [_, backup, name] = file.split('/').collect::<Vec<_>>()[..] else { return None };
-    let (position, id) = backup.split_once('-')?;
-    u64::from_str_radix(id, 16).ok()?;
-    if name != "manifest" {
-        name.parse::<u64>().ok()?;
-    }
-    position.parse().ok().map(Position)
 }

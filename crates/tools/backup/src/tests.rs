@@ -293,6 +293,29 @@ async fn pruning_keeps_every_point_that_it_lists_and_the_files_of_others() {
     assert_eq!(fixture.reached(Point::Latest).await, 80, "the archiver goes on where it was");
 }
 
+#[tokio::test]
+async fn pruning_removes_only_the_archives_own_files_and_drafts() {
+    let fixture = Fixture::new().await;
+    let ours = ["backups/25-0000000000000000/00000001#1".into(), first_segment(&fixture).await + "#12"];
+    let theirs = [
+        "backups/old/ledger/payments#P#p2025.ibd",
+        "backups/old/notes#1",
+        "backups/10-0000000000000000/manifest#mine",
+        "backups/10-0000000000000000/1",
+        "backups/7-01/00000000",
+        "backups/7-01/manifest",
+        "log/#1",
+        "log/old/mysqld.log#2",
+    ];
+    for file in ours.iter().map(String::as_str).chain(theirs).map(|file| fixture.path(file)) {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::File::create(file).unwrap().set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
+    }
+    assert_eq!(fixture.prune(Keep::Backups(1)).await.unwrap().backups, 1);
+    assert_eq!(Vec::from_iter(theirs.into_iter().filter(|file| !fixture.path(file).exists())), [""; 0]);
+    assert!(ours.iter().all(|file| !fixture.path(file).exists()));
+}
+
 /// MariaDB's copy may take hours, and has the rows as they are at its end.
 #[tokio::test]
 async fn a_backup_that_was_begun_before_the_window_and_ended_in_it_does_not_cover_it() {
