@@ -82,14 +82,29 @@ pub(crate) async fn check_history(poll: &ClusterPoll, tips: impl Iterator<Item =
 }
 
 /// Enters in the catalog the void records that the cluster knows of. Call it only once the cluster's history is known
-/// to be the archive's.
+/// to be the archive's. It fails if the catalog has one that the cluster has not, since restores would leave that commit out.
 pub(crate) async fn note_voids(poll: &ClusterPoll, archive: &Archive, catalog: Catalog) -> Result<Catalog> {
-    let Ok((_, status)) = poll.best_log_node() else { return Ok(catalog) };
+    let Ok((log, status)) = poll.best_log_node() else { return Ok(catalog) };
+    if void_missing_from(status, &catalog).is_some() {
+        // This node may only be behind. A leader that a majority has just confirmed is not.
+        ask(log.confirm()).await?;
+        let now = ask(log.status()).await?;
+        if now.leader != Some(now.node.member) || now.view.epoch.proposer() != now.leader {
+            return Err(Error::unreachable("no leader says which records are void"));
+        } else if let Some(position) = void_missing_from(&now, &catalog) {
+            return Err(Error::VoidGivenUp(position));
+        }
+    }
     let voids = &status.view.membership.rulings().voids;
     if voids.keys().all(|position| catalog.voids.contains(position)) {
         return Ok(catalog);
     }
     archive.update(|catalog| catalog.voids.extend(voids.keys())).await
+}
+
+fn void_missing_from(status: &Status, catalog: &Catalog) -> Option<Position> {
+    let voids = &status.view.membership.rulings().voids;
+    catalog.voids.iter().copied().find(|position| !voids.contains_key(position))
 }
 
 /// A position that covers every commit which has been acknowledged so far.

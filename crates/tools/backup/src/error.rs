@@ -53,6 +53,12 @@ pub enum Error {
          `synod backup release` this one"
     )]
     Forked(Position),
+    #[error(
+        "in the archive the record at position {0} is void, by a ruling that the cluster has given up, as `synod \
+         member force` may. It is left as it is, and can still restore that history. Back up to a new place, and \
+         `synod backup release` this one"
+    )]
+    VoidGivenUp(Position),
 
     #[error("position {position} cannot be restored: {held}")]
     NotRestorable { position: Position, held: String },

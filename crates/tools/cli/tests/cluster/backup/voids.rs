@@ -2,7 +2,7 @@
 
 use synod_runtime::Verdict;
 
-use super::Place;
+use super::{Place, scalar};
 use crate::mariadb::mariadb;
 use crate::runbook::disputes::{
     ACCOUNTS, OPENING, append_again, assert_balances, commit, plant, wait_for_dispute,
@@ -65,4 +65,33 @@ async fn a_backup_that_has_applied_a_void_record_is_not_used() {
     let restored = place.restore(1, &format!("--backup {later}")).await;
     restored.write("UPDATE account SET balance = 8 WHERE id = 3").await;
     assert_balances(&restored, "100 7 8").await;
+}
+
+#[tokio::test]
+async fn a_place_is_refused_once_force_has_given_up_a_void_that_it_has() {
+    let (cluster, place) = (Cluster::of(3).not_comparing().start().await, Place::folder());
+    cluster.write(ACCOUNTS).await;
+    place.back_up(&cluster).await;
+    let position = commit(&cluster, OPENING).await;
+    cluster.wait_until_settled().await;
+    let archiver = place.follow(&cluster).await;
+    for member in cluster.members() {
+        assert!(cluster.stop(store(member)).await.success());
+    }
+    cluster.kill(log(3));
+    let void = format!("dispute void {position} --without-dispute --yes");
+    wait_until("a ruling", async || cluster.synod(&void).await.code == Some(0)).await;
+    archiver.stop().await;
+    assert_balances(&place.restore(1, "").await, "").await;
+
+    // Member 3 has never heard of the ruling, so the record stands.
+    [1, 2].into_iter().for_each(|member| cluster.kill_member(member));
+    cluster.restart(log(3)).await;
+    cluster.synod("member force --yes").await.ok();
+    cluster.restart_member(3).await;
+    assert_eq!(scalar(&cluster, "SELECT COUNT(*) FROM account").await, "3");
+    for command in ["create", "follow"] {
+        let line = format!("backup {command} --dir {} --to PLACE", cluster.folder);
+        place.spawn(&line).finish().await.fails(1, "a ruling that the cluster has given up");
+    }
 }
