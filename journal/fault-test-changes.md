@@ -1223,3 +1223,9 @@ Its rows now [come back unaided](bugs/crashes-in-turn-set-every-copy-aside.md), 
 which leaves the rows as an earlier build would. The fault and the assertions are the same.
 
 *Check: pending*
+### Segments beyond the catalog's end are restored
+
+Two tests of the archive asserted [the bug](bugs/restore-stops-a-segment-short.md): that a restore of the end leaves out one segment that the catalog does not count, and is
+refused if there are two. They now demand all of that log. The second still demands that `prune` refuses, and makes all of its old demands once one of the two segments is lost.
+
+*Check: pending.*

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use synod_types::ClusterId;
+use synod_types::{ClusterId, Position};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::copies::{CATALOG, cluster_of};
@@ -27,6 +27,9 @@ pub(crate) const LOG: &str = "log";
 struct Header {
     cluster: ClusterId,
     file: String,
+    /// Of a segment: the records that were known to be void when it was written. An earlier build does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    voids: Option<Vec<Position>>,
 }
 
 /// A place that is known to hold an archive of one cluster. Cheap to clone.
@@ -80,8 +83,22 @@ impl Archive {
     }
 
     pub(crate) async fn write(&self, file: &str, body: Vec<u8>) -> Result<()> {
-        let (cluster, name) = (self.cluster, file.to_owned());
-        self.place.put(file, blocking(move || seal(cluster, &name, &body)).await).await
+        self.write_with_voids(file, None, body).await
+    }
+
+    pub(crate) async fn write_with_voids(
+        &self,
+        file: &str,
+        voids: Option<Vec<Position>>,
+        body: Vec<u8>,
+    ) -> Result<()> {
+        let header = Header { cluster: self.cluster, file: file.into(), voids };
+        self.place.put(file, blocking(move || seal_under(&header, &body)).await).await
+    }
+
+    pub(crate) async fn read_voids(&self, file: &str) -> Result<Option<Vec<Position>>> {
+        let sealed = self.place.get(file).await?.ok_or_else(|| Error::Missing(self.place.describe(file)))?;
+        Ok(take_apart(&self.place, file, &sealed)?.0.voids)
     }
 
     pub(crate) async fn write_json(&self, file: &str, value: &impl Serialize) -> Result<()> {
@@ -123,7 +140,11 @@ pub(crate) fn to_json(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn seal(cluster: ClusterId, file: &str, body: &[u8]) -> Bytes {
-    let header = to_json(&Header { cluster, file: file.into() });
+    seal_under(&Header { cluster, file: file.into(), voids: None }, body)
+}
+
+fn seal_under(header: &Header, body: &[u8]) -> Bytes {
+    let header = to_json(header);
     let [version, length] = [VERSION, header.len() as u32].map(u32::to_le_bytes);
     let mut sealed =
         [&MAGIC[..], &version, &length, &header, &lz4_flex::compress_prepend_size(body)].concat();
@@ -132,6 +153,10 @@ pub(crate) fn seal(cluster: ClusterId, file: &str, body: &[u8]) -> Bytes {
 }
 
 pub(crate) fn unseal(place: &Place, file: &str, sealed: &[u8]) -> Result<(ClusterId, Vec<u8>)> {
+    take_apart(place, file, sealed).map(|(header, body)| (header.cluster, body))
+}
+
+fn take_apart(place: &Place, file: &str, sealed: &[u8]) -> Result<(Header, Vec<u8>)> {
     let damaged = |why| Error::Damaged { file: place.describe(file), why };
     let (checked, _) = sealed
         .split_last_chunk()
@@ -148,7 +173,7 @@ pub(crate) fn unseal(place: &Place, file: &str, sealed: &[u8]) -> Result<(Cluste
     if header.file != file {
         return Err(damaged("it was written under another name"));
     }
-    Ok((header.cluster, lz4_flex::decompress_size_prepended(body).map_err(|_| malformed())?))
+    Ok((header, lz4_flex::decompress_size_prepended(body).map_err(|_| malformed())?))
 }
 
 fn take_number(bytes: &[u8]) -> Option<(u32, &[u8])> {

@@ -37,6 +37,8 @@ pub enum Error {
          the newest `catalog` or `catalog-copy` back, or name a point that it does count"
     )]
     StaleCatalog(Position),
+    #[error("the place has files of two different logs after position {0}, and the catalog counts neither")]
+    TwoHistories(Position),
     #[error(
         "the cluster has an archive in {0}, but that place is empty. Is its file system mounted? To begin a new \
          archive there, run `synod backup release` first"

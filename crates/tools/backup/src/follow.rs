@@ -150,7 +150,7 @@ impl Archiver<'_> {
     /// The `voids` are counted with it, so that no restore gets beyond a ruling without knowing of it.
     async fn write(&self, batches: Vec<Batch>, voids: &[Position]) -> Result<bool> {
         let (after, through) = (batches[0].after().position, batches[batches.len() - 1].through());
-        Segment::write(&self.archive, batches).await?;
+        Segment::write(&self.archive, batches, voids).await?;
         let count = |catalog: &mut Catalog| {
             catalog.extend(after, through);
             catalog.voids.extend(voids);

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use synod_types::{Batch, Position, Timestamp, Tip, Txn, TxnId};
 
-use crate::archive::LOG;
+use crate::archive::{BACKUPS, LOG};
+use crate::pieces::position_of;
 use crate::segment::{Link, Segment, link};
-use crate::{Archive, Backup, Catalog, Coverage, Error, Result, Stretch};
+use crate::{Archive, Backup, Catalog, Coverage, Error, Result, Stretch, uncounted};
 
 /// What to restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +25,7 @@ pub enum Point {
 /// An archive's catalog, and the segments that were found for it.
 pub struct Inventory {
     pub(crate) archive: Archive,
-    /// The catalog, as it was when this was read.
+    /// The catalog, as it was when this was read, and with the segments that chain on from its end.
     pub catalog: Catalog,
     /// The segments that the catalog counts, in order.
     pub(crate) segments: Vec<Segment>,
@@ -32,6 +33,8 @@ pub struct Inventory {
     pub(crate) holes: Vec<(Position, Position)>,
     /// How far the listed segments reach, if they show that both of the catalog's files are out of date.
     pub(crate) uncounted: Option<Position>,
+    /// How far they reach, if that is further than they could be followed.
+    unreached: Option<Position>,
     /// The names of the backups of which a file is known to be missing or damaged.
     pub(crate) incomplete: Vec<String>,
     /// All that has been found wrong so far.
@@ -50,16 +53,25 @@ impl Inventory {
         let end = archive.catalog().await?.archived();
         let uncounted = by_end.values().filter(|it| Some(it.after.0) > end).map(|it| it.through.0).max();
 
+        let mut catalog = reading.catalog;
+        let failure = match uncounted::count_in(&archive, &mut catalog, &by_end).await {
+            Err(error) if error.is_transient() => return Err(error),
+            counted => counted.err(),
+        };
+        let listed_end = failure.as_ref().and(by_end.keys().next_back()).map(|(position, _)| *position);
+        let unreached = uncounted.max(listed_end).filter(|&it| Some(it) > catalog.archived());
+
         let mut inventory = Self {
             archive,
-            catalog: reading.catalog.clone(),
+            catalog: catalog.clone(),
             segments: Vec::new(),
             holes: Vec::new(),
             uncounted,
+            unreached,
             incomplete: Vec::new(),
-            problems: Vec::from_iter(reading.flaw),
+            problems: Vec::from_iter(reading.flaw.into_iter().chain(failure)),
         };
-        for stretch in reading.catalog.log.iter().rev() {
+        for stretch in catalog.log.iter().rev() {
             inventory.trace_back(stretch, &by_end);
         }
         inventory.segments.reverse();
@@ -67,7 +79,7 @@ impl Inventory {
         inventory
             .problems
             .extend(inventory.holes.iter().map(|&(first, last)| Error::MissingLog { first, last }));
-        inventory.problems.extend(uncounted.map(Error::StaleCatalog));
+        inventory.problems.extend(unreached.map(Error::StaleCatalog));
         Ok(inventory)
     }
 
@@ -130,7 +142,7 @@ impl Inventory {
     pub async fn locate(&self, point: Point) -> Result<Position> {
         match point {
             Point::Position(position) => Ok(position),
-            Point::Latest => self.end(),
+            Point::Latest => self.end().await,
             Point::Time(time) => self.last_at(time).await,
             Point::Before(id) => {
                 for segment in self.segments.iter().rev().filter(|segment| segment.may_hold(id)) {
@@ -146,15 +158,24 @@ impl Inventory {
         }
     }
 
-    /// The end is what the catalog says, whatever files there are. So the loss of the newest is an error.
-    fn end(&self) -> Result<Position> {
-        if let Some(listed) = self.uncounted {
+    /// The end is at least what the catalog says, whatever files there are. So the loss of the newest is an error.
+    async fn end(&self) -> Result<Position> {
+        if let Some(listed) = self.unreached {
             return Err(Error::StaleCatalog(listed));
         }
         let backups = self.catalog.whole_backups().map(|backup| backup.position);
         let end = backups.chain(self.catalog.archived()).max().unwrap_or_default();
         if !self.coverage().contains(end) {
             return Err(Error::EndNotRestorable { end, held: self.describe_coverage() });
+        }
+        let known = self.catalog.backups.iter().map(|backup| backup.position).fold(end, Position::max);
+        let listed =
+            self.archive.place.list(BACKUPS).await?.iter().filter_map(|file| position_of(file)).max();
+        if let Some(listed) = listed.filter(|&listed| listed > known) {
+            tracing::warn!(
+                "the place has files of a backup at position {listed}, of which the catalog does not know: it may be \
+                 out of date. It ends at position {end}"
+            );
         }
         Ok(end)
     }

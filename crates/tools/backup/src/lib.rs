@@ -44,6 +44,7 @@ mod restore;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod uncounted;
 mod verify;
 
 pub use archive::Archive;

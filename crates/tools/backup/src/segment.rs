@@ -35,14 +35,15 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    /// Writes consecutive `batches` of one epoch. There must be at least one.
-    pub async fn write(archive: &Archive, batches: Vec<Batch>) -> Result<()> {
+    /// Writes consecutive `batches` of one epoch. There must be at least one. The `voids` that are known by now go
+    /// with them, for a reader whose catalog is older than the segment.
+    pub async fn write(archive: &Archive, batches: Vec<Batch>, voids: &[Position]) -> Result<()> {
         let encode = move || {
             let segment = Self::of(&batches).expect("a segment holds consecutive batches of one epoch");
             (segment.file(), postcard::to_stdvec(&join(&batches)).expect("plain data encodes"))
         };
         let (file, body) = blocking(encode).await;
-        archive.write(&file, body).await
+        archive.write_with_voids(&file, Some(voids.into()), body).await
     }
 
     /// Its transactions, once they are checked against their running checksum and its name.

@@ -56,7 +56,7 @@ impl Fixture {
 
     async fn add(&self, batch: Batch) {
         let (after, through) = (batch.after().position, batch.through());
-        Segment::write(&self.archive, vec![batch]).await.unwrap();
+        Segment::write(&self.archive, vec![batch], &[]).await.unwrap();
         let count = |catalog: &mut Catalog| {
             catalog.begin_stretch(after);
             catalog.extend(after, through);
@@ -256,11 +256,12 @@ async fn a_gap_is_never_crossed_and_a_new_backup_heals_it() {
 
 /// An archiver was killed between writing a segment and counting it, and a forced recovery then gave its end up.
 #[tokio::test]
-async fn a_segment_that_was_never_counted_is_passed_over() {
+async fn a_segment_that_was_never_counted_is_passed_over_once_the_log_has_gone_on_without_it() {
     let fixture = Fixture::new().await;
-    Segment::write(&fixture.archive, vec![history(41..=50)]).await.unwrap();
-    assert_eq!(fixture.reached(Point::Latest).await, 40);
+    Segment::write(&fixture.archive, vec![history(41..=50)], &[]).await.unwrap();
+    assert_eq!(fixture.reached(Point::Latest).await, 50);
     fixture.add(history(41..=44)).await;
+    assert_eq!(fixture.reached(Point::Latest).await, 44);
     let forced = fork(history(1..=44).through(), Epoch(2_000_011), 60);
     fixture.add(forced.clone()).await;
     let expected = forced.split(Position(50)).0.map(|batch| batch.through());
@@ -351,9 +352,9 @@ async fn an_older_version_of_either_catalog_file_loses_nothing_and_the_next_chan
     }
 }
 
-/// The files were copied in the wrong order, say.
+/// The place was copied while it was in use, say.
 #[tokio::test]
-async fn if_both_catalog_files_are_older_the_end_is_refused_and_nothing_is_pruned() {
+async fn if_both_catalog_files_are_older_the_end_is_whole_or_refused_and_nothing_is_pruned() {
     let fixture = Fixture::new().await;
     let older = ["catalog", "catalog-copy"].map(|file| (file, fs::read(fixture.path(file)).unwrap()));
     fixture.add(history(41..=50)).await;
@@ -361,8 +362,36 @@ async fn if_both_catalog_files_are_older_the_end_is_refused_and_nothing_is_prune
     for (file, bytes) in older {
         fs::write(fixture.path(file), bytes).unwrap();
     }
+    assert_eq!(fixture.restore(Point::Latest).await.unwrap(), (25, Some(history(1..=60).through())));
+    assert_eq!(fixture.reached(Point::Time(Timestamp(555))).await, 55);
+    assert!(fixture.is_whole().await);
+    assert!(matches!(fixture.prune(Keep::Backups(1)).await, Err(Error::StaleCatalog(_))));
+
+    fs::remove_file(fixture.path(&fixture.inventory().await.unwrap().segments[4].file())).unwrap();
     assert!(matches!(fixture.restore(Point::Latest).await, Err(Error::StaleCatalog(Position(60)))));
     assert!(matches!(fixture.prune(Keep::Backups(1)).await, Err(Error::StaleCatalog(_))));
+    assert!(!fixture.is_whole().await);
+    assert_eq!(fixture.reached(at(40)).await, 40);
+}
+
+#[tokio::test]
+async fn segments_beyond_the_catalog_bring_their_voids_and_must_be_sound_and_of_one_history() {
+    let fixture = Fixture::new().await;
+    Segment::write(&fixture.archive, vec![history(41..=44)], &[]).await.unwrap();
+    Segment::write(&fixture.archive, vec![history(41..=50)], &[Position(30)]).await.unwrap();
+    assert_eq!(fixture.reached(Point::Latest).await, 50);
+    let inventory = fixture.inventory().await.unwrap();
+    assert_eq!(inventory.plan(inventory.backups()[0], Position(50)).unwrap().voids, [Position(30)].into());
+
+    let last = fixture.path(&inventory.segments[4].file());
+    let whole = fs::read(&last).unwrap();
+    fs::write(&last, &whole[1..]).unwrap();
+    assert!(matches!(fixture.restore(Point::Latest).await, Err(Error::StaleCatalog(Position(50)))));
+    fs::write(&last, whole).unwrap();
+
+    let forced = fork(history(1..=44).through(), Epoch(2_000_011), 48);
+    Segment::write(&fixture.archive, vec![forced], &[]).await.unwrap();
+    assert!(matches!(fixture.restore(Point::Latest).await, Err(Error::StaleCatalog(Position(50)))));
     assert!(!fixture.is_whole().await);
     assert_eq!(fixture.reached(at(40)).await, 40);
 }
