@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use synod_types::{ArchiveState, MemberId, Position, Timestamp, Tip};
 
+use crate::standing::{Source, Standing};
+
 /// The fields that a later release has added. They are kept when the catalog is written again.
 type Unknown = serde_json::Map<String, serde_json::Value>;
 
@@ -51,6 +53,11 @@ pub struct Backup {
     /// The void records that its rows are known not to have applied.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<Position>,
+    /// Whether other members have had the same rows.
+    #[serde(default)]
+    pub standing: Standing,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) source: Option<Source>,
     #[serde(flatten)]
     pub(crate) unknown: Unknown,
 }

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::cluster::{self, Complaints, ORDER_WITHIN, RETRY_AFTER, SILENCE};
 use crate::meter::Meter;
 use crate::pieces::{IN_FLIGHT, Tree, position_of};
+use crate::standing::{self, Source, Standing};
 use crate::{Archive, Backup, Catalog, Error, Place, Result};
 
 /// A backup of 2 TB has 250,000 pieces, and a kill wastes a few of them.
@@ -67,6 +68,7 @@ impl Job<'_> {
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         let catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
+        let catalog = standing::note(&poll, &self.archive, catalog).await?;
         let (backup, mut download) = match self.resume(&catalog, &poll).await? {
             Some(resumed) => resumed,
             None => self.begin().await?,
@@ -85,6 +87,7 @@ impl Job<'_> {
         cluster::note_voids(&poll, &self.archive, catalog).await?;
         let catalog = self.archive.update(mark_whole).await?;
         download.finish().await;
+        let catalog = standing::note(&poll, &self.archive, catalog).await?;
         if let Some(position) = catalog.void_in(&backup) {
             return Err(Error::unreachable(format!(
                 "the rows that were copied hold position {position}, which is void"
@@ -156,6 +159,8 @@ impl Job<'_> {
             checkpoint: manifest.id,
             witness: status.tip,
             skipped: seen.store.as_ref().map(|before| before.skipped.clone()).unwrap_or_default(),
+            standing: Standing::Unconfirmed,
+            source: seen.store.as_ref().ok().and_then(|before| Source::of(before, &status)),
             taken_at,
             bytes: manifest.bytes(),
             piece_bytes: PIECE_BYTES,

@@ -83,7 +83,7 @@ pub enum Error {
          shows. `synod txn` tells which"
     )]
     UnknownTransaction(TxnId),
-    #[error("nothing was pruned, since the oldest backup that would stay cannot be restored: {0}")]
+    #[error("nothing was pruned, since the oldest backup that would stay has failed its trial: {0}")]
     Unproven(String),
     #[error("there is no whole backup named {0}; `synod backup list` shows the names")]
     UnknownBackup(String),

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::{self, Complaints, RETRY_AFTER, SILENCE, ask};
 use crate::segment::Segment;
-use crate::{Archive, Catalog, Error, Place, Result};
+use crate::{Archive, Catalog, Error, Place, Result, standing};
 
 /// A segment is cut early once it holds this much. One is written while the next is collected.
 const SEGMENT_BYTES: usize = 32 << 20;
@@ -84,6 +84,7 @@ impl Archiver<'_> {
         cluster::check_place(&poll, &self.archive).await?;
         cluster::check_history(&poll, catalog.witnesses()).await?;
         catalog = cluster::note_voids(&poll, &self.archive, catalog).await?;
+        catalog = standing::note(&poll, &self.archive, catalog).await?;
         let (_, best) = cluster::best_log_node(&poll)?;
         if catalog.log.is_empty() {
             let after = catalog.backups.iter().map(|it| it.position).min().unwrap_or(best.history.trimmed);
@@ -261,6 +262,7 @@ impl Archiver<'_> {
             let poll = self.remote.poll(ANSWER_WITHIN).await;
             let end = cluster::confirm(&poll).await.ok()?;
             self.reported.subscribe().wait_for(|reported| *reported >= Some(end)).await.ok()?;
+            standing::note(&poll, &self.archive, self.archive.catalog().await.ok()?).await.ok()?;
             // A ruling adds no transaction to wait for.
             cluster::note_voids(&poll, &self.archive, self.archive.catalog().await.ok()?).await.ok().map(drop)
         };

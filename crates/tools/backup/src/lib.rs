@@ -42,6 +42,7 @@ mod place;
 mod prune;
 mod restore;
 mod segment;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod uncounted;
@@ -58,3 +59,4 @@ pub use inventory::{Inventory, Point};
 pub use place::Place;
 pub use prune::{Keep, Pruned, prune};
 pub use restore::RestorePlan;
+pub use standing::Standing;

@@ -2,7 +2,7 @@
 //!
 //! Whole backups are dropped from the oldest on, and the log is cut at the oldest that stays. So every position from
 //! that backup on can be restored as before. No backup is dropped until that one has been restored on trial, since
-//! only the engine can tell whether its rows are sound, and whether the log fits them.
+//! only the engine can tell whether its rows are sound, and whether the log fits them. It also needs [a second witness](crate::standing).
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use synod_types::{Position, Timestamp};
 use crate::archive::{BACKUPS, LOG};
 use crate::pieces::position_of;
 use crate::segment::Segment;
-use crate::{Archive, Backup, Catalog, Error, Inventory, Result};
+use crate::{Archive, Backup, Catalog, Error, Inventory, Result, Standing};
 
 /// What must stay restorable. The newest backup always does.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +48,7 @@ pub async fn prune<E: Display>(
     }
     let before = &inventory.catalog;
     let Some(oldest) = oldest_kept(before, keep) else { return Ok(Pruned { backups: 0, files: 0 }) };
+    let oldest = best_witnessed(&inventory, oldest);
     if before.whole_backups().any(|backup| is_older(backup, oldest)) {
         let later = before.whole_backups().map(|backup| backup.position).filter(|it| *it > oldest.position);
         let target = later.fold(inventory.reach_of(oldest), Position::min);
@@ -86,6 +87,25 @@ fn oldest_kept(catalog: &Catalog, keep: Keep) -> Option<&Backup> {
         }
     };
     backups.get(index).copied()
+}
+
+/// The oldest backup to keep. That is `wanted`, unless nothing can vouch for its rows and an older one stands better.
+fn best_witnessed<'a>(inventory: &'a Inventory, wanted: &'a Backup) -> &'a Backup {
+    if wanted.standing == Standing::Confirmed || !inventory.witnesses_of(wanted).is_empty() {
+        return wanted;
+    }
+    let mut older = inventory.backups();
+    older.retain(|it| is_older(it, wanted));
+    let better = older.iter().rev().filter(|it| it.standing > wanted.standing).max_by_key(|it| it.standing);
+    let Some(kept) = better.or(older.last().filter(|_| wanted.standing == Standing::Suspect)) else {
+        return wanted;
+    };
+    tracing::warn!(
+        "backup {} stays, since no other member has confirmed backup {}",
+        kept.name(),
+        wanted.name()
+    );
+    kept
 }
 
 fn is_older(backup: &Backup, other: &Backup) -> bool {

@@ -14,7 +14,7 @@ use crate::archive::blocking;
 use crate::meter::Meter;
 use crate::pieces::{IN_FLIGHT, Tree, read_piece};
 use crate::segment::Segment;
-use crate::{Archive, Backup, Error, Inventory, Result};
+use crate::{Archive, Backup, Error, Inventory, Result, Standing};
 
 /// The files from which one position is restored.
 pub struct RestorePlan {
@@ -43,14 +43,17 @@ impl Inventory {
             .ok_or_else(|| Error::UnknownBackup(name.into()))
     }
 
-    /// The backups from which the log reaches `position`, the closest first. There is at least one.
+    /// The backups from which the log reaches `position`, the closest first. There is at least one. Those that are
+    /// suspect come last, and of those the oldest first: it is the likeliest to be from before the fault.
     pub fn backups_for(&self, position: Position) -> Result<Vec<&Backup>> {
         let mut backups = self.backups();
         backups.retain(|it| it.position <= position);
         // If the closest does not reach it, no older one does.
         self.plan(backups.first().ok_or_else(|| self.not_covered(position))?, position)?;
         backups.retain(|it| position <= self.reach_of(it));
-        Ok(backups)
+        let (suspect, others): (Vec<_>, Vec<_>) =
+            backups.into_iter().partition(|it| it.standing == Standing::Suspect);
+        Ok(others.into_iter().chain(suspect.into_iter().rev()).collect())
     }
 
     /// Plans to restore `position` from `backup`.

@@ -75,6 +75,8 @@ impl Fixture {
             piece_bytes: 4,
             is_whole: true,
             skipped: Vec::new(),
+            standing: Standing::Unconfirmed,
+            source: None,
             unknown: Default::default(),
         };
         let files = [("a", 3), ("empty", 0), ("d/b", 7)].map(|(name, size)| (name.into(), size)).into();
@@ -315,6 +317,29 @@ async fn pruning_removes_only_the_archives_own_files_and_drafts() {
     assert_eq!(fixture.prune(Keep::Backups(1)).await.unwrap().backups, 1);
     assert_eq!(Vec::from_iter(theirs.into_iter().filter(|file| !fixture.path(file).exists())), [""; 0]);
     assert!(ours.iter().all(|file| !fixture.path(file).exists()));
+}
+
+#[tokio::test]
+async fn a_backup_that_nothing_vouches_for_does_not_replace_a_better_one() {
+    use Standing::*;
+    for (standings, kept) in [
+        ([Confirmed, Confirmed, Unconfirmed], 2),
+        ([Confirmed, Unconfirmed, Suspect], 3),
+        ([Suspect, Unconfirmed, Suspect], 2),
+        ([Suspect, Suspect, Suspect], 3),
+        ([Confirmed, Suspect, Confirmed], 1),
+    ] {
+        // No log leads from one to the next, so they cannot be compared.
+        let fixture = Fixture::empty().await;
+        for position in [10, 20, 30] {
+            fixture.back_up(position).await;
+        }
+        let judge = |catalog: &mut Catalog| {
+            catalog.backups.iter_mut().zip(standings).for_each(|(backup, it)| backup.standing = it);
+        };
+        fixture.archive.update(judge).await.unwrap();
+        assert_eq!(3 - fixture.prune(Keep::Backups(1)).await.unwrap().backups, kept, "{standings:?}");
+    }
 }
 
 /// MariaDB's copy may take hours, and has the rows as they are at its end.

@@ -10,6 +10,7 @@ use std::error::Error;
 use synod_mariadb_audit::{find_unreadable_table, tables_of_independent_rows, try_adopted_tables};
 use synod_mariadb_record::{Draft, NetChanges, Record};
 use synod_mariadb_server::Feed;
+use synod_runtime::Moment;
 use synod_types::{Batch, Position};
 use tokio::task::spawn_blocking;
 use wsrep::Flags;
@@ -60,6 +61,7 @@ impl Replay {
         read_all_pages(self.member)?;
         let (member, mut tip) = (self.member, self.member.order.tip());
         let (mut window, mut bytes) = (Vec::new(), 0);
+        self.sum_rows(Moment::Start);
         let voids: BTreeSet<Position> = feed.receive()?.unwrap_or_default();
         while let Some(batch) = feed.receive::<Batch>()? {
             for entry in Entry::all_after(tip, &batch, |position| voids.contains(&position))? {
@@ -80,7 +82,13 @@ impl Replay {
         self.apply(&window)?;
         block_on(member.order.reached(tip.position));
         member.keeper.flush_now(member, tip.position)?;
+        self.sum_rows(Moment::End);
         Ok(feed.send(&member.order.tip())?)
+    }
+
+    fn sum_rows(&self, moment: Moment) {
+        let member = self.member;
+        block_on(moment.answer(&member.config, || audit::snapshot_at(member, member.order.position())));
     }
 
     /// Queues consecutive write sets, with each long run that can be summed up as its sum.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use synod_backup::{Archive, Backup, Inventory, Keep, Place};
+use synod_backup::{Archive, Backup, Inventory, Keep, Place, Standing};
 use synod_config::units;
 use synod_telemetry::logging;
 
@@ -116,7 +116,7 @@ pub async fn run(command: Command) -> Result<()> {
             let keep = keep.map_or(Keep::Window(keep_for), |count| Keep::Backups(count as usize));
             let archive = from.archive().await?;
             let restore = async |inventory: &Inventory, backup: &Backup, position| {
-                trial.replayer(inventory)?.try_out(backup, position).await.map(drop)
+                trial.replayer(inventory)?.prove(backup, position).await
             };
             let pruned = synod_backup::prune(&archive, keep, restore).await?;
             let held = Inventory::read(archive).await?.describe_coverage();
@@ -140,6 +140,7 @@ fn describe(inventory: &Inventory) -> String {
         let note = match catalog.void_in(backup) {
             _ if !backup.is_whole => "; unfinished".into(),
             Some(void) => format!("; of no use, since it holds position {void}, which is void"),
+            None if backup.standing == Standing::Suspect => format!("; suspect, since {}", Backup::SUSPECT),
             None => String::new(),
         };
         lines.push(format!(
@@ -165,7 +166,7 @@ fn to_json(inventory: &Inventory) -> String {
     let (archive, catalog) = (inventory.archive(), &inventory.catalog);
     let backups = catalog.backups.iter().map(|it| {
         let taken_at = it.taken_at.to_string();
-        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it)})
+        json!({"name": it.name(), "position": it.position, "taken_at": taken_at, "bytes": it.bytes, "whole": it.is_whole, "holds_void": catalog.void_in(it), "standing": it.standing})
     });
     let log = catalog.log.iter().filter_map(|it| {
         Some(json!({"first": it.after.next(), "last": it.last?.position, "last_time": it.last?.time.to_string()}))

@@ -1,11 +1,12 @@
 //! `synod backup verify`, which calls a position restorable only after it has replayed it.
 
 use anyhow::{Result, bail};
-use synod_backup::{Backup, Coverage, Inventory};
+use synod_backup::{Backup, Coverage, Inventory, Standing};
+use synod_runtime::Moment;
 use synod_types::Position;
 
 use super::backup::{GAP, Source};
-use super::replay::{TrialOptions, Unusable};
+use super::replay::{Trial, TrialOptions, Unusable};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +29,10 @@ pub async fn run(args: Args) -> Result<()> {
     // The log is read first, so that each replay can go as far as the sound files reach.
     let start = backups.last().filter(|_| args.last.is_some()).map_or(Position(0), |it| it.position);
     inventory.read_log(start).await;
+
+    for backup in backups.iter().filter(|it| it.standing == Standing::Suspect) {
+        tracing::warn!("backup {} is suspect: {}", backup.name(), Backup::SUSPECT);
+    }
 
     let mut failures = Vec::new();
     if args.checksums_only {
@@ -58,7 +63,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Restores each of `backups`, the newest first, and replays the log from it up to the next that was good. So the log is
-/// replayed once in all. Returns the positions that were passed through.
+/// replayed once in all. It must then have the rows of that one. Returns the positions that were passed through, from
+/// backups that nothing contradicts.
 async fn restore_each(
     inventory: &Inventory,
     options: &TrialOptions,
@@ -67,19 +73,31 @@ async fn restore_each(
 ) -> Result<Coverage> {
     let replayer = options.replayer(inventory)?;
     let mut restored = Vec::new();
-    let mut next_good = Position(u64::MAX);
+    let mut contradicted = Vec::new();
+    let mut next_good: Option<(&Backup, Trial)> = None;
     let mut next = Position(u64::MAX);
     for backup in backups {
         // If the next backup has failed, the fault may lie in the log after it. Then the log before it is still of use.
         let reach = inventory.reach_of(backup);
-        let mut targets = vec![reach.min(next_good), reach.min(next)];
+        let mut targets =
+            vec![next_good.as_ref().map_or(reach, |(it, _)| reach.min(it.position)), reach.min(next)];
         targets.dedup();
         for target in targets {
-            match replayer.try_out(backup, target).await {
-                Ok(reached) => {
+            let meets = next_good.as_ref().filter(|(newer, _)| newer.position == target);
+            let is_met = backups.last() != Some(backup) && !inventory.witnesses_of(backup).is_empty();
+            let summed = is_met.then_some(Moment::Start).into_iter().chain(meets.map(|_| Moment::End));
+            match replayer.try_out(backup, target, &Vec::from_iter(summed)).await {
+                Ok(trial) => {
+                    let reached = trial.position;
                     say!("Restored backup {}, and replayed the log up to position {reached}.", backup.name());
-                    restored.push(backup.position..=reached);
-                    next_good = backup.position;
+                    if let Some((newer, theirs)) = meets
+                        && let Err(error) = trial.bears_out(backup, newer, theirs)
+                    {
+                        failures.push(error.to_string());
+                        contradicted.extend([backup, newer]);
+                    }
+                    restored.push((backup, reached));
+                    next_good = Some((backup, trial));
                     break;
                 }
                 Err(error) if error.is::<Unusable>() => failures.push(format!("{error:#}")),
@@ -88,5 +106,6 @@ async fn restore_each(
         }
         next = backup.position;
     }
-    Ok(restored.into_iter().collect())
+    restored.retain(|(backup, _)| backup.standing == Standing::Confirmed || !contradicted.contains(backup));
+    Ok(restored.into_iter().map(|(backup, reached)| backup.position..=reached).collect())
 }

@@ -9,13 +9,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use synod_backup::{Archive, Backup, Inventory, RestorePlan};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use synod_backup::{Archive, Backup, Inventory, RestorePlan, Standing};
 use synod_config::{Config, ConfigFile, EngineKind, Ports, Setting};
 use synod_mariadb_record::Record;
 use synod_mariadb_server::{Founding, Launcher, Options, Programs};
 use synod_rowstore::RowStore;
-use synod_runtime::{Engine, engine_folder};
+use synod_runtime::{Engine, Moment, RowSums, engine_folder};
 use synod_types::{Batch, Epoch, Position, Tip, Txn};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -42,6 +42,36 @@ pub struct Replayed {
     pub template: Config,
     /// The MariaDB options that came with the backup, unless the operator has named others.
     pub options: Option<Options>,
+    trial: Trial,
+}
+
+/// What a replay has shown.
+pub struct Trial {
+    /// The position that it has reached.
+    pub position: Position,
+    /// The sums of the backup's own rows, and of those at the end, if they were asked for and could be had.
+    start: Option<RowSums>,
+    end: Option<RowSums>,
+}
+
+impl Trial {
+    /// Whether this trial, of `older`, has ended with the rows with which `trial` of `newer` began. That is false if they
+    /// cannot be compared, and an error if they differ.
+    pub fn bears_out(&self, older: &Backup, newer: &Backup, trial: &Trial) -> Result<bool> {
+        let sums = self.end.as_ref().zip(trial.start.as_ref()).filter(|_| self.position == newer.position);
+        let Some((replayed, copied)) = sums else {
+            tracing::warn!("backup {} could not be compared with backup {}", newer.name(), older.name());
+            return Ok(false);
+        };
+        if let Some(table) = replayed.first_difference(copied) {
+            bail!(
+                "backup {} has other rows in {table} than backup {} and the log lead to, so one of them is wrong",
+                newer.name(),
+                older.name()
+            );
+        }
+        Ok(true)
+    }
 }
 
 /// The context of an error that may be the backup's fault, so that another backup could do better.
@@ -125,8 +155,8 @@ impl<'a> Replayer<'a> {
         inventory.plan(backup, position.previous()).context(Unusable(backup.name()))
     }
 
-    /// Fetches the backup, has the engine read all of its pages, and replays the log on it.
-    pub async fn run(&self, plan: &RestorePlan) -> Result<Replayed> {
+    /// Fetches the backup, has the engine read all of its pages, and replays the log on it. The rows are `summed` on the way.
+    pub async fn run(&self, plan: &RestorePlan, summed: &[Moment]) -> Result<Replayed> {
         let unusable = || Unusable(plan.backup.name());
         let mut template = self.template.clone();
         template.founded_at = Some(plan.position.max(Position(1)));
@@ -157,6 +187,7 @@ impl<'a> Replayer<'a> {
         alone.save(&config_file)?;
         let config = Config::load(&config_file)?;
 
+        summed.iter().try_for_each(|moment| moment.ask(&config))?;
         for position in &plan.voids {
             tracing::warn!("the record at position {position} is void, and is left out");
         }
@@ -181,14 +212,37 @@ impl<'a> Replayer<'a> {
         }
         let count = plan.position.since(plan.backup.position);
         tracing::info!("replayed {count} transactions in {:.2} s", began.elapsed().as_secs_f64());
-        Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options })
+        let trial = Trial {
+            position: plan.position,
+            start: Moment::Start.sums(&config),
+            end: Moment::End.sums(&config),
+        };
+        Ok(Replayed { rows: FoundingRows { dir, scratch }, template, options, trial })
     }
 
-    /// Restores `position` from `backup`, throws the rows away, and returns the position that they had.
-    pub async fn try_out(&self, backup: &Backup, position: Position) -> Result<Position> {
+    /// Restores `position` from `backup`, and throws the rows away.
+    pub async fn try_out(&self, backup: &Backup, position: Position, summed: &[Moment]) -> Result<Trial> {
         let plan = self.plan(backup, position, false).await?;
-        self.run(&plan).await?;
-        Ok(plan.position)
+        Ok(self.run(&plan, summed).await?.trial)
+    }
+
+    /// Fails unless `backup` can stand in for those before it: it must restore `position`, and must not contradict them.
+    /// If the members have confirmed it, they know better than any older backup.
+    pub async fn prove(&self, backup: &Backup, position: Position) -> Result<()> {
+        let mut witnesses = self.inventory.witnesses_of(backup);
+        witnesses.retain(|_| backup.standing != Standing::Confirmed);
+        let summed = if witnesses.is_empty() { &[][..] } else { &[Moment::Start] };
+        let trial = self.try_out(backup, position, summed).await?;
+        for older in witnesses {
+            match self.try_out(older, backup.position, &[Moment::End]).await {
+                Ok(replayed) if replayed.bears_out(older, backup, &trial)? => return Ok(()),
+                Ok(_) => break,
+                Err(error) if error.is::<Unusable>() => tracing::warn!("{error:#}"),
+                Err(error) => return Err(error),
+            }
+        }
+        ensure!(backup.standing != Standing::Suspect, "{}", Backup::SUSPECT);
+        Ok(())
     }
 
     fn last_epoch(&self) -> Epoch {
@@ -221,7 +275,9 @@ async fn replay_on_row_store(
     // The archive's checksums cannot show damage that the replica's files had already.
     RowStore::scrub_checkpoint(&dir, &mut |_| true)?;
     let store = RowStore::open(&dir, config)?;
+    Moment::Start.answer(config, || store.snapshot_at(store.position())).await;
     let reached = synod_runtime::replay(&store, voids, batches).await?;
+    Moment::End.answer(config, || store.snapshot_at(store.position())).await;
     let founding = config.founding_tip();
     ensure!(reached.position <= founding.position, "the backup lies beyond its position in the catalog");
     store.close_for_founding(founding)?;

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use chrono::DateTime;
-use synod_backup::{Inventory, Point};
+use synod_backup::{Backup, Inventory, Point, Standing};
 use synod_config::{Config, EngineKind, Ports};
 use synod_mariadb_server::Options;
 use synod_telemetry::logging;
@@ -139,16 +139,31 @@ async fn replay(args: &Args, inventory: &Inventory, replayer: &Replayer<'_>) -> 
     };
     let replay_from = async |backup| {
         let plan = replayer.plan(backup, position, args.before.is_some()).await?;
-        Ok::<_, anyhow::Error>((plan.position, replayer.run(&plan).await?))
+        let replayed = replayer.run(&plan, &[]).await?;
+        tell_standing(backup);
+        Ok::<_, anyhow::Error>((plan.position, replayed))
     };
-    let (oldest, closer) = backups.split_last().expect("there is at least one");
-    for backup in closer {
+    let (last, better) = backups.split_last().expect("there is at least one");
+    for backup in better {
         match replay_from(backup).await {
-            Err(error) if error.is::<Unusable>() => tracing::warn!("{error:#}; trying an older backup"),
+            Err(error) if error.is::<Unusable>() => tracing::warn!("{error:#}; trying another backup"),
             done => return done,
         }
     }
-    replay_from(oldest).await
+    replay_from(last).await
+}
+
+fn tell_standing(backup: &Backup) {
+    let (name, advice) = (backup.name(), "`synod backup verify` compares it with its neighbours");
+    match backup.standing {
+        Standing::Suspect => {
+            tracing::warn!("backup {name} may have wrong rows: {}. {advice}", Backup::SUSPECT)
+        }
+        Standing::Unconfirmed => eprintln!(
+            "note: backup {name} has the rows of one member, and no other has confirmed them; {advice}"
+        ),
+        Standing::Confirmed => {}
+    }
 }
 
 /// Gives each member the MariaDB options that came with the backup.

@@ -7,6 +7,7 @@ mod replaying;
 mod restoring;
 mod summing;
 mod voids;
+mod witnesses;
 
 use std::fs::File;
 use std::path::PathBuf;
