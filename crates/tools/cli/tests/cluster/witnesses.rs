@@ -43,7 +43,7 @@ pub async fn begin_comparing(cluster: &Cluster) {
 
 async fn first_balance(cluster: &Cluster, member: u8) -> String {
     let sql = "SELECT balance FROM account WHERE id = 1";
-    cluster.connect(member).await.scalar(sql).await.unwrap().to_string()
+    eventually(sql, async || cluster.connect(member).await.scalar(sql).await.ok()).await.to_string()
 }
 
 /// A cluster in which one replica has a wrong row and the other has copied it, with the right member and the wrong one.

@@ -90,7 +90,7 @@ async fn a_place_is_refused_once_force_has_given_up_a_void_that_it_has() {
     cluster.synod("member force --yes").await.ok();
     cluster.restart_member(3).await;
     assert_eq!(scalar(&cluster, "SELECT COUNT(*) FROM account").await, "3");
-    for command in ["create", "follow"] {
+    for command in ["follow", "create"] {
         let line = format!("backup {command} --dir {} --to PLACE", cluster.folder);
         place.spawn(&line).finish().await.fails(1, "a ruling that the cluster has given up");
     }
