@@ -87,6 +87,7 @@ pub(super) async fn run<E: Engine>(comparer: &Comparer<E>) {
     let mut wait = TICK;
     loop {
         sleep(std::mem::replace(&mut wait, TICK)).await;
+        lead.notes = comparer.state.comparison.notes();
         if lead.next_task(true).is_none() {
             continue;
         }
@@ -379,7 +380,8 @@ impl<E: Engine> Lead<'_, E> {
         let shared = &self.comparer.state.comparison;
         let known = shared.notes();
         if self.notes != known {
-            self.notes.revision = known.revision.saturating_add(1);
+            // A copy that ends the rest at this moment adds one, and must not hide what has been found.
+            self.notes.revision = known.revision.saturating_add(2);
             shared.merge(self.notes.clone());
         }
     }

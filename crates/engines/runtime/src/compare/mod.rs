@@ -4,9 +4,11 @@
 //! - `pass`: where that has got to, and how it is paced.
 //! - `notes`: after each step, the primary leaves its place and its findings with every store, for its successor.
 //! - `trial`: a store that reads there that it is outvoted checks that for itself, at a new position. Nobody can order it.
+//! - `clearing`: a store that has copied its rows has the next pass begin at once.
 //!
 //! None of this is in the log, and all of it can be found out again, so nothing ever waits for it.
 
+mod clearing;
 mod lead;
 mod notes;
 mod pass;
@@ -59,6 +61,7 @@ impl<E: Engine> Comparer<E> {
             self.list_kept_rows(),
             self.store_notes(),
             self.lead_while_primary(),
+            self.hasten_clearing(),
             self.stand_trials()
         );
     }

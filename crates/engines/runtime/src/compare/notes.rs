@@ -1,4 +1,5 @@
 //! What the members remember of the comparison. The primary writes the notes, and every store keeps the newest it has seen.
+//! Another store only ever ends a rest in them.
 
 use std::collections::VecDeque;
 use std::fmt;

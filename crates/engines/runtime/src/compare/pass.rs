@@ -49,6 +49,10 @@ impl Pass {
         now < since || now - since >= length.min(interval)
     }
 
+    pub fn end_rest(&mut self) {
+        self.rest = Default::default();
+    }
+
     /// Call it before each step, with the copies that the step puts to the test. One that misses a step drops out.
     pub fn test(&mut self, copies: Copies) {
         if self.cursor.table == TableList::catalog() && self.cursor.after.is_none() {

@@ -46,14 +46,19 @@ async fn first_balance(cluster: &Cluster, member: u8) -> String {
     eventually(sql, async || cluster.connect(member).await.scalar(sql).await.ok()).await.to_string()
 }
 
+/// Has a replica fetch the rows of the other.
+async fn make_a_copy(cluster: &Cluster, copy: u8) {
+    assert!(cluster.stop(store(copy)).await.success());
+    std::fs::write(cluster.data(store(copy)).join("engine/outvoted"), "anything").unwrap();
+    cluster.restart(store(copy)).await;
+}
+
 /// A cluster in which one replica has a wrong row and the other has copied it, with the right member and the wrong one.
 async fn with_a_copy_of_a_wrong_member(engine: &str) -> (Cluster, u8, u8) {
     let (cluster, right, [wrong, copy]) = ledger(engine, "0s").await;
     spoil(&cluster, wrong).await;
     cluster.wait_until_settled().await;
-    assert!(cluster.stop(store(copy)).await.success());
-    std::fs::write(cluster.data(store(copy)).join("engine/outvoted"), "anything").unwrap();
-    cluster.restart(store(copy)).await;
+    make_a_copy(&cluster, copy).await;
     assert_eq!(first_balance(&cluster, copy).await, "101");
     cluster.wait_until_settled().await;
     (cluster, right, wrong)
@@ -111,6 +116,15 @@ async fn wait_until_mended(cluster: &Cluster, member: u8) {
     cluster.wait_for("the difference to be forgotten", |report| report.differences.is_empty()).await;
 }
 
+async fn wait_until_cleared(cluster: &Cluster, member: u8) {
+    wait_until("a pass to clear the copy", async || {
+        let poll = cluster.remote().poll(PATIENCE).await;
+        let status = poll.member(MemberId::new(member)).unwrap().store.clone();
+        status.is_ok_and(|it| it.lineage.unwrap().donors.is_empty())
+    })
+    .await;
+}
+
 async fn a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared(engine: &str) {
     let (cluster, primary, [wrong, _]) = ledger(engine, "1s").await;
     spoil(&cluster, wrong).await;
@@ -135,12 +149,7 @@ async fn a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_
     wait_until_mended(&cluster, wrong).await;
 
     // It is a copy of the other replica, and the two are a majority again.
-    wait_until("a pass to clear the copy", async || {
-        let poll = cluster.remote().poll(PATIENCE).await;
-        let status = poll.member(MemberId::new(wrong)).unwrap().store.clone();
-        status.is_ok_and(|it| it.lineage.unwrap().donors.is_empty())
-    })
-    .await;
+    wait_until_cleared(&cluster, wrong).await;
     spoil(&cluster, primary).await;
     wait_until_mended(&cluster, primary).await;
     assert_balances(&cluster, "100 100 100").await;
@@ -154,4 +163,19 @@ async fn a_member_that_is_outvoted_again_serves_nothing_on_the_row_store() {
 #[tokio::test]
 async fn a_member_that_is_outvoted_again_serves_nothing_on_mariadb() {
     a_member_that_is_outvoted_again_serves_nothing_and_its_copy_votes_once_cleared("mariadb").await;
+}
+
+#[tokio::test]
+async fn a_copy_does_not_wait_for_the_rest_between_two_passes() {
+    let (cluster, primary, [copy, _]) = ledger("rowstore", "24h").await;
+    let passes = async || cluster.metric(store(primary), "synod_store_comparison_passes").await;
+    // Each table makes the rest 2 s longer, so that it outlasts this test's patience.
+    for table in 0..60 {
+        cluster.write(&format!("CREATE TABLE IF NOT EXISTS t{table} (id INT PRIMARY KEY)")).await;
+    }
+    let before = passes().await;
+    wait_until("a pass to end", async || passes().await > before).await;
+    make_a_copy(&cluster, copy).await;
+    assert_eq!(first_balance(&cluster, copy).await, "100");
+    wait_until_cleared(&cluster, copy).await;
 }
