@@ -110,6 +110,16 @@ known-bugs: build ## Show that each of the README's known bugs is still there (B
 	@scripts/packages test plugins faults
 	tests/known-bugs/run $(SYNOD) $(BUGS)
 
+MEMBERS ?= 3
+SEED    ?= 1
+SECONDS ?= $(if $(filter mariadb,$(ENGINE)),900,300)
+
+.PHONY: promises
+promises: build ## Check the promises from outside, as root (ENGINE=mariadb MEMBERS=3 SEED=1 SECONDS=300 PROMISES=--help)
+	@scripts/packages promises $(filter mariadb,$(ENGINE))
+	$(if $(filter 0,$(shell id -u)),,sudo )tests/promises/run $(SYNOD) --engine $(ENGINE) --members $(MEMBERS) --seed $(SEED) \
+	  --seconds $(SECONDS) --out run/promises/$(ENGINE)-$(MEMBERS)-$(SEED)-$$(date +%s) $(PROMISES)
+
 SQL_SEEDS ?= 1-6
 
 .PHONY: fuzz-sql

@@ -1,0 +1,236 @@
+#!/usr/bin/python3
+"""Shows that every check can fail: spoils a record in one way at a time, and expects that promise to break anew.
+
+usage: doctor.py OUT...    README.md has two runs that suffice.
+Exits with 1 if a spoiled record passes, or if some promise was never seen to break.
+"""
+
+import collections
+import multiprocessing
+import os
+import sys
+
+sys.dont_write_bytecode = True
+from check import CHECKED, Check, load
+from service import epoch
+
+
+def middle(events, wanted=bool):
+    events = sorted(filter(wanted, events), key=lambda event: event["t1"])
+    return events[len(events) // 2]
+
+
+def commit(h, *shapes):
+    return middle(h["write"], lambda w: w["pos"] and (not shapes or w["shape"] in shapes))
+
+
+def read(h, wanted=bool):
+    return middle(h["read"], lambda r: wanted(r) and all(n for _, n, _ in r["lists"]))
+
+
+def edit(h, change, keys=2, members=None, w=None):
+    w = w or commit(h)
+    for final in h["final"][:members]:
+        for key in map(str, w["keys"][:keys]):
+            final["lists"][key] = "".join(
+                change(op + ",") if op == str(w["op"]) else op + "," for op in final["lists"][key].split(",")[:-1]
+            )
+
+
+def lose(h, *shapes):
+    edit(h, lambda op: "", w=commit(h, *shapes))
+
+
+def reverse(h):
+    key = str(commit(h)["keys"][0])
+    for final in h["final"]:
+        final["lists"][key] = ",".join(final["lists"][key].split(",")[-2::-1]) + ","
+
+
+def again(h, wanted):
+    """A true answer, given again a minute later."""
+    r = read(h, wanted)
+    h["read"].append({**r, "t0": r["t0"] + 60, "t1": r["t1"] + 60})
+
+
+def rows_back(h, strong):
+    r = read(h, lambda r: r["strong"] == strong)
+    h["read"].append({**r, "t0": r["t1"] + 1e-6, "t1": r["t1"] + 2e-6, "lists": [[k, 0, 0] for k, _, _ in r["lists"]]})
+
+
+def probe(h, table):
+    r = middle(h["read"], lambda r: any(table in sql for sql in r["probes"]))
+    r["probes"][next(sql for sql in r["probes"] if table in sql)][0][0] = -1
+
+
+def lookup(h, w, status, **more):
+    h["lookup"].append(dict(txn=w["txn"], status=status, t0=w["t1"], t1=w["t1"], **more))
+
+
+def stall(h, what, seconds):
+    """Moves the first commits after a failover to later, on an idle machine."""
+    hurt = [it for it in h["hurt"] if it["primary"] and what in it["what"]][-1]
+    old = max(epoch(w["txn"]) for w in h["write"] if w["pos"] and w["t1"] < hurt["t0"])
+    for w in h["write"]:
+        w["t1"] += seconds * bool(w["txn"] and epoch(w["txn"]) > old)
+    hurt["t1"] += seconds
+    for felt in h["machine"]:
+        felt.update(t0=felt["t1"], idle=felt["all"])
+
+
+def outage(h):
+    t = commit(h)["t1"]
+    for w in h["write"]:
+        w["t1"] += 9 * (w["t1"] > t)
+    h["status"].append(dict(t0=t + 5, t1=t + 5, health="healthy", differences=[], disputes=[]))
+
+
+def add(kind, **event):
+    return lambda h: h[kind].append(event)
+
+
+def around(h, event):
+    h["no majority"].append(dict(t0=event["t0"] - 1, t1=event["t1"] + 1))
+
+
+def repeat_a_value(h):
+    h["write"].append({**commit(h, "sequence"), "op": -1, "txn": None, "result": "not sent"})
+
+
+CASES = [
+    ("B1 B2 D34 D38", "a commit lost everywhere", lose),
+    ("D3", "a lost update", lambda h: lose(h, "read first")),
+    ("B1", "wrong books", add("load", check=dict(ok=False))),
+    ("B3", "a commit lost on one member", lambda h: edit(h, lambda op: "", members=1)),
+    ("B3", "a table that differs", lambda h: h["final"][-1]["tables"]["test.big"].__setitem__(2, "0")),
+    ("B3", "a table that one member lacks", lambda h: h["final"][-1]["tables"].popitem()),
+    ("B3 D55", "verify fails", add("order", words=["verify"], status=1)),
+    ("B3 D37", "status names a difference", lambda h: middle(h["status"]).update(differences=[1])),
+    ("B4 B5 D20", "a refused write applied", lambda h: commit(h).update(result="error", code=1290)),
+    ("D30", "a killed write applied", lambda h: commit(h).update(result="error", code=1317)),
+    ("B4", "a write from nowhere", lambda h: edit(h, lambda op: op + "999999999,")),
+    ("B4 D6", "a replica commits", lambda h: commit(h).update(role="replica")),
+    ("B5 B8", "an old epoch in the log", lambda h: middle(h["log"]).update(txn="1-1")),
+    ("B8", "an ID twice", lambda h: h["log"][9].update(txn=h["log"][8]["txn"])),
+    ("B6", "a read of what was never agreed", lambda h: read(h)["lists"][0].__setitem__(2, 1)),
+    ("B7", "applied twice", lambda h: edit(h, lambda op: op * 2)),
+    ("B7", "a list reordered", reverse),
+    ("B7", "a gap in a log", lambda h: middle(h["tail"], lambda it: len(it["sums"]) > 9)["sums"].pop(5)),
+    (
+        "B7",
+        "a log that differs",
+        lambda h: middle(h["tail"], lambda it: len(it["sums"]) > 9)["sums"][5].__setitem__(1, 1),
+    ),
+    (
+        "B7 D18",
+        "a wrong balance on all members",
+        lambda h: [next(iter(it["probes"].values()))[0].__setitem__(1, -1) for it in h["final"]],
+    ),
+    ("B9 D5", "a stale read on the primary", lambda h: again(h, lambda r: r["strong"] and r["role"] == "primary")),
+    ("D5", "stale rows under a fresh position", lambda h: rows_back(h, True)),
+    ("B10", "a position that is too high", lambda h: [r.update(pos=r["pos"] + 500) for r in h["read"]]),
+    ("B10 D7", "an exact position that is too low", lambda h: read(h, lambda r: r["exact"]).update(pos=1)),
+    ("B11", "a replica goes back", lambda h: again(h, lambda r: not r["strong"])),
+    ("D8", "rows go back", lambda h: rows_back(h, False)),
+    ("B12", "below the minimum", lambda h: read(h, lambda r: r["min"]).update(min=10**12)),
+    ("B13", "a failover of 11 s", lambda h: stall(h, "", 11)),
+    ("B14", "a failover of two leases", lambda h: stall(h, "", 2 * h["meta"][0]["lease"])),
+    ("D39", "the same after a large transaction", lambda h: stall(h, "100,000", 11)),
+    ("D46", "the same after SIGTERM", lambda h: stall(h, "SIGTERM", 11)),
+    ("B15 D22 D24", "a commit called aborted", lambda h: lookup(h, commit(h), "aborted", races=True)),
+    (
+        "B15 D22",
+        "a rollback called committed",
+        lambda h: lookup(h, middle(h["write"], lambda w: w["shape"] == "rolled back"), "committed"),
+    ),
+    ("D22", "pending for ever", lambda h: lookup(h, commit(h), "pending", final=True)),
+    (
+        "D22",
+        "a schema change called aborted",
+        lambda h: middle(h["schema"], lambda it: it["took"]).update(status="aborted"),
+    ),
+    ("D25", "a call called aborted", lambda h: lookup(h, commit(h, "call retries"), "aborted")),
+    ("B16 D35 D43", "no recovery", add("unwell", text="after full-disks")),
+    ("B17", "no write beside a fault", add("hurt", what="kill", wrote=False, primary=False)),
+    ("D47", "no write after vouching", add("hurt", what="vouch", wrote=False, primary=False)),
+    ("D1", "half a transaction", lambda h: edit(h, lambda op: "", keys=1)),
+    ("D2", "a commit after an ignored error", lambda h: commit(h, "ignores errors").update(ignored=1213)),
+    ("D6 D31", "a session that outlives its role", add("new role", at=0, was="primary", role="replica")),
+    ("D10", "a wrong commit position", lambda h: commit(h).update(pos=commit(h)["pos"] + 1)),
+    ("D7 D11", "half a large transaction", lambda h: probe(h, "big")),
+    ("D15", "a cascade that went wrong", lambda h: probe(h, "note")),
+    ("D12", "a lost table", lambda h: [it["objects"].pop() for it in h["final"]]),
+    (
+        "D12 D20",
+        "a refused schema change applied",
+        lambda h: middle(h["schema"], lambda it: it["took"]).update(code=1290),
+    ),
+    ("D13", "a new table is missed", add("witness", error="1146")),
+    ("D14", "a value twice", repeat_a_value),
+    (
+        "D16",
+        "a wrong count",
+        lambda h: middle(h["write"], lambda w: w["pos"] and w["shape"] == "one request" and len(w["sql"]) > 4)[
+            "answers"
+        ].__setitem__(2, 99),
+    ),
+    ("D21", "a denial after a commit", lambda h: commit(h, "then a read").update(code=1290)),
+    ("D21", "1180 without the ID", lambda h: commit(h, "one request").update(code=1180, text="")),
+    ("D23", "a commit under another ID", lambda h: commit(h).update(txn="1-1")),
+    (
+        "D26",
+        "commits without an answer",
+        lambda h: (
+            h["fault"].clear(),
+            h["kill"].clear(),
+            [w.update(shape="release", result="no answer") for w in [commit(h)]],
+        ),
+    ),
+    ("D28", "an undocumented error", add("error", code=1105)),
+    ("B2 D29", "a commit without a majority", lambda h: around(h, commit(h))),
+    ("D33", "a commit time falls", lambda h: middle(h["log"]).update(time="1999")),
+    ("D36", "an exit", add("exit", harmed=False)),
+    ("D36", "a panic", add("said", during="well", text="panicked")),
+    ("D37", "a needless rebuild", add("said", during="booted", text="the rows are damaged")),
+    ("D45", "a failed switchover", add("order", words=["switchover"], status=1)),
+    ("D53", "healthy through an outage", outage),
+    ("D60 D64", "a restore that lacks a commit", lambda h: h["restored"][0]["lists"].popitem()),
+    ("D66", "a gap in the binlog", lambda h: h["gtid"].pop(9)),
+]
+
+
+def cases(history):
+    return collections.Counter(
+        {promise: sum(map(len, kinds.values())) for promise, kinds in Check(history).broken.items()}
+    )
+
+
+def broken_by(number):
+    """Runs in a process of its own, so it spoils its own copy. None if this record has nothing of the kind."""
+    try:
+        CASES[number][2](history)
+    except (IndexError, StopIteration):
+        return None
+    return set(cases(history) - before)
+
+
+caught, tried = collections.defaultdict(set), collections.defaultdict(set)
+for folder in sys.argv[1:]:
+    history = load(folder)
+    before, applies = cases(history), Check(history).tried
+    due = {
+        n: it
+        for n, (promises, _, _) in enumerate(CASES)
+        if (it := {p for p in promises.split() if applies[p]} - caught[n])
+    }
+    with multiprocessing.Pool(len(os.sched_getaffinity(0)), maxtasksperchild=1) as pool:
+        for n, broken in zip(due, pool.map(broken_by, due, chunksize=1)):
+            if broken is not None:
+                tried[n] |= due[n]
+                caught[n] |= due[n] & broken
+missed = [f"{CASES[n][1]} ({' '.join(tried[n] - caught[n])})" for n in tried if tried[n] - caught[n]]
+unseen = [it for it in CHECKED if not any(it in promises for promises in caught.values())]
+print(
+    f"caught {len(tried) - len(missed)} of {len(CASES)} spoiled records; missed: {missed}; never seen to break: {unseen}"
+)
+sys.exit(bool(missed or unseen))

@@ -1,0 +1,478 @@
+"""The clients. Each records what it sends and gets, with the times of both, and judges nothing."""
+
+import collections
+import contextlib
+import decimal
+import hashlib
+import itertools
+import json
+import os
+import random
+import re
+import subprocess
+import sys
+import threading
+import time
+import zlib
+from pathlib import Path
+
+import pymysql
+
+import workload
+from machines import HERE
+from workload import KEYS, WRITES_A_WINDOW
+
+ROUTER, LOST = 0, 2013  # the router stands for member 0
+FAILURES = (pymysql.Error, OSError)
+now = time.monotonic
+
+
+def code(error):
+    return isinstance(error, pymysql.Error) and error.args and isinstance(error.args[0], int) and error.args[0] or LOST
+
+
+def background(job, *arguments):
+    thread = threading.Thread(target=job, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+class History:
+    def __init__(self, path):
+        self.file = open(path, "w")  # noqa: SIM115 It stays open for the whole run.
+        self.lock = threading.Lock()
+
+    def emit(self, **event):
+        line = json.dumps({"t1": now(), **event}, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+
+class Session:
+    def __init__(self, at, port, emit, timeout=12, database="test"):
+        self.at, self.emit, self.ready = at, emit, False
+        self.link = pymysql.connect(
+            host=f"10.77.0.{at}" if at else "127.0.0.1",
+            port=port + at,
+            user="test",
+            password="test",
+            database=database,
+            autocommit=True,
+            connect_timeout=1,
+            read_timeout=timeout,
+            write_timeout=timeout,
+            client_flag=pymysql.constants.CLIENT.MULTI_STATEMENTS,
+        )
+
+    def answers(self, sql):
+        """For each statement, its rows or else its count."""
+        cursor = self.link.cursor()
+        cursor.execute(sql)
+        while True:
+            yield (
+                [[int(v) if isinstance(v, decimal.Decimal) else v for v in row] for row in cursor.fetchall()]
+                if cursor.description
+                else cursor.rowcount
+            )
+            if not cursor.nextset():
+                return
+
+    def results(self, sql):
+        return [answer for answer in self.answers(sql) if isinstance(answer, list)]
+
+    def query(self, sql):
+        return [row for rows in self.results(sql) for row in rows]
+
+    def value(self, sql):
+        value = self.query(sql)[0][0]
+        if isinstance(value, bytes):
+            value = value.decode()
+            self.emit(e="binary", at=self.at, sql=sql, value=value)
+        return value
+
+
+class Clients:
+    def __init__(self, cluster, options):
+        self.cluster, self.emit, self.mariadb = cluster, cluster.emit, cluster.mariadb
+        self.shapes = [shape for shape in workload.shapes(self.mariadb) if shape not in options.without]
+        self.without, self.running, self.threads = options.without, True, []
+        self.ops, self.op, self.last, self.acknowledged = itertools.count(1), 0, (0, 0), 0
+        self.keys = (options.seconds + 400) * 600 // WRITES_A_WINDOW * KEYS
+        self.writers, self.in_flight, self.doubts, self.schema_pause = {}, None, [], 0.7
+        self.questions, self.witnesses, self.core = {}, {}, random.sample(sorted(os.sched_getaffinity(0)), 1)
+        self.connect(database=None).query("CREATE DATABASE IF NOT EXISTS test")
+        session = self.connect(timeout=120)
+        for sql in [*workload.tables(self.mariadb), *workload.others(self.mariadb, self.keys)]:
+            session.query(sql)
+
+    def connect(self, at=ROUTER, offset=0, **how):
+        return Session(at, self.cluster.port + offset, self.emit, **how)
+
+    def start(self):
+        for at in self.cluster.members:
+            self.join(at)
+        self.keep_up(ROUTER, [(self.write, 0.01)] * 5 + [(self.reader("default"), 0.02)])
+        self.keep_up(ROUTER, [(self.kill, 0.3)] * ("kill" not in self.without))
+        self.keep_up(ROUTER, [(lambda session: self.write(session, "large"), 3)] * ("large" not in self.without))
+        self.threads += [
+            background(job) for job in [self.watch] + [self.change_schema] * ("schema" not in self.without)
+        ]
+        background(self.feel_the_load)
+        if self.mariadb:
+            background(self.read_binlog)
+
+    def join(self, at):
+        self.questions[at], self.witnesses[at] = collections.deque(maxlen=50), collections.deque(maxlen=1)
+        self.keep_up(
+            at,
+            [(self.write, 0.03), (self.ask, 0.04), (self.witness, 0.01)]
+            + [
+                (self.reader(mode), 0.012 * len(self.cluster.members))
+                for mode in ("default", "strong", "local", "minimum")
+            ],
+        )
+        tail = Path(__file__).with_name("tail.py")
+        subprocess.Popen([sys.executable, tail, self.cluster.binary, self.cluster.dir, str(at), self.cluster.out])
+
+    def stop(self):
+        self.running = False
+        for thread in self.threads:
+            thread.join()
+
+    def keep_up(self, at, jobs):
+        self.threads += [background(self.repeat, at, step, pause) for step, pause in jobs]
+
+    def repeat(self, at, step, pause):
+        """Repeats a step on one session, and opens another whenever that one breaks."""
+        session = None
+        os.sched_setaffinity(0, self.core)  # Python's threads get on better on one core
+        while self.running and (at == ROUTER or at in self.cluster.members):
+            t0 = now()
+            try:
+                if not session:
+                    session = self.connect(at)
+                    session.role = session.value("SELECT synod_role()")
+                    self.emit(e="session", at=at, role=session.role)
+                step(session)
+            except FAILURES as error:
+                self.emit(
+                    e="error",
+                    at=at,
+                    t0=t0,
+                    code=code(error),
+                    text=str(error)[:200],
+                    harmed=any(member.harmed for member in list(self.cluster.members.values())),
+                )
+                try:
+                    session.role, session.query("ROLLBACK")
+                except (AttributeError, *FAILURES):
+                    session = None
+            time.sleep(random.uniform(0, 2 * pause) if session else 0.03)
+
+    # Writes.
+
+    def write(self, session, shape=None, before_commit=lambda: None):
+        shape, txn = shape or random.choice(self.shapes), None
+        if self.mariadb and not session.ready:
+            session.query("SET innodb_snapshot_isolation = ON")
+            session.ready = True
+        if session.role == "primary":
+            txn = self.in_flight = session.value("SELECT synod_txn_id()")
+            if not shape.startswith("large"):
+                self.writers[session.at] = session.link.thread_id()
+        else:
+            shape = random.choice(["one statement", "one request", "one by one"])
+            time.sleep(0.1)
+        op = self.op = next(self.ops)
+        window = min(op // WRITES_A_WINDOW, self.keys // KEYS - 1)
+        keys = random.sample(range(window * KEYS, (window + 1) * KEYS), 2)
+        statements = workload.transaction(shape, op, keys, self.mariadb)
+        apart = (
+            shape in ("one by one", "read first", "rolled back", "ignores errors", "largest", "sequence")
+            or shape in ("savepoints", "call inside", "release")
+            and op % 2
+        )
+        answers = []
+        w = dict(op=op, keys=keys, txn=txn, role=session.role, shape=shape, result="not sent", pos=None, t0=now())
+        try:
+            for n, sql in enumerate(statements[:-1] if apart else []):
+                if shape == "read first" and n == 1:
+                    old = session.value(f"SELECT v FROM lists WHERE k = {keys[0]}")
+                    sql = f"UPDATE lists SET v = '{old}{op},' WHERE k = {keys[0]}"
+                try:
+                    answers += session.answers(sql)
+                except pymysql.Error as error:
+                    if shape != "ignores errors" or code(error) >= 2000:
+                        raise
+                    w["ignored"] = code(error)
+            before_commit()
+            w.update(result="not sent" if shape == "rolled back" else "no answer", sent=now())
+            request = statements[-1:] if apart else statements
+            for n, answer in enumerate(
+                session.answers("; ".join(request + ["SELECT synod_last_commit()"] * (shape == "then a read"))), 1
+            ):
+                answers.append(answer)
+                if n == len(request) and shape != "rolled back":
+                    w.update(result="ok", t1=now())
+                    self.acknowledged = max(self.acknowledged, w["t0"])
+            if w["result"] == "ok" and shape != "release":
+                w["pos"] = (
+                    answers.pop()[0][0] if shape == "then a read" else session.value("SELECT synod_last_commit()")
+                )
+                self.last = (w["pos"], window)
+        except FAILURES as error:
+            if w["result"] != "ok" or shape == "then a read":
+                w.update(code=code(error), text=str(error)[:200])
+            if w["result"] == "no answer" and code(error) < 2000:
+                w["result"] = "error"
+            if code(error) >= 2000:
+                raise
+            session.query("ROLLBACK")
+        finally:
+            self.emit(e="write", at=session.at, sql=statements if txn else [], answers=answers, **w)
+            if txn and (w["result"] != "ok" or op % 50 == 0):
+                self.doubts.append(txn)
+                for queue in random.choices(list(self.questions.values()), k=2):
+                    queue.append(txn)
+
+    def write_once(self, at, shape, before_commit=lambda: None):
+        with contextlib.suppress(*FAILURES):
+            session = self.connect(at, timeout=60)
+            session.role = session.value("SELECT synod_role()")
+            self.write(session, shape, before_commit)
+
+    def kill(self, session):
+        if ROUTER in self.writers:
+            session.query(f"KILL {random.choice(['QUERY', 'QUERY', 'CONNECTION'])} {self.writers[ROUTER]}")
+            self.emit(e="kill")
+
+    # Reads.
+
+    def reader(self, mode):
+        def read(session):
+            if not session.ready and mode != "default":
+                strong, local = (
+                    ("SET wsrep_sync_wait = DEFAULT", "SET wsrep_sync_wait = 0")
+                    if self.mariadb
+                    else ("SET synod_read = 'latest'", "SET synod_read = 'local'")
+                )
+                session.query(strong if mode == "strong" else local)
+                session.ready = True
+            (minimum, window), probes = self.last, random.choice(workload.probes(self.mariadb))
+            minimum = minimum + random.choice([0, 0, 20, 200]) if mode == "minimum" else 0
+            first = KEYS * min(window if random.random() < 0.7 else self.op // WRITES_A_WINDOW, self.keys // KEYS - 1)
+            lists = "SELECT k, v FROM lists WHERE k BETWEEN {} AND {}".format
+            exact, t0 = not self.mariadb or random.random() < 0.6, now()
+            if minimum:
+                session.query(
+                    f"SELECT synod_wait({minimum}, 200)"
+                    if self.mariadb
+                    else f"SET synod_wait_ms = 200, synod_min_position = {minimum}"
+                )
+            if exact:
+                position = (
+                    "SELECT synod_snapshot()" if self.mariadb else "SELECT synod_position() FROM accounts WHERE id = 0"
+                )
+                pos, one, *found, two = session.results(
+                    "; ".join(
+                        ["BEGIN", position, lists(first, first + 1), *probes, lists(first + 2, first + 3), "COMMIT"]
+                    )
+                )
+            else:
+                (pos, one), two, found = session.results(f"SELECT synod_position(); {lists(first, first + 3)}"), [], []
+            self.emit(
+                e="read",
+                at=session.at,
+                t0=t0,
+                pos=pos[0][0],
+                exact=exact,
+                min=minimum,
+                role=session.role,
+                strong=mode == "strong"
+                or mode == "default"
+                and (self.mariadb or session.role == "primary" or session.at == ROUTER),
+                lists=[[k, v.count(","), zlib.crc32(v.encode())] for k, v in one + two],
+                probes=dict(zip(probes, found)),
+            )
+            if mode == "default" and (role := session.value("SELECT synod_role()")) != (
+                session.role if session.at else "primary"
+            ):
+                time.sleep(1)  # a request that had arrived may still be answered; a later one must not
+                self.emit(
+                    e="new role", at=session.at, was=session.role, role=role, then=session.value("SELECT synod_role()")
+                )
+                session.role = role
+
+        return read
+
+    def look_up(self, session, txn, **more):
+        t0 = now()
+        self.emit(
+            e="lookup", at=session.at, txn=txn, t0=t0, status=session.value(f"SELECT synod_txn_status('{txn}')"), **more
+        )
+
+    def ask(self, session):
+        if random.random() < 0.03 and self.in_flight:
+            self.look_up(session, self.in_flight, races=True)
+        elif self.questions[session.at]:
+            self.look_up(session, self.questions[session.at].popleft())
+
+    # Schema changes.
+
+    def change_schema(self):
+        """One after another. One that does not say OK is settled, and tried again if it left nothing."""
+        for sql, adds, removes, witness in workload.schema_changes(self.mariadb):
+            change = dict(took=False)
+            while not change["took"] and self.running:
+                time.sleep(self.schema_pause)
+                change = dict(
+                    sql=sql, adds=adds, removes=removes, txn=None, took=False, result="no answer", status=None
+                )
+                try:
+                    session = self.connect(timeout=60)
+                    change.update(txn=session.value("SELECT synod_txn_id()"), t0=now())
+                    session.query(sql)
+                    change.update(result="ok", took=True, t1=now())
+                    for queue in list(self.witnesses.values()) if witness else ():
+                        queue.append(witness)
+                except FAILURES as error:
+                    change.update(
+                        code=code(error),
+                        text=str(error)[:200],
+                        t1=now(),
+                        result="error" if code(error) < 2000 else "no answer",
+                    )
+                while change["txn"] and change["status"] in (None, "pending") and now() < change["t1"] + 200:
+                    try:
+                        session = self.connect()
+                        status = session.value(f"SELECT synod_txn_status('{change['txn']}')")
+                        if change["result"] != "ok":
+                            found = set(workload.objects(session.query, self.mariadb))
+                            change["took"] = bool(found & set(adds) or set(removes) - found)
+                        change["status"] = status
+                    except FAILURES:
+                        time.sleep(0.1)
+                if change["txn"]:
+                    self.emit(e="schema", **change)
+            if not self.running:
+                return
+
+    def witness(self, session):
+        """A strong read of an object, straight after the change that made it was acknowledged."""
+        if self.witnesses[session.at]:
+            sql, error = self.witnesses[session.at].pop(), None
+            try:
+                session.query(sql if self.mariadb else "SET synod_read = 'latest'; " + sql)
+            except pymysql.Error as failure:
+                if code(failure) not in (1054, 1146, 1305) or self.cluster.members[session.at].harmed:
+                    raise
+                error = str(failure)
+            self.emit(e="witness", at=session.at, sql=sql, error=error)
+
+    # The binlog, the status and the machine.
+
+    def read_binlog(self):
+        """A stock reader, which resumes by GTID."""
+        last = None
+        while True:
+            with contextlib.suppress(*FAILURES), open(f"{self.cluster.out}/binlog-reader.out", "a") as errors:
+                file = self.connect(offset=20).query("SHOW BINARY LOGS")[0 if last else -1][0]
+                process = subprocess.Popen(
+                    f"mariadb-binlog -R -h {HERE} -P {self.cluster.port + 20} -utest -ptest --stop-never --base64-output=decode-rows "
+                    + f"--start-position={last} " * bool(last)
+                    + f"{file} | grep -a GTID",
+                    shell=True,
+                    stdout=subprocess.PIPE,
+                    stderr=errors,
+                    text=True,
+                    errors="replace",
+                )
+                for line in process.stdout:
+                    if found := re.search(r"\tGTID (\d+-(\d+)-(\d+))", line):
+                        last = found[1]
+                        self.emit(e="gtid", epoch=int(found[2]) - 10**9, pos=int(found[3]))
+            time.sleep(1)
+
+    def watch(self):
+        while self.running:
+            t0, status = now(), self.cluster.status()
+            self.emit(
+                e="status",
+                t0=t0,
+                **{key: status.get(key) for key in ("health", "primary", "differences", "disputes", "advice")},
+            )
+            time.sleep(max(0, t0 + 1 - now()))
+
+    def feel_the_load(self):
+        """How idle our cores are, and how long a sync takes. A time limit is judged only if the machine had room."""
+        cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
+        file = os.open(f"{self.cluster.out}/data/probe", os.O_CREAT | os.O_WRONLY)
+        while self.running:
+            lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+            ticks, t0 = [list(map(int, line[1:9])) for line in lines if line[0] in cores], now()
+            os.pwrite(file, b"x", 0), os.fdatasync(file)
+            self.emit(
+                e="machine",
+                t0=t0,
+                idle=sum(t[3] + t[4] for t in ticks),
+                all=sum(map(sum, ticks)),
+                load=os.getloadavg()[0],
+            )
+            time.sleep(0.2)
+
+    # The end.
+
+    def state(self, session):
+        if not self.mariadb:
+            session.query("SET synod_read = 'latest'")
+        return dict(
+            lists=dict(session.query("SELECT k, v FROM lists WHERE v <> ''")),
+            probes={sql: session.query(sql) for sql in workload.final_probes(self.mariadb)},
+        )
+
+    def digest(self, at, table):
+        """Of every row, and on MariaDB of the definition. It owes nothing to `synod verify`."""
+        sql = (
+            f"SELECT * FROM {table}; SHOW CREATE TABLE {table}"
+            if self.mariadb
+            else f"SET synod_read = 'latest'; SELECT * FROM {table}"
+        )
+        client = f"mariadb -h10.77.0.{at} -P{self.cluster.port + at} -utest -ptest --skip-ssl -BNe"
+        done = subprocess.run([*client.split(), sql], capture_output=True, check=False)
+        lines = sorted(re.sub(rb" AUTO_INCREMENT=\d+", b"", done.stdout).splitlines())
+        return [done.stderr.decode()[:200], len(lines), hashlib.md5(b"\n".join(lines)).hexdigest()]
+
+    def finish(self, at):
+        """Once the cluster is idle: a member's rows, and its verdict on every doubtful transaction."""
+        try:
+            session = self.connect(at, timeout=60)
+            state = self.state(session)
+            tables = [
+                f"{d}.{t}" for d in ("ddl", "test") for (t,) in session.query(f"USE {d}; SHOW TABLES") if t != "numbers"
+            ]
+            self.emit(
+                e="final",
+                at=at,
+                **state,
+                objects=workload.objects(session.query, self.mariadb),
+                failures=[op for (op,) in session.query("SELECT op FROM failures")] if self.mariadb else [],
+                tables={
+                    table: self.digest(at, table)
+                    for table in tables
+                    if table.startswith("test") or zlib.crc32(table.encode()) % 8 == 0
+                },
+                diverged=[
+                    name
+                    for part in ("log", "store")
+                    for name in os.listdir(f"{self.cluster.members[at].dir}/{part}")
+                    if "diverged" in name
+                ],
+            )
+            for first in range(0, len(self.doubts), 100):
+                some, t0 = self.doubts[first : first + 100], now()
+                for txn, (status,) in zip(
+                    some, session.query("; ".join(f"SELECT synod_txn_status('{txn}')" for txn in some))
+                ):
+                    self.emit(e="lookup", at=at, txn=txn, t0=t0, status=status, final=True)
+        except FAILURES as error:
+            self.emit(e="unwell", text=f"member {at} does not serve at the end: {error}")

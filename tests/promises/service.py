@@ -1,0 +1,199 @@
+"""The checks that need no final rows: of availability, of the answers themselves, and of the logs."""
+
+import bisect
+import collections
+import itertools
+
+DENIALS = {1020, 1040, 1041, 1205, 1213, 1290, 1317, 1927}
+DOCUMENTED = DENIALS | {1180, 1412}
+OURS = {1094, 1095, 1644}  # a KILL that came too late, and our procedure's own SIGNAL
+RECONNECTING = 0.1  # seconds that our own clients may add to a gap
+CRASHES = ["panicked", "got signal", "Assertion"]
+ALARMS = ["rows are damaged", "aside", "diverged", "members differ", "does not fit"]
+
+
+def epoch(txn):
+    return int(txn.split("-")[0])
+
+
+class ServiceCheck:
+    """`tried` counts the cases in which each promise could have been broken, and `broken` has those in which it was."""
+
+    def __init__(self, history):
+        self.h, self.meta, self.gaps = history, history["meta"][0], []
+        self.tried, self.broken = collections.Counter(), collections.defaultdict(lambda: collections.defaultdict(list))
+        self.mariadb, self.writes = self.meta["engine"] == "mariadb", {w["op"]: w for w in history["write"]}
+        self.acked = [w for w in history["write"] if w["result"] == "ok"]
+        self.faults = collections.Counter(fault["name"] for fault in history["fault"])
+        self.availability(), self.answers(), self.log()
+
+    def hold(self, promises, holds, otherwise, *evidence):
+        for promise in promises.split():
+            self.tried[promise] += 1
+            if not holds:
+                self.broken[promise][otherwise].append(evidence)
+
+    def after(self, *words):
+        """Whether a fault of such a kind was played."""
+        return any(word in name for name in self.faults for word in words)
+
+    def availability(self):
+        h = self.h
+        for well in h["well"]:
+            self.hold("B16 D35" + " D43" * (well["after"] == "full-disks"), True, "")
+        for event in h["unwell"]:
+            self.hold("B16 D35" + " D43" * ("full-disks" in event["text"]), False, "the cluster did not recover", event)
+        acks = sorted((w["t1"], epoch(w["txn"]), w["at"]) for w in self.acked if w["txn"])
+        times = [t for t, _, _ in acks]
+        for hurt in h["hurt"]:
+            self.hold("D47" if hurt["what"] == "vouch" else "B17", hurt["wrote"], "no write for 30 s", hurt)
+            if hurt["primary"]:
+                self.failover(hurt, acks[: bisect.bisect(times, hurt["t0"])], acks[bisect.bisect(times, hurt["t0"]) :])
+        for wait in h["no majority"]:
+            within = lambda events, wait=wait: [it for it in events if wait["t0"] < it["t0"] and it["t1"] < wait["t1"]]
+            self.hold("B2 D29", not within(self.acked), "a commit without a majority", within(self.acked)[:1])
+            strong = within(r for r in h["read"] if r["strong"])
+            self.hold("D29", not strong, "a strong read without a majority", strong[:1])
+        for status in h["status"]:
+            before = times[: bisect.bisect(times, status["t1"] + 0.5)]
+            if before and before[-1] < status["t0"] - 3 and status["t0"] < times[-1]:
+                self.hold(
+                    "D53",
+                    status["health"] != "healthy",
+                    "healthy through an outage",
+                    status,
+                    "no commit since",
+                    before[-1],
+                )
+            self.hold(
+                "B3 D37",
+                not status["differences"] and not status["disputes"],
+                "status names a difference or a dispute",
+                status,
+            )
+        for event in h["exit"]:
+            self.hold("D36", event["harmed"], "a process ended unasked", event)
+        for said in h["said"]:
+            self.alarm(said)
+        self.hold("D36 D37", True, "")
+        for order in h["order"]:
+            promises = {
+                "switchover": "D45",
+                "member": "D47" if "vouch" in order["words"] else "D45",
+                "verify": "B3 D55",
+            }
+            self.hold(promises.get(order["words"][0], "D60 D64"), order["status"] == 0, "a command failed", order)
+        for run in h["load"]:
+            if run["check"]:
+                self.hold("B1", run["check"]["ok"], "the books of synod load are wrong", run)
+
+    def alarm(self, said):
+        if said["during"] == "failed disk":
+            return  # its disk had gone
+        if any(word in said["text"] for word in CRASHES):
+            self.hold("D36", False, "a process crashed", said)
+        elif "in the middle of a schema change" not in said["text"]:  # mariadb.md allows that
+            self.hold("D37", said["during"].startswith("lost disk"), "rows were set aside, or said to differ", said)
+
+    def failover(self, hurt, before, after):
+        """The gap ends with the first commit of a later epoch, and begins with the last before that."""
+        old = max((e for _, e, _ in before[-50:]), default=0)
+        new = [(t, at) for t, e, at in after if e > old and t < hurt["t1"] + 1]
+        if not new and hurt["wrote"]:
+            return  # it was no longer the primary, or stayed it
+        end = new[0][0] if new else hurt["t1"]
+        start = max([hurt["t0"]] + [t for t, _, _ in after if t < end and new])
+        routed = next((t for t, at in new if at == 0), None)
+        felt = [it for it in self.h["machine"] if it["t1"] > start - 0.3 and it["t0"] < end + 0.3] or self.h["machine"]
+        idle = (felt[-1]["idle"] - felt[0]["idle"]) / max(1, felt[-1]["all"] - felt[0]["all"])
+        gap = dict(
+            fault=hurt["what"],
+            seconds=round(end - start, 2),
+            router=routed and round(routed - start, 2),
+            idle=round(idle, 2),
+            sync=round(max(it["t1"] - it["t0"] for it in felt), 3),
+            load=round(felt[0]["load"]),
+            t0=hurt["t0"],
+        )
+        gap["busy"] = gap["idle"] < 0.25 or gap["sync"] > self.meta["lease"] / 10
+        self.gaps.append(gap)
+        self.hold(
+            "B13"
+            + " D39" * ("100,000" in hurt["what"] or "pause of" in hurt["what"])
+            + " D46" * (hurt["what"] == "SIGTERM"),
+            gap["seconds"] <= 10,
+            "a long failover",
+            gap,
+        )
+        gap["in time"] = gap["seconds"] <= self.meta["lease"] + RECONNECTING
+        if gap["in time"] or not gap["busy"]:
+            self.hold("B14", gap["in time"], "longer than the lease: " + hurt["what"], gap)
+
+    def answers(self):
+        h = self.h
+        for event in h["error"] + h["write"] + h["schema"]:
+            if event.get("code", 2000) < 2000 and not event.get("harmed"):
+                self.hold("D28", event["code"] in DOCUMENTED | OURS, f"error {event['code']}", event)
+        for event in h["binary"]:
+            self.hold("D28", False, "a function of Synod's gave bytes, not text", event)
+        for session in h["session"]:
+            self.hold("D6" + " D31" * (session["at"] == 0), True, "")
+        for event in h["new role"]:
+            # This change is MariaDB's, and harmless.
+            is_serving_now = event["at"] and {event["was"], event["role"]} == {"recovering", "replica"}
+            self.hold(
+                "D6" + " D31" * (event["at"] == 0),
+                is_serving_now,
+                f"a session lasted from {event['was']} to {event['role']}",
+                event,
+            )
+        for w in self.acked:
+            self.hold("B4 D6", w["role"] == "primary", "a replica's session committed", w)
+            if "code" in w:
+                self.hold("D21", w["code"] == 1180 or w["code"] >= 2000, "an error that denies the request's commit", w)
+            if w["shape"] == "ignores errors":
+                self.hold("D2", "ignored" not in w, "COMMIT said OK after a rollback", w)
+        for w in h["write"]:
+            if w.get("code") == 1180 and w["txn"] and w["shape"] != "sequence" and not w["shape"].startswith("call"):
+                self.hold("D21", w["txn"] in w["text"], "1180 lacks the ID", w)
+        values = collections.Counter(
+            w["answers"][2][0][0] for w in h["write"] if w["shape"] == "sequence" and len(w["answers"]) > 2
+        )
+        for value, times in values.items():
+            self.hold("D14", times == 1, "a value was given twice", value)
+
+    def log(self):
+        """Every member's log, and the binlog."""
+        sums = {}
+        for tail in self.h["tail"]:
+            positions = [pos for pos, _ in tail["sums"]]
+            jumps = [
+                (a, b)
+                for a, b in itertools.pairwise(positions)
+                if b != a + 1 + (a + 1 in self.h["skipped"]) and b != a + 1
+            ]
+            self.hold("B7", not jumps, "a gap in a member's log", tail["at"], jumps[:3])
+            for pos, crc in tail["sums"]:
+                self.hold("B7", sums.setdefault(pos, crc) == crc, "the members' logs differ", tail["at"], pos)
+        self.entries, ids = {entry["pos"]: entry for entry in self.h["log"]}, {}
+        entries = [self.entries[pos] for pos in sorted(self.entries)]
+        for a, b in itertools.pairwise(entries):
+            self.hold(
+                "B8" + " B5" * self.after("pause", "cut", "mute", "unplug"),
+                epoch(a["txn"]) <= epoch(b["txn"]),
+                "an old epoch after a new one",
+                a,
+                b,
+            )
+            self.hold("D33", a["time"] <= b["time"], "a commit time fell", a, b)
+        for entry in entries:
+            self.hold("B8", ids.setdefault(entry["txn"], entry) is entry, "an ID is in the log twice", entry)
+        for a, b in itertools.pairwise(self.h["gtid"]):
+            self.hold(
+                "D66",
+                b["pos"] == a["pos"] + 1
+                and epoch(self.entries.get(b["pos"], {}).get("txn", str(b["epoch"]))) == b["epoch"],
+                "the stream is not the log",
+                a,
+                b,
+            )
